@@ -108,7 +108,8 @@ class FindingHostsTest {
 
         assertThat(cluster.ask("f", "s3", String.class)).isEqualTo("quarry");
         assertThat(cluster.ask("f", "s9", String.class)).isEqualTo("nowhere");
-        assertThatThrownBy(() -> cluster.send("f", "battery")).hasStackTraceContaining("reported by mill, quarry, and assigned to no host");
+        assertThatThrownBy(() -> cluster.send("f", "battery"))
+                .hasStackTraceContaining("reported by mill, quarry, and assigned to no host");
     }
 
     @Test

@@ -33,10 +33,8 @@ public final class DevicesCommand {
             } while (page.more());
             output.print(devices, () -> {
                 Table table = new Table("DEVICE", "ASSIGNED TO", "REPORTED BY");
-                devices.forEach(device -> table.row(
-                        device.name(),
-                        device.host().isEmpty() ? "-" : device.host(),
-                        reporters(device)));
+                devices.forEach(device ->
+                        table.row(device.name(), device.host().isEmpty() ? "-" : device.host(), reporters(device)));
                 table.print(output.out());
             });
             return 0;

@@ -362,9 +362,12 @@ class ApiTest {
 
     @Test
     void devicesAreAssignedMovedAndListedInPages() throws Exception {
-        admin.order("/v1/devices/assign", "{'host':'host-0','devices':['zz-1','zz-2']}").expect(204);
-        admin.order("/v1/devices/assign", "{'host':'host-1','devices':['zz-2']}").expect(409, "conflict");
-        admin.order("/v1/devices/assign", "{'host':'host-1','devices':['zz-2'],'move':true}").expect(204);
+        admin.order("/v1/devices/assign", "{'host':'host-0','devices':['zz-1','zz-2']}")
+                .expect(204);
+        admin.order("/v1/devices/assign", "{'host':'host-1','devices':['zz-2']}")
+                .expect(409, "conflict");
+        admin.order("/v1/devices/assign", "{'host':'host-1','devices':['zz-2'],'move':true}")
+                .expect(204);
         admin.order("/v1/devices/assign", "{'host':'host-1','devices':[]}").expect(400);
 
         assertThat(admin.get("/v1/devices?after=zz&limit=1").at("/next")).isEqualTo("zz-1");

@@ -5,7 +5,6 @@ import dev.hopmail.core.uplink.DepotFrame;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The time by which one effect's deadline is judged. It is never earlier than the time at which the effect was recorded

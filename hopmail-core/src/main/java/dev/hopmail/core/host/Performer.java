@@ -13,7 +13,6 @@ import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.HostFrame.Performed.Result;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

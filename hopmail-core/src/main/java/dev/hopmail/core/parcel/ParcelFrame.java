@@ -1,9 +1,9 @@
 package dev.hopmail.core.parcel;
 
-import dev.hopmail.core.group.SteadyTime;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.group.SteadyTime;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Observer;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,7 @@ public sealed interface ParcelFrame extends Frame {
             Observer.@Nullable Hop hop,
             @Since(3) int format,
             @Since(4) @Nullable LastRestore restore,
- @Since(5) @Nullable SteadyTime sent)
+            @Since(5) @Nullable SteadyTime sent)
             implements ParcelFrame {
         public Piece(long number, int index, int count, Slice bytes, Observer.@Nullable Hop hop, int format) {
             this(number, index, count, bytes, hop, format, null, null);

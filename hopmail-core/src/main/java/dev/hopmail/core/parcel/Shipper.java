@@ -185,7 +185,7 @@ public final class Shipper {
                             index == 0 ? shipment.hop : null,
                             Codec.FORMAT,
                             lastRestore.get(),
- parcel.cargo().timed() ? context.steady() : null));
+                            parcel.cargo().timed() ? context.steady() : null));
         }
     }
 

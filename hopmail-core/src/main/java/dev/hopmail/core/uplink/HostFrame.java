@@ -161,7 +161,7 @@ public sealed interface HostFrame extends Frame {
             implements HostFrame {
         public static final String DEADLINE_PASSED = "its deadline passed";
         public static final String UNTIMED =
- "its deadline may have passed: its depot has restarted, and nobody timed how long it was down";
+                "its deadline may have passed: its depot has restarted, and nobody timed how long it was down";
 
         /** The order is part of the disk format. */
         public enum Result {

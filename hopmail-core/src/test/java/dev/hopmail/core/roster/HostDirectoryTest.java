@@ -92,6 +92,7 @@ class HostDirectoryTest {
     private static List<String> hostsWith(RosterState roster, String device) {
         return roster.directory
                 .find(List.of(HostFilter.all().withDevice(device)), roster.map())
-                .getFirst().hosts();
+                .getFirst()
+                .hosts();
     }
 }

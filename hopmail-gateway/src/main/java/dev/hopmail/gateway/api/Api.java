@@ -41,7 +41,7 @@ public final class Api {
                         MailRoutes.ALL,
                         ClusterRoutes.all(status, authority),
                         BundleRoutes.ALL,
- DeviceRoutes.ALL)
+                        DeviceRoutes.ALL)
                 .flatMap(List::stream)
                 .toList();
     }

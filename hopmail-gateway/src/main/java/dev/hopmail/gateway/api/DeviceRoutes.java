@@ -28,8 +28,8 @@ final class DeviceRoutes {
 
     private static void assign(Call call) {
         Fields body = call.body("host", "devices", "move");
-        RosterRequest.AssignDevices order =
-                new RosterRequest.AssignDevices(body.text("host"), devices(body), body.has("move") && body.bool("move"));
+        RosterRequest.AssignDevices order = new RosterRequest.AssignDevices(
+                body.text("host"), devices(body), body.has("move") && body.bool("move"));
         call.operator(order.host(), order.devices(), order.move()).ask(order);
         call.context().status(204);
     }

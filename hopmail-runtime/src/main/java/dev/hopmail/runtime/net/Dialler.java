@@ -33,7 +33,8 @@ final class Dialler {
     private static TlsConnection open(NodeLoop loop) {
         Channel channel = Sockets.open();
         channel.config().setConnectTimeoutMillis(CONNECT_MILLIS);
-        return new TlsConnection(channel, loop.network().dialling(), loop.network().hook(), loop.buffers());
+        return new TlsConnection(
+                channel, loop.network().dialling(), loop.network().hook(), loop.buffers());
     }
 
     private void start(Channel channel) {

@@ -68,7 +68,17 @@ final class RunningMembers implements Members {
         ReplicatedLog.Factory log = Raft.factory(disk, server, group.founders());
         Member<?> member = switch (group.kind()) {
             case ROSTER ->
-                new Member<RosterRecord>(loop, group.id(), server, topology, log, context -> new Roster(context, firstDevices), observer, tuning, memory, seen);
+                new Member<RosterRecord>(
+                        loop,
+                        group.id(),
+                        server,
+                        topology,
+                        log,
+                        context -> new Roster(context, firstDevices),
+                        observer,
+                        tuning,
+                        memory,
+                        seen);
             case HOME ->
                 new Member<>(loop, group.id(), server, topology, log, Home::new, observer, tuning, memory, seen);
             case DEPOT ->

@@ -73,8 +73,8 @@ public final class Deadlines extends Checker {
             require(
                     world.now() - allowance.recordedNanos() >= allowance.nanos() - World.SECOND / 4
                             || machines.get().stream()
-                                    .anyMatch(machine ->
-                                            !machine.clockSetSince(0).isEmpty()),
+                                    .anyMatch(
+                                            machine -> !machine.clockSetSince(0).isEmpty()),
                     () -> outcome.id() + " expired early, with every clock right");
         }
     }

@@ -21,7 +21,6 @@ import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.MemoryBudget;
 import dev.hopmail.core.roster.Members;
-import dev.hopmail.core.roster.Roster;
 import dev.hopmail.core.roster.ServerSupervisor;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.SimNode;

@@ -10,7 +10,6 @@ import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** Two processes under one host's name. */
@@ -61,7 +60,8 @@ class DuplicateHostTest {
 
         List<List<String>> found = new ArrayList<>();
         grid.run(turn -> found.addAll(List.of(
-                turn.hosts(HostFilter.all().withDevice("breaker-1")), turn.hosts(HostFilter.all().withDevice("breaker-2")))));
+                turn.hosts(HostFilter.all().withDevice("breaker-1")),
+                turn.hosts(HostFilter.all().withDevice("breaker-2")))));
         grid.runSeconds(3);
         assertThat(found).endsWith(List.of("host-3"), List.of());
     }

@@ -149,8 +149,8 @@ class SteadyClockTest {
         grid.cluster.machines().forEach(machine -> machine.skewClock(30_000_000));
         grid.runSeconds(15);
         grid.failure = AttemptException.notSent("no connection");
-        grid.run(turn -> turn.effect(Effect.of(GATEWAY, "breaker-7", "close")
-                .before(turn.now().plusSeconds(60))));
+        grid.run(turn -> turn.effect(
+                Effect.of(GATEWAY, "breaker-7", "close").before(turn.now().plusSeconds(60))));
         grid.awaitAttempt();
         grid.runSeconds(0.1);
         List<SimMachine> machines = Stream.concat(

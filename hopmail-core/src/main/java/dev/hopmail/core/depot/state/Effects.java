@@ -1,9 +1,8 @@
 package dev.hopmail.core.depot.state;
 
-import dev.hopmail.core.group.SteadyTime;
-import java.util.OptionalLong;
 import dev.hopmail.api.AttemptException.Reach;
 import dev.hopmail.core.codec.Since;
+import dev.hopmail.core.group.SteadyTime;
 import dev.hopmail.core.store.Footprint;
 import dev.hopmail.core.uplink.Action;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.SortedSet;
 import java.util.TreeSet;

@@ -1,14 +1,14 @@
 package dev.hopmail.core.depot.state;
 
-import dev.hopmail.core.group.SteadyTime;
-import java.util.Objects;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Location;
+import dev.hopmail.core.group.SteadyTime;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.parcel.Cargo;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.parcel.Parcel;
+import java.util.Objects;
 
 /**
  * Commits departures and landings. A crash mid-move needs no protocol of its own: before the departure commits the

@@ -1,7 +1,7 @@
 package dev.hopmail.core.depot.state;
 
-import dev.hopmail.core.group.SteadyTime;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.group.SteadyTime;
 import dev.hopmail.core.mail.EncodedContent;
 import dev.hopmail.core.mail.Entry;
 

@@ -184,7 +184,8 @@ final class TurnRules {
                         send.spawn());
             case Action.Hop hop -> HopRequestRules.want(rules, agent, hop.host());
             case Action.Act act ->
-                agent.effects.record(rules.format >= 4 ? act : Format3HopRules.bind(agent, act), rules.format >= 4, rules.steady);
+                agent.effects.record(
+                        rules.format >= 4 ? act : Format3HopRules.bind(agent, act), rules.format >= 4, rules.steady);
             case Action.Stay stay -> Binding.stay(agent, stay.staying());
             case Action.Retire _ -> agent.retire();
             case Action.Put _, Action.Patch _, Action.Remove _, Action.SetTimer _, Action.CancelTimer _ ->

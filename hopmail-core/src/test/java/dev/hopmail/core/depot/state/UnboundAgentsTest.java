@@ -2,10 +2,10 @@ package dev.hopmail.core.depot.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hopmail.core.group.SteadyTime;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
+import dev.hopmail.core.group.SteadyTime;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.uplink.Action;
 import java.util.List;
@@ -45,7 +45,9 @@ class UnboundAgentsTest {
     void onlyEachDevicesFirstCommandMayHaveBeenTried() {
         for (String device : List.of("switch", "switch", "tap")) {
             agent.effects.record(
-                    new Action.Act("gear", device, Payload.EMPTY, 0, false, "", 0, false, null, false, 0), false, SteadyTime.NONE);
+                    new Action.Act("gear", device, Payload.EMPTY, 0, false, "", 0, false, null, false, 0),
+                    false,
+                    SteadyTime.NONE);
         }
         load(4);
 

@@ -362,9 +362,8 @@ public final class EffectDispatcher implements Reviewer {
         if (effect.attempts().waitMicros() == 0) {
             return 0;
         }
-        Phase.BackingOff backOff = progress.phase(effect.number()) instanceof Phase.BackingOff known
-                ? known
-                : backOff(progress, effect);
+        Phase.BackingOff backOff =
+                progress.phase(effect.number()) instanceof Phase.BackingOff known ? known : backOff(progress, effect);
         return backOff.retryNanos() - context.env().nanos();
     }
 
@@ -428,8 +427,7 @@ public final class EffectDispatcher implements Reviewer {
         long byDeadline = deadline == 0 ? Long.MAX_VALUE : deadline + OVERDUE_AFTER_DEADLINE_MICROS;
         long byStart = micros(agent, effect) + OVERDUE_AFTER_START_MICROS;
         boolean read = effect.act().read();
-        progress.enter(
-                effect.number(), new Phase.UnderWay(read, read ? byDeadline : Math.min(byDeadline, byStart)));
+        progress.enter(effect.number(), new Phase.UnderWay(read, read ? byDeadline : Math.min(byDeadline, byStart)));
         watch(agent, progress, effect);
         HostSessions.tell(
                 agent,
@@ -442,7 +440,7 @@ public final class EffectDispatcher implements Reviewer {
                         Binding.hostOf(agent, effect),
                         effect.uncertain(),
                         recall,
-effect.ageMicros(context.steady()).orElse(DepotFrame.Perform.UNTIMED),
+                        effect.ageMicros(context.steady()).orElse(DepotFrame.Perform.UNTIMED),
                         context.appliedCut()));
     }
 
