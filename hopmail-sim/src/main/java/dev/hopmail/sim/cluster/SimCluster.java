@@ -65,12 +65,12 @@ public final class SimCluster {
         administrator = new Administrator(this);
     }
 
-    /** Starts every process, and runs until each group has a leader and each host an uplink. */
     /** Its machines file lists each device that only one host has. */
     Roster roster(GroupContext<RosterRecord> context) {
         return new Roster(context, HostProfile.uncontested(software.profiles()));
     }
 
+    /** Starts every process, and runs until each group has a leader and each host an uplink. */
     public void start() {
         servers.forEach(SimServer::start);
         hosts.values().forEach(SimHost::start);
