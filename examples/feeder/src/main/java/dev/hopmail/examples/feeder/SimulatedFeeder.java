@@ -38,8 +38,8 @@ public final class SimulatedFeeder {
 
     private void serve(Socket connection) {
         try (connection) {
-            byte[] request;
-            while ((request = connection.getInputStream().readNBytes(REQUEST_BYTES)).length == REQUEST_BYTES) {
+            byte[] request = new byte[REQUEST_BYTES];
+            while (connection.getInputStream().readNBytes(request, 0, REQUEST_BYTES) == REQUEST_BYTES) {
                 byte[] answer = answer(ByteBuffer.wrap(request, 7, 5).slice());
                 connection
                         .getOutputStream()
