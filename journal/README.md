@@ -71,7 +71,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Deadlines that no clock can keep](undecidable-clocks.md) |
 | | [Group numbers after a restore](reused-group-numbers.md) |
 | | [Late HTTP orders](late-http-orders.md) |
-| | [A home that has lost creations](home-that-lost-creations.md) |
+| | [Bad disks and witnesses](witnesses.md) |
 | | [Getters of transient fields](transient-getters.md) |
 | | [The order of hash tables](order-of-hash-tables.md) |
 | | [Past the memory limits](past-the-memory-limits.md) |

@@ -28,15 +28,12 @@ verified that boot, so C or B would know. On one machine the later boot deletes 
 ## Images of every disk at one moment
 
 With the anchors left in and the machines rebooted, these are a power cut in every bit that a server has. A power cut must
-need no operator. So the steps for a restore add a file that says so.
+need no operator.
 
-## What a host can tell afterwards
+## What a witness can tell afterwards
 
-A host that kept running is outside all three cases, and [raises an alert](bugs/rollback-in-silence.md). It cannot prevent the
-loss: a group that waited for every host's word would stop whenever one is off. It says nothing if it was restarted, if
-only its depot's last 400 ms or only a home or the roster went back, or if it returns once a snapshot has covered its entry.
-A leader that is resumed with its memory keeps its term and its boot, so it also escapes if its log has grown as far again
-before the host is back. `WitnessTest` has the two cases without a witness, as expected failures.
+A host or another server that did not go back is outside all three cases, and [halts the group](witnesses.md) when it is heard. It cannot prevent the
+loss: a group that waited for every host's word would stop whenever one is off.
 
 ## Uneven copies by 0.3.0
 

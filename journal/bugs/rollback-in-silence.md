@@ -10,4 +10,6 @@
 
 **Test.** `WitnessTest`. `NoFalseAlarm` fails any seed in which a depot believes that it went back.
 
+Such a depot [now halts](group-that-went-back-goes-on.md).
+
 **Cost.** About 20 bytes with the answer to a beat, while the log moves.

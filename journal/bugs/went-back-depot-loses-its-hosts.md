@@ -14,3 +14,5 @@ The tester's script expected mail to be handled at once. It now expects the aler
 **Test.** `WitnessTest.aHostThatHasSeenLaterTermsWaitsUntilItIsRestartedAndTheAlertSaysSo`. Only its check of the alert's words depends on the fix.
 
 **Cost.** None.
+
+Such a depot [now halts](group-that-went-back-goes-on.md), and that test and this script are gone.

@@ -46,7 +46,7 @@ public abstract class ClientCommand implements Callable<Integer> {
             case UNKNOWN_TYPE -> "; add one with: hopmail deploy JAR";
             case UNKNOWN_HOST -> "; list hosts with: hopmail status --all";
             case NAME_TAKEN -> "; a name is used only once, even after retirement, so choose another";
-            case HALTED -> "; see \"A halted group\" in docs/backup.md";
+            case HALTED -> "; see \"When a group halts\" in docs/backup.md";
             case DENIED -> "; choose other credentials with --credentials";
             case OVERLOADED -> "; try again later";
             case TIMEOUT -> "; see what the cluster waits for with: hopmail status";
