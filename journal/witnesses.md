@@ -37,7 +37,7 @@ and the forgotten names stayed forgotten. So a group that has lost commits now s
 - A landmark reaches a host with the answer to its next beat, within 400 ms, and a server within a second. The `seen` file is not synced, so a power cut of the witness may leave one that is half a minute older.
 - A witness that has missed 128 elections is not judged.
 - A leader that is resumed with its memory keeps its term and boot, so it escapes if its log grows as far again before any witness is back.
-- Hosts witness only their depots. If all servers go back, a change to the roster alone has no witness.
+- Hosts witness only their depots. A depot commits an empty entry for each new map, so that its hosts notice the loss of that too. A lost change to the roster that leaves the map alone, such as a join token, has only servers as witnesses.
 - Damage at the very end of a log looks like a torn write, and so like a sound disk.
 
 ## Cost

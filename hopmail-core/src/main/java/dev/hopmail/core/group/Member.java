@@ -133,6 +133,8 @@ public final class Member<R> implements Node, GroupContext<R> {
         log.aimFor(new MembershipGoal(topology.members(group), map.version(), moving));
         if (leading) {
             crossCheck.review();
+            // An empty entry gives hosts a later landmark. They would not notice if every server forgot this map.
+            batches.afterCommit(() -> {});
         }
         service.topologyChanged();
     }

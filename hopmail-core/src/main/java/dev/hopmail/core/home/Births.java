@@ -64,8 +64,9 @@ final class Births {
             // Any of them may have an agent of this name, which this home has forgotten.
             refused.accept(new ServerAnswer.Refused(
                     Problem.OVERLOADED,
-                    "new agents must wait: since its home's servers all restarted, depot "
-                            + context.unchecked().iterator().next() + " has not confirmed which agents it was sent"));
+                    "new agents must wait: depot "
+                            + context.unchecked().iterator().next()
+                            + " has not answered since the servers of this name's home were started"));
             return;
         }
         ClusterMap.Host host =

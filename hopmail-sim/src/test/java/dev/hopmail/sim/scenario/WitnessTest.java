@@ -90,7 +90,10 @@ class WitnessTest {
             cutPower();
         }
         saveSecondMail();
+        rebootOn(images);
+    }
 
+    private void rebootOn(List<Folder> images) {
         for (int i = 0; i < servers.size(); i++) {
             servers.get(i).machine().cutPower();
             servers.get(i).swapFolder(images.get(i));
@@ -240,6 +243,18 @@ class WitnessTest {
         assertThat(halt(ClusterMap.ROSTER)).contains("saw it commit");
         assertThatThrownBy(() -> rig.await(rig.newClient().call(ClusterMap.ROSTER, new RosterRequest.ReadMap())))
                 .hasFieldOrPropertyWithValue("problem", Problem.HALTED);
+    }
+
+    @Test
+    void hostsNoticeWhenEveryServerHasLostNothingButAChangeOfTheMap() {
+        rig.runSeconds(5);
+        List<Folder> images = servers.stream().map(each -> each.folder().copy()).toList();
+        rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.Revoke("host:nobody")));
+        rig.runSeconds(2);
+        rebootOn(images);
+        rig.runSeconds(10);
+
+        assertThat(halt(depot)).startsWith("host-1");
     }
 
     @Test
