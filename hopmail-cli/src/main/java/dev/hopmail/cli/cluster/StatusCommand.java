@@ -81,7 +81,7 @@ public final class StatusCommand extends OperatorCommand {
     private void groups(ClusterStatus status) {
         list(
                 status.groups(),
-                group -> !group.healthy() || group.stalled(),
+                group -> !group.healthy() || group.stalled() || !group.passedOver().isEmpty(),
                 "groups",
                 new Table("GROUP", "LEADER", "MEMBERS", "AGENTS", "STATE"),
                 group -> new Object[] {
@@ -89,8 +89,13 @@ public final class StatusCommand extends OperatorCommand {
                     group.leader().isEmpty() ? "NONE" : group.leader(),
                     String.join(" ", group.members().keySet()),
                     group.id() == ClusterMap.ROSTER ? "" : group.leader().isEmpty() ? "unknown" : group.agents(),
-                    group.healthy() && !group.stalled() ? "ok" : group.trouble()
+                    state(group)
                 });
+    }
+
+    private static String state(ClusterStatus.Group group) {
+        String state = group.healthy() && !group.stalled() ? "ok" : group.trouble();
+        return group.passedOver().isEmpty() ? state : state + "; " + group.passedOver();
     }
 
     private void hosts(ClusterStatus status) {

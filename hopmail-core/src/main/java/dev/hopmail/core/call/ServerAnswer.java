@@ -38,6 +38,7 @@ public sealed interface ServerAnswer extends Answer {
      * @param agents the names that a home knows, or the agents resident in a depot
      * @param depot present while it leads a depot
      * @param roster present while it leads the roster
+     * @param passedOver while it leads, why the group's first member is too slow to, or else empty
      */
     @Tag(5)
     record MemberStatus(
@@ -48,7 +49,8 @@ public sealed interface ServerAnswer extends Answer {
             Map<String, Long> counters,
             long agents,
             @Nullable DepotStatus depot,
-            @Nullable RosterStatus roster)
+            @Nullable RosterStatus roster,
+ String passedOver)
             implements ServerAnswer {
         public MemberStatus(
                 int group,
@@ -58,7 +60,7 @@ public sealed interface ServerAnswer extends Answer {
                 Map<String, Long> counters,
                 long agents,
                 @Nullable DepotStatus depot) {
-            this(group, server, leading, log, counters, agents, depot, null);
+            this(group, server, leading, log, counters, agents, depot, null, "");
         }
     }
 

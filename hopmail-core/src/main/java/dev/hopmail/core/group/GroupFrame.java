@@ -34,9 +34,16 @@ public sealed interface GroupFrame extends Frame {
             long taken)
             implements GroupFrame, Control, Testimony {}
 
-    /** From a follower to the other members. {@code well} is false while its lines make it unfit to lead, and {@code majorityNanos} is its round trip to a majority. */
+    /** From a follower to the other members. {@code resting} says why it last gave up the lead, while it may not have it again. */
     @Tag(41)
-    record Hearing(int hosts, boolean well, long majorityNanos) implements GroupFrame, Control {}
+    record Hearing(int hosts, String resting, Slowness lenient, Slowness strict) implements GroupFrame, Control {}
+
+    /** From a depot's member to a host, to measure how far away its hosts are. {@code sentAt} comes back in the answer. */
+    @Tag(68)
+    record Probe(long sentAt) implements GroupFrame, Control {}
+
+    @Tag(69)
+    record Echo(long sentAt) implements GroupFrame, Control {}
 
     /** From one member to another, with the asker's monotonic time. */
     @Tag(210)

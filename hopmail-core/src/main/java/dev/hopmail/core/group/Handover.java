@@ -12,6 +12,7 @@ final class Handover {
     private static final int BRIEFING_BACKLOG_BYTES = 256 << 10;
     // The briefing only saves time, so a narrow line need not carry all of it.
     private static final int BRIEFING_TICKS = 300;
+    private static final int HURRIED_BRIEFING_TICKS = 20;
     private static final int FINISHING_TICKS = 10;
     private static final int GIVING_UP_TICKS = 20;
 
@@ -27,10 +28,21 @@ final class Handover {
     private final Peers peers;
     private final Peers.Peer successor;
     private final Iterator<byte[]> briefing;
+    private final int briefingTicks;
     private Phase phase = Phase.BRIEFING;
     private int ticks;
 
-    Handover(Service<?> service, ReplicatedLog log, Peers peers, Peers.Peer successor) {
+    static Handover planned(Service<?> service, ReplicatedLog log, Peers peers, Peers.Peer successor) {
+        return new Handover(service, log, peers, successor, BRIEFING_TICKS);
+    }
+
+    /** For a leader that holds its group up for as long as it stays. */
+    static Handover hurried(Service<?> service, ReplicatedLog log, Peers peers, Peers.Peer successor) {
+        return new Handover(service, log, peers, successor, HURRIED_BRIEFING_TICKS);
+    }
+
+    private Handover(Service<?> service, ReplicatedLog log, Peers peers, Peers.Peer successor, int briefingTicks) {
+        this.briefingTicks = briefingTicks;
         this.service = service;
         this.log = log;
         this.peers = peers;
@@ -58,7 +70,7 @@ final class Handover {
                 i++) {
             peers.send(successor, new GroupFrame.Briefing(briefing.next()));
         }
-        boolean late = ticks >= BRIEFING_TICKS;
+        boolean late = ticks >= briefingTicks;
         if ((late || !briefing.hasNext()) && log.couldTransferTo(successor.server)) {
             phase = Phase.FINISHING;
             ticks = 0;

@@ -38,7 +38,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One server's member of one group: a replicated log, the service that it drives, and the links around them. */
@@ -53,7 +52,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final Leaders leaders;
     private final StandbyLinks standbyLinks;
     private final SteadyClock steadyClock;
-    private final Succession succession = new Succession();
+    private final Tenure tenure;
     private final long[] counters = new long[Counter.values().length];
     private final Service<R> service;
     private final GroupState state;
@@ -72,7 +71,6 @@ public final class Member<R> implements Node, GroupContext<R> {
     private boolean leading;
     private boolean haltNoted;
     private long gatherNanos;
-    private @Nullable Handover handover;
 
     public Member(
             Env env,
@@ -107,6 +105,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         this.backups = new BackupDesk(this, log, state, cut);
         this.witnesses = new Witnesses(this, service, log);
         this.crossCheck = new CrossCheck(this, leaders, log);
+        this.tenure = new Tenure(this, service, log, peers, standbyLinks);
     }
 
     @Override
@@ -114,7 +113,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         update(topology);
         log.start();
         env.every(TICK_NANOS, this::tick);
-        env.every(Succession.INTERVAL_NANOS, this::reviewLeadership);
+        env.every(Succession.INTERVAL_NANOS, tenure::review);
     }
 
     /** Takes a newer cluster map. */
@@ -140,10 +139,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     }
 
     public void linesMeasured(LineQuality lines) {
-        boolean slow = lines.slowFor(topology.members(group));
-        succession.setLines(
-                slow, lines.delayedFor(topology.members(group)), lines.majorityNanos(topology.members(group)));
-        log.linesMeasured(slow, lines.congested());
+        tenure.linesMeasured(lines);
         gatherNanos = lines.gatherNanos();
     }
 
@@ -171,9 +167,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         cut.tick();
         headroom.tick((member, frame) -> peers.send(peers.peer(member, group), frame));
         service.tick();
-        if (handover != null && !handover.tick()) {
-            handover = null;
-        }
+        tenure.tick();
         if (leading) {
             leaders.tick(service.hostsDown(), service.grant(usualGrant()));
             crossCheck.tick();
@@ -187,43 +181,6 @@ public final class Member<R> implements Node, GroupContext<R> {
         return Grant.among(topology.map().groups().size());
     }
 
-    private void reviewLeadership() {
-        String leader = log.leader();
-        if (leading) {
-            if (log.stepDownFor(succession.relief(topology.members(group), service.hostsHeard(), env.nanos()))) {
-                succession.leftForSlowness(env.nanos());
-                event(
-                        "slow-server",
-                        label(),
-                        server + " gives up the lead, since its lines to the other members are slow");
-                return;
-            }
-            Succession.Choice choice = succession.successor(
-                    topology.members(group), service.hostsHeard(), service.behind(), log::couldTransferTo, env.nanos());
-            if (choice != null && choice.urgent()) {
-                log.transferTo(choice.member());
-            } else if (choice != null && handover == null) {
-                handover = new Handover(service, log, peers, peers.peer(choice.member(), group));
-            }
-        } else if (leader != null) {
-            standBy(leader);
-        }
-    }
-
-    /** Reports to the other followers too, so that an election need not wait for a handshake. */
-    private void standBy(String leader) {
-        List<String> followers = topology.members(group).stream()
-                .filter(member -> !member.equals(leader))
-                .toList();
-        GroupFrame.Hearing hearing = succession.hearing(service.hostsHeard(), env.nanos());
-        Stream.concat(Stream.of(leader), followers.stream())
-                .filter(member -> !member.equals(server))
-                .forEach(member -> peers.send(peers.peer(member, group), hearing));
-        if (followers.indexOf(server) == 0) {
-            standbyLinks.goRound(env.nanos());
-        }
-    }
-
     @Override
     public void receive(Link link, Frame frame) {
         Identity.Role role = link.peer().role();
@@ -234,7 +191,9 @@ public final class Member<R> implements Node, GroupContext<R> {
             answer(link, call);
         } else if (role == Identity.Role.SERVER && link.peerGroup() != Link.SUPERVISOR) {
             fromMember(peers.heard(link), link, frame);
-        } else if (role == Identity.Role.SERVER || role == Identity.Role.HOST) {
+        } else if (role == Identity.Role.SERVER) {
+            service.receive(link, frame);
+        } else if (role == Identity.Role.HOST && !tenure.gauge.takes(link, frame)) {
             service.receive(link, frame);
         }
     }
@@ -251,7 +210,7 @@ public final class Member<R> implements Node, GroupContext<R> {
                     log.receive(peer.server, logFrame);
                 }
             }
-            case GroupFrame.Hearing hearing -> succession.heard(peer.server, hearing, env.nanos());
+            case GroupFrame.Hearing hearing -> tenure.heard(peer.server, hearing);
             case GroupFrame.Briefing briefing -> {
                 if (peer.group == group) {
                     service.briefed(briefing.piece());
@@ -341,6 +300,11 @@ public final class Member<R> implements Node, GroupContext<R> {
         return log.status();
     }
 
+    /** As {@link ServerAnswer.MemberStatus#passedOver}. Only on this member's thread. */
+    public String passedOver() {
+        return tenure.passedOver();
+    }
+
     /** By name. Only on this member's thread. */
     public Map<String, Long> counters() {
         counters[Counter.LOG_ENTRIES.ordinal()] = batches.proposedEntries();
@@ -354,7 +318,7 @@ public final class Member<R> implements Node, GroupContext<R> {
 
     private ServerAnswer.MemberStatus status(@Nullable DepotStatus depot) {
         return new ServerAnswer.MemberStatus(
-                group, server, inOffice, log.status(), counters(), service.agents(), depot, service.rosterStatus());
+                group, server, inOffice, log.status(), counters(), service.agents(), depot, service.rosterStatus(), tenure.passedOver());
     }
 
     @Override
@@ -392,9 +356,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         if (inOffice) {
             batches.flush(log);
         }
-        if (handover != null) {
-            handover.flush();
-        }
+        tenure.flush();
         log.flush();
     }
 
@@ -573,7 +535,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     private void serve(boolean serves) {
         boolean served = leading;
         leading = serves;
-        handover = null;
+        tenure.officeChanged(serves, label());
         batches.abandon();
         if (serves) {
             positions.lead();

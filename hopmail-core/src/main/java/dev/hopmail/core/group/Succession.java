@@ -4,11 +4,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses when a leader hands over: away from a slow server, to a member that hears clearly more hosts, or else back to
- * the preferred one once that is well.
+ * Chooses when a leader hands over: to a member that outclasses it, to one that hears clearly more hosts, or else back to
+ * the preferred one once that is about as quick. See journal/slow-server.md.
  */
 final class Succession {
     static final long INTERVAL_NANOS = 200_000_000;
@@ -18,93 +19,129 @@ final class Succession {
 
     // A backlog may be there because this server leads too much, so it puts a return off only for so long.
     private static final int BEHIND_PATIENCE = 150;
+    private static final int SLOW_PATIENCE = 10;
+    // A slow interval outweighs this many quick ones, so a server that is slow on and off counts as slow.
+    private static final int SLOW_WEIGHT = 4;
     private static final long FIRST_REST_NANOS = 20_000_000_000L;
     private static final long LONGEST_REST_NANOS = 600_000_000_000L;
+    private static final long REPORT_LIFE_NANOS = 3 * INTERVAL_NANOS;
 
     /** An {@code urgent} change cannot wait for a {@link Handover}. */
     record Choice(String member, boolean urgent) {}
 
-    private record Report(int hosts, boolean well, long majorityNanos, long at) {}
+    private record Report(GroupFrame.Hearing hearing, long at) {}
 
     private final Map<String, Report> reports = new TreeMap<>();
     private @Nullable String candidate;
     private int streak;
-    private boolean slow;
-    private boolean delayed;
-    private long majorityNanos;
+    private int slowScore;
     private boolean hasLeft;
     private long leftAt;
     private long restNanos;
+    private String whyLeft = "";
 
     void heard(String member, GroupFrame.Hearing hearing, long now) {
-        reports.put(member, new Report(hearing.hosts(), hearing.well(), hearing.majorityNanos(), now));
+        reports.put(member, new Report(hearing, now));
     }
 
-    /** A member whose lines are {@code delayed}, even by load alone, would be no relief to another. */
-    void setLines(boolean slow, boolean delayed, long majorityNanos) {
-        this.majorityNanos = majorityNanos;
-        this.slow = slow;
-        this.delayed = delayed;
+    /** Why it gave the lead up, while it may not have it again, or else empty. */
+    String resting(long now) {
+        return hasLeft && now - leftAt < restNanos ? whyLeft : "";
     }
 
-    GroupFrame.Hearing hearing(int hosts, long now) {
-        return new GroupFrame.Hearing(hosts, !delayed && (!hasLeft || now - leftAt >= restNanos), majorityNanos);
-    }
-
-    /** While this member is slow: those that are well, hear about as many hosts, and would commit much sooner. When every line grows longer, some only just count as slow and others only just do not. */
-    List<String> relief(List<String> members, int ownHosts, long now) {
-        forgetOldReports(now);
-        return members.stream()
+    /** Called once an interval. Gives those that should lead in this member's place, once some have long been quicker. */
+    List<String> relief(List<String> members, Slowness own, int ownHosts, long now) {
+        reports.values().removeIf(report -> now - report.at() > REPORT_LIFE_NANOS);
+        List<String> better = members.stream()
                 .filter(member -> {
-                    Report report = reports.get(member);
-                    return slow
-                            && report != null
-                            && report.well()
-                            && 2 * report.majorityNanos() < majorityNanos
-                            && ownHosts <= withMargin(report.hosts());
+                    GroupFrame.Hearing other = hearingOf(member);
+                    return other != null
+                            && other.resting().isEmpty()
+                            && ownHosts <= withMargin(other.hosts())
+                            && own.outclassedBy(evenDisk(other.strict(), own));
                 })
                 .toList();
+        slowScore = Math.clamp(slowScore + (better.isEmpty() ? -1L : SLOW_WEIGHT), 0, SLOW_PATIENCE * SLOW_WEIGHT);
+        return slowScore == SLOW_PATIENCE * SLOW_WEIGHT ? better : List.of();
     }
 
-    /** A line may bear a follower's load and not a leader's, so each relapse doubles the time until the next try. */
-    void leftForSlowness(long now) {
+    private GroupFrame.@Nullable Hearing hearingOf(String member) {
+        Report report = reports.get(member);
+        return report == null ? null : report.hearing();
+    }
+
+    /** One quick disk among slow ones commits no sooner. A sync may have to wait for the one before it. */
+    private Slowness evenDisk(Slowness other, Slowness own) {
+        long[] disks = LongStream.concat(
+                        LongStream.of(own.diskNanos()),
+                        reports.values().stream()
+                                .mapToLong(report -> report.hearing().strict().diskNanos()))
+                .sorted()
+                .toArray();
+        return other.withDiskOfAtLeast(2 * disks[(disks.length - 1) / 2]);
+    }
+
+    /** Why that member, which {@link #relief} has just given, is better. */
+    String explain(Slowness own, String better) {
+        GroupFrame.Hearing other = hearingOf(better);
+        return other == null ? "" : own.explain(other.strict(), better);
+    }
+
+    /** A server may bear a follower's load and not a leader's, so each relapse doubles the time until the next try. */
+    void leftForSlowness(String why, long now) {
         boolean relapse = hasLeft && now - leftAt < restNanos + LONGEST_REST_NANOS;
         restNanos = relapse ? Math.clamp(2 * restNanos, FIRST_REST_NANOS, LONGEST_REST_NANOS) : 0;
         hasLeft = true;
         leftAt = now;
+        whyLeft = why;
+    }
+
+    /** What was true of a follower says little of a leader. */
+    void tookOffice() {
+        slowScore = 0;
+        streak = 0;
+    }
+
+    /** Why that member is too slow to be given the lead, or empty. */
+    String objectionTo(String member, Slowness own, String ownName) {
+        GroupFrame.Hearing other = hearingOf(member);
+        if (other == null) {
+            return "";
+        } else if (!other.lenient().aboutAsQuickAs(evenDisk(own, own))) {
+            return other.lenient().explain(own, ownName);
+        }
+        return other.resting().isEmpty() ? "" : "when it last led, " + other.resting();
     }
 
     private static int withMargin(int hosts) {
         return hosts + hosts / 4;
     }
 
-    private void forgetOldReports(long now) {
-        reports.values().removeIf(report -> now - report.at() > 3 * INTERVAL_NANOS);
-    }
-
-    /** Called once an interval while leading. Gives the member to hand over to, or null. */
+    /**
+     * Called once an interval while leading, after {@link #relief}. Gives the member to hand over to, or null.
+     *
+     * @param firstIsQuick whether there is no {@link #objectionTo} the first member
+     */
     @Nullable
-    Choice successor(List<String> members, int ownHosts, boolean behind, Predicate<String> caughtUp, long now) {
-        forgetOldReports(now);
+    Choice successor(
+            List<String> members, int ownHosts, boolean firstIsQuick, boolean behind, Predicate<String> caughtUp) {
         String best = null;
         int patience = behind ? BEHIND_PATIENCE : RETURN_PATIENCE;
         int most = withMargin(ownHosts);
         for (String member : members) {
-            Report report = reports.get(member);
-            if (report != null && report.hosts() > most) {
+            GroupFrame.Hearing other = hearingOf(member);
+            if (other != null && other.hosts() > most) {
                 best = member;
-                most = report.hosts();
+                most = other.hosts();
                 patience = DEAF_PATIENCE;
-            } else if (report != null
-                    && report.well()
-                    && report.hosts() >= ownHosts
-                    && member.equals(members.getFirst())) {
+            } else if (other != null && other.hosts() >= ownHosts && member.equals(members.getFirst())) {
                 best = member;
             }
         }
-        streak = best != null && best.equals(candidate) ? streak + 1 : 1;
-        candidate = best;
         boolean urgent = patience == DEAF_PATIENCE;
+        streak = best != null && best.equals(candidate) ? streak : 0;
+        streak = urgent || firstIsQuick ? Math.min(streak + 1, patience) : Math.max(0, streak - 2 * SLOW_WEIGHT);
+        candidate = best;
         if (best == null || streak < patience || !(urgent || caughtUp.test(best))) {
             return null;
         }

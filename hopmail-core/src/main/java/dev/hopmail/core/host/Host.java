@@ -3,6 +3,7 @@ package dev.hopmail.core.host;
 import dev.hopmail.api.Connector;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.cluster.HostProfile;
+import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
@@ -192,6 +193,8 @@ public final class Host implements Node {
             offer(link, welcome.term());
         } else if (frame instanceof DepotFrame fromLeader && link.equals(uplink)) {
             obey(fromLeader);
+        } else if (frame instanceof GroupFrame.Probe(long sentAt)) {
+            link.send(new GroupFrame.Echo(sentAt));
         } else {
             fleet.receive(link, frame);
         }

@@ -160,6 +160,16 @@ public final class Raft implements ReplicatedLog {
     }
 
     @Override
+    public long lastIndex() {
+        return replica().log.lastIndex();
+    }
+
+    @Override
+    public long syncedIndex() {
+        return replica().log.synced();
+    }
+
+    @Override
     public Landmark landmark() {
         return asLeader().landmark();
     }

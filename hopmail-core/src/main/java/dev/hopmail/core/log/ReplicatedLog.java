@@ -80,6 +80,11 @@ public interface ReplicatedLog {
     /** To use at once, since it is of this boot. */
     CommittedLog committed();
 
+    long lastIndex();
+
+    /** The last entry that is on this member's disk. */
+    long syncedIndex();
+
     /** The last entry applied. Only while the state machine has been told that it leads, as are the next six. */
     Landmark landmark();
 

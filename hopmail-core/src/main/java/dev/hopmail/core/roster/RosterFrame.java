@@ -44,6 +44,7 @@ public sealed interface RosterFrame extends Frame {
     @Tag(115)
     record Ping(long sentAt) implements RosterFrame, Control {}
 
+    /** {@code logBytes} is what the answering server's logs have lately taken in a second. */
     @Tag(116)
-    record Pong(long sentAt) implements RosterFrame, Control {}
+    record Pong(long sentAt, long logBytes) implements RosterFrame, Control {}
 }

@@ -21,6 +21,7 @@ final class RoundTrips {
     private long delayedSince;
     private boolean waiting;
     private long waitingSince;
+    private long fellowsBytes;
 
     void sent(long now) {
         if (!waiting) {
@@ -34,19 +35,34 @@ final class RoundTrips {
         delayed &= !recent.isEmpty();
     }
 
-    void answered(long sentAt, long now) {
-        long nanos = now - sentAt;
+    void answered(RosterFrame.Pong pong, long now) {
+        long nanos = now - pong.sentAt();
+        fellowsBytes = pong.logBytes();
         recent.add(new Sample(now, nanos));
         waiting = false;
         usualNanos = Math.min(usualNanos, nanos);
         delayedSince = delayed ? delayedSince : now;
-        delayed = nanos > 2 * usualNanos + MARGIN_NANOS;
+        delayed = muchLonger(nanos);
+    }
+
+    /** As {@link RosterFrame.Pong#logBytes}. */
+    long fellowsBytes() {
+        return fellowsBytes;
+    }
+
+    long bestNanos() {
+        return usualNanos;
     }
 
     /** The median of the last few answers. */
     OptionalLong latelyNanos() {
         long[] last = lastSorted(LATELY);
         return last.length == 0 ? OptionalLong.empty() : OptionalLong.of(last[last.length / 2]);
+    }
+
+    /** Whether a round trip is longer than ordinary load makes it on this line. */
+    boolean muchLonger(long nanos) {
+        return nanos > 2 * usualNanos + MARGIN_NANOS;
     }
 
     /** From the quickest of the last answers to their upper quartile. A queue varies, unlike a long line or one pause. */
@@ -68,7 +84,7 @@ final class RoundTrips {
     }
 
     /** Answers that a pause held up come all at once, and make no spell. */
-    boolean slow() {
+    private boolean slow() {
         return delayed && recent.getLast().at - delayedSince >= SPELL_NANOS;
     }
 

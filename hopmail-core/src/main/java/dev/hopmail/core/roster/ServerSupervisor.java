@@ -112,6 +112,7 @@ public final class ServerSupervisor implements Node {
         if (hasMap()) {
             adopt(topology);
         }
+        lines.start();
         beat();
         env.every(RosterLink.BEAT_NANOS, this::beat);
         env.every(GOSSIP_NANOS, this::gossip);
@@ -213,7 +214,7 @@ public final class ServerSupervisor implements Node {
         } else if (frame instanceof GroupFrame.Remember later) {
             seen.replace(link.peerGroup(), later.judgedSeal(), later.landmark());
         } else if (frame instanceof RosterFrame.Ping ping) {
-            link.send(new RosterFrame.Pong(ping.sentAt()));
+            lines.pinged(link, ping);
         } else if (frame instanceof RosterFrame.Pong pong) {
             lines.answered(link, pong);
         } else if (frame instanceof CallFrame.Return answer) {

@@ -64,17 +64,22 @@ class RaftTest {
     }
 
     @Test
-    void twoFollowersCommitWithoutTheLeadersDiskAndThenItStepsAside() {
+    void twoFollowersCommitWithoutTheLeadersDisk() {
         TestGroup group = TestGroup.running(1, 3);
         group.member(0).disk.syncDelay(10_000 * MILLI, 10_000 * MILLI);
         assertThat(group.commit()).isLessThan(10);
-        group.await("another leader", () -> group.member(1).leading);
     }
 
     @Test
     void leadershipDoesNotReturnToASlowDisk() {
         TestGroup group = TestGroup.running(1, 3);
+        group.member(0).act(log -> log.transferTo("s1"));
+        group.await("another leader", () -> group.member(1).leading);
         group.member(0).disk.syncDelay(700 * MILLI, 700 * MILLI);
+        for (int i = 0; i < 100; i++) {
+            group.commit();
+            group.run(10);
+        }
         for (int i = 0; i < 3_000; i++) {
             group.commit();
             group.leader().act(log -> log.transferTo("s0"));

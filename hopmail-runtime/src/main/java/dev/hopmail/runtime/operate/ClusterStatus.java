@@ -56,9 +56,10 @@ public record ClusterStatus(
      * @param leader empty if it has none
      * @param members each member's state
      * @param waitingFor why it cannot commit, or empty
+     * @param passedOver why its first member is too slow to lead it, or empty
      */
     public record Group(
-            int id, String name, String leader, Map<String, State> members, long agents, String waitingFor) {
+            int id, String name, String leader, Map<String, State> members, long agents, String waitingFor, String passedOver) {
         public boolean healthy() {
             return !leader.isEmpty() && members.values().stream().allMatch(State.OK::equals);
         }
@@ -238,7 +239,8 @@ public record ClusterStatus(
                     leader.server(),
                     members,
                     leader.agents(),
-                    leader.log().waitingFor());
+                    leader.log().waitingFor(),
+ leader.passedOver());
         }
         String disks = accounts.stream()
                 .filter(account -> account.log().diskFails())
@@ -253,7 +255,7 @@ public record ClusterStatus(
                 .filter(text -> !text.isEmpty())
                 .findFirst()
                 .orElse(accounts.isEmpty() ? "no member answers" : "electing a leader");
-        return new Group(group.id(), group.label(), "", members, 0, why);
+        return new Group(group.id(), group.label(), "", members, 0, why, "");
     }
 
     private static State state(MemberStatus member, @Nullable MemberStatus leader) {

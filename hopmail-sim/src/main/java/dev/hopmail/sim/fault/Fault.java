@@ -10,6 +10,7 @@ public enum Fault {
     ONE_WAY_PARTITION,
     LEADER_CUT_OFF,
     PAUSE,
+    STARVED_SERVER,
     HOST_CRASH,
     SERVER_CRASH,
     CLIENT_CRASH,

@@ -78,6 +78,7 @@ public final class Nemesis {
             case ONE_WAY_PARTITION -> () -> partition(false);
             case LEADER_CUT_OFF -> this::cutOffLeader;
             case PAUSE -> () -> onAnyProcess(process -> process.pause(repairs.outage()));
+            case STARVED_SERVER -> this::starveServer;
             case HOST_CRASH -> () -> crash(dice.pick(cluster.hosts()).machine());
             case SERVER_CRASH -> () -> crash(dice.pick(cluster.servers()).machine());
             case CLIENT_CRASH -> this::crashClient;
@@ -105,6 +106,13 @@ public final class Nemesis {
         SimProcess process = anyMachine().process();
         if (process != null) {
             action.accept(process);
+        }
+    }
+
+    private void starveServer() {
+        SimProcess process = dice.pick(cluster.servers()).machine().process();
+        if (process != null) {
+            repairs.later(process.starve(dice.oneOf(50, 70, 92) / 100.0));
         }
     }
 

@@ -58,6 +58,7 @@ public final class Network {
     private final List<Cut> cuts = new ArrayList<>();
     private final Set<SimLink> stalled = new LinkedHashSet<>();
     private final Map<SimMachine, Long> detours = new HashMap<>();
+    private final Map<String, Long> regionDetours = new HashMap<>();
     private final List<Tap> taps = new ArrayList<>();
     private final List<Hold> holds = new ArrayList<>();
     private final Map<String, SimMachine> servers = new HashMap<>();
@@ -101,6 +102,11 @@ public final class Network {
         world.trace(() -> machine.name() + " is " + nanos / World.MILLI + " ms further away");
         detours.merge(machine, nanos, Long::sum);
         return () -> detours.merge(machine, -nanos, Long::sum);
+    }
+
+    /** Adds a delay, each way, to all that a region exchanges with others. */
+    public void lengthen(String region, long nanos) {
+        regionDetours.merge(region, nanos, Long::sum);
     }
 
     public void tap(Tap tap) {
@@ -198,6 +204,9 @@ public final class Network {
         long base = from.region().equals(to.region()) ? nearNanos : farNanos;
         long late = dice.chance(weather.lateness) ? dice.anyScale(World.MILLI, weather.lateByNanos) : 0;
         long detour = from.equals(to) ? 0 : detours.getOrDefault(from, 0L) + detours.getOrDefault(to, 0L);
+        if (!from.region().equals(to.region())) {
+            detour += regionDetours.getOrDefault(from.region(), 0L) + regionDetours.getOrDefault(to.region(), 0L);
+        }
         return base + dice.between(0, base / 2) + late + detour;
     }
 

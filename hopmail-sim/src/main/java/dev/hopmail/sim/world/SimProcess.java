@@ -6,6 +6,7 @@ import dev.hopmail.core.node.Eras;
 import dev.hopmail.core.node.Identity;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** One life of a process, with its nodes. */
@@ -73,6 +74,22 @@ public final class SimProcess {
     public void pause(long nanos) {
         world.trace(() -> machine.name() + " pauses for " + nanos / World.MILLI + " ms");
         pausedUntil = Math.max(pausedUntil, world.now() + nanos);
+    }
+
+    /** Freezes it for that share of the time, about 50 ms at once, as a hypervisor may, until the returned action is run. */
+    public Runnable starve(double share) {
+        world.trace(() -> machine.name() + " is starved");
+        AtomicBoolean starved = new AtomicBoolean(true);
+        freezeWhile(starved, share);
+        return () -> starved.set(false);
+    }
+
+    private void freezeWhile(AtomicBoolean starved, double share) {
+        if (alive && starved.get()) {
+            long frozen = world.dice().between(25 * World.MILLI, 75 * World.MILLI);
+            pausedUntil = Math.max(pausedUntil, world.now() + frozen);
+            world.after((long) (frozen / share), () -> freezeWhile(starved, share));
+        }
     }
 
     /** Runs a task on some other thread of this process: late if it is paused, and never if it has ended. */

@@ -1,0 +1,54 @@
+package dev.hopmail.core.group;
+
+/**
+ * What would delay a group's commits if one member led it. Every judgement of a server compares two of these.
+ *
+ * @param lineNanos its round trip to a majority
+ * @param stallNanos how long work waits for its processor
+ * @param diskNanos how long a sync takes
+ * @param hostsNanos its round trip to the group's hosts
+ */
+public record Slowness(long lineNanos, long stallNanos, long diskNanos, long hostsNanos) {
+    // The gap between leaving and returning keeps a leader from swinging.
+    private static final long LEAVE_MARGIN_NANOS = 5_000_000;
+    private static final long RETURN_MARGIN_NANOS = 3_000_000;
+
+    boolean outclassedBy(Slowness other) {
+        return against(other) > 2 * other.totalNanos() + LEAVE_MARGIN_NANOS;
+    }
+
+    boolean aboutAsQuickAs(Slowness other) {
+        return against(other) <= other.totalNanos() * 3 / 2 + RETURN_MARGIN_NANOS;
+    }
+
+    /** A line is no handicap as far as the hosts would have to cross it to reach the other. */
+    private long against(Slowness other) {
+        return totalNanos() - Math.min(lineNanos, other.hostsNanos);
+    }
+
+    private long totalNanos() {
+        return lineNanos + stallNanos + diskNanos;
+    }
+
+    /** A commit waits for a majority's disks, whoever leads. */
+    Slowness withDiskOfAtLeast(long nanos) {
+        return new Slowness(lineNanos, stallNanos, Math.max(diskNanos, nanos), hostsNanos);
+    }
+
+    /** For people: the part in which it is furthest behind the other. */
+    String explain(Slowness other, String otherName) {
+        long line = lineNanos - other.lineNanos;
+        long stall = stallNanos - other.stallNanos;
+        long disk = diskNanos - other.diskNanos;
+        if (stall >= line && stall >= disk) {
+            return compare("work waits %d ms for its processor", stallNanos, other.stallNanos, otherName);
+        }
+        return disk >= line
+                ? compare("its disk takes %d ms to sync", diskNanos, other.diskNanos, otherName)
+                : compare("its line takes %d ms to a majority and back", lineNanos, other.lineNanos, otherName);
+    }
+
+    private static String compare(String format, long nanos, long otherNanos, String otherName) {
+        return format.formatted(nanos / 1_000_000) + ", against " + otherNanos / 1_000_000 + " ms on " + otherName;
+    }
+}

@@ -1,0 +1,91 @@
+package dev.hopmail.core.group;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.flow.Samples;
+import dev.hopmail.core.log.ReplicatedLog;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Link;
+
+/** Measures one member's {@link Slowness}, in ways that its own load does not lengthen. */
+final class SlownessGauge {
+    // A busy thread hears of a quick sync this late.
+    private static final int QUICK_TICKS = 2;
+    // An idle log cannot show that its disk has been mended.
+    private static final int FORGETTING_TICKS = 1_000;
+
+    private final GroupContext<?> context;
+    private final ReplicatedLog log;
+    private final Samples syncs = new Samples(3);
+    private final Samples hostTrips = new Samples(7);
+    private LineQuality lines = LineQuality.UNKNOWN;
+    /** The entry whose sync is being timed, or 0. */
+    private long awaited;
+
+    private int ticks;
+    private boolean probeDue;
+
+    SlownessGauge(GroupContext<?> context, ReplicatedLog log) {
+        this.context = context;
+        this.log = log;
+    }
+
+    void linesMeasured(LineQuality measured) {
+        lines = measured;
+        probeDue = true;
+    }
+
+    /** Syncs are timed in ticks, since a thread that is busy or stopped gets fewer, and so does not blame its disk. */
+    void tick() {
+        ticks++;
+        if (awaited != 0 && log.syncedIndex() >= Math.min(awaited, log.lastIndex())) {
+            syncs.add(waitedNanos());
+            awaited = 0;
+            ticks = 0;
+        }
+        if (awaited == 0 && log.syncedIndex() < log.lastIndex()) {
+            awaited = log.lastIndex();
+            ticks = 0;
+        } else if (awaited == 0 && ticks == FORGETTING_TICKS) {
+            syncs.clear();
+        }
+    }
+
+    private long waitedNanos() {
+        return awaited == 0 ? 0 : Math.max(0, ticks - QUICK_TICKS) * GroupContext.TICK_NANOS;
+    }
+
+    /** Sees each frame from a host, and takes the echoes. Whichever host speaks first after each beat is probed. */
+    boolean takes(Link link, Frame frame) {
+        if (frame instanceof GroupFrame.Echo(long sentAt)) {
+            hostTrips.add(Math.max(0, context.env().nanos() - sentAt));
+            return true;
+        } else if (probeDue) {
+            probeDue = false;
+            link.send(new GroupFrame.Probe(context.env().nanos()));
+        }
+        return false;
+    }
+
+    boolean congested(String member) {
+        return lines.congested().contains(member);
+    }
+
+    Slowness strict() {
+        return of(lines.strict());
+    }
+
+    Slowness lenient() {
+        return of(lines.lenient());
+    }
+
+    private Slowness of(LineQuality.Reading reading) {
+        // Until a host has answered, it may be at any distance.
+        boolean depot = context.group() != ClusterMap.ROSTER
+                && !context.topology().homes().contains(context.group());
+        return new Slowness(
+reading.majorityNanos(context.topology().members(context.group())),
+reading.stallNanos(),
+                Math.max(syncs.quantile(0.5), waitedNanos()),
+                depot && hostTrips.isEmpty() ? Long.MAX_VALUE : hostTrips.quantile(0.5));
+    }
+}

@@ -1,0 +1,135 @@
+package dev.hopmail.core.group;
+
+import dev.hopmail.core.cluster.Heirs;
+import dev.hopmail.core.log.ReplicatedLog;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out what {@link Succession} chooses. A follower says how quick it is, and a leader hands over. */
+final class Tenure {
+    private final GroupContext<?> context;
+    private final Service<?> service;
+    private final ReplicatedLog log;
+    private final Peers peers;
+    private final StandbyLinks standbyLinks;
+    private final Succession succession = new Succession();
+    final SlownessGauge gauge;
+    private @Nullable Handover handover;
+    /** Why it is handing over for being slow, or empty. */
+    private String leaving = "";
+
+    private boolean outclassed;
+
+    Tenure(GroupContext<?> context, Service<?> service, ReplicatedLog log, Peers peers, StandbyLinks standbyLinks) {
+        this.context = context;
+        this.service = service;
+        this.log = log;
+        this.peers = peers;
+        this.standbyLinks = standbyLinks;
+        this.gauge = new SlownessGauge(context, log);
+    }
+
+    void linesMeasured(LineQuality lines) {
+        gauge.linesMeasured(lines);
+        log.linesMeasured(outclassed, lines.congested());
+    }
+
+    void heard(String member, GroupFrame.Hearing hearing) {
+        succession.heard(member, hearing, context.env().nanos());
+    }
+
+    void tick() {
+        gauge.tick();
+        if (handover != null && !handover.tick()) {
+            handover = null;
+        }
+    }
+
+    void flush() {
+        if (handover != null) {
+            handover.flush();
+        }
+    }
+
+    void officeChanged(boolean leads, String label) {
+        if (leads) {
+            succession.tookOffice();
+        } else if (!leaving.isEmpty()) {
+            succession.leftForSlowness(leaving, context.env().nanos());
+            context.event("slow-server", label, context.server() + " gives up the lead, since " + leaving);
+        }
+        handover = null;
+        leaving = "";
+    }
+
+    /** Why this member leads in place of the group's first, if that is for being slow, or else empty. */
+    String passedOver() {
+        String first = members().getFirst();
+        String why = context.leading() ? succession.objectionTo(first, gauge.strict(), context.server()) : "";
+        return why.isEmpty() ? "" : first + " is slow: " + why;
+    }
+
+    private List<String> members() {
+        return context.topology().members(context.group());
+    }
+
+    /** Called once in each {@link Succession#INTERVAL_NANOS}. */
+    void review() {
+        Slowness own = gauge.lenient();
+        List<String> relief = succession.relief(
+                members(), own, service.hostsHeard(), context.env().nanos());
+        outclassed = !relief.isEmpty();
+        String leader = log.leader();
+        if (context.leading()) {
+            if (handover == null && !(outclassed && leave(relief, own))) {
+                leaving = "";
+            }
+            if (context.leading()) {
+                handBack();
+            }
+        } else if (leader != null) {
+            standBy(leader);
+        }
+    }
+
+    /** By a handover, unless that has been tried or would wait for a full line. False if nobody could take over. */
+    private boolean leave(List<String> relief, Slowness own) {
+        String heir = Heirs.of(context.topology().map(), context.group(), context.server()).stream()
+                .filter(relief::contains)
+                .findFirst()
+                .orElseThrow();
+        boolean tried = !leaving.isEmpty();
+        leaving = succession.explain(own, heir);
+        if (tried || gauge.congested(heir)) {
+            return log.stepDownFor(relief);
+        }
+        handover = Handover.hurried(service, log, peers, peers.peer(heir, context.group()));
+        return true;
+    }
+
+    private void handBack() {
+        Succession.Choice choice = succession.successor(
+                members(), service.hostsHeard(), passedOver().isEmpty(), service.behind(), log::couldTransferTo);
+        if (choice != null && choice.urgent()) {
+            log.transferTo(choice.member());
+        } else if (choice != null && handover == null) {
+            handover = Handover.planned(service, log, peers, peers.peer(choice.member(), context.group()));
+        }
+    }
+
+    /** Reports to the other followers too, so that an election need not wait for a handshake. */
+    private void standBy(String leader) {
+        long now = context.env().nanos();
+        List<String> followers =
+                members().stream().filter(member -> !member.equals(leader)).toList();
+        GroupFrame.Hearing hearing =
+                new GroupFrame.Hearing(service.hostsHeard(), succession.resting(now), gauge.lenient(), gauge.strict());
+        Stream.concat(Stream.of(leader), followers.stream())
+                .filter(member -> !member.equals(context.server()))
+                .forEach(member -> peers.send(peers.peer(member, context.group()), hearing));
+        if (followers.indexOf(context.server()) == 0) {
+            standbyLinks.goRound(now);
+        }
+    }
+}
