@@ -68,7 +68,7 @@ final class LineMonitor {
         Map<String, Long> unloaded = new HashMap<>();
         fellows.forEach((name, trips) -> trips.latelyNanos().ifPresent(nanos -> {
             roundTrips.put(name, nanos);
-            unloaded.put(name, trips.muchLonger(nanos) && !surge.excuses() ? nanos : trips.bestNanos());
+            unloaded.put(name, trips.muchLonger(nanos) && !surge.excuses() ? nanos : trips.usualNanos());
         }));
         members.linesMeasured(new LineQuality(
                 fellows.entrySet().stream()
@@ -80,7 +80,7 @@ new LineQuality.Reading(roundTrips, lateness.quantile(0.9)),
                 gathering.review(fellows.values(), surge.bytesPerSecond())));
         peers.tick(peers::closed);
         fellows.forEach((name, trips) -> {
-            trips.sent(now);
+            trips.sent(now, surge.excuses());
             peers.send(peers.peer(name, Link.SUPERVISOR), new RosterFrame.Ping(now));
         });
     }

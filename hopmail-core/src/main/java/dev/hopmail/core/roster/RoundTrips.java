@@ -23,13 +23,17 @@ final class RoundTrips {
     private long waitingSince;
     private long fellowsBytes;
 
-    void sent(long now) {
+    /** The line's own delay is the least of the last few seconds, but does not rise while load is {@code filling} it. */
+    void sent(long now, boolean filling) {
         if (!waiting) {
             waiting = true;
             waitingSince = now;
         }
         while (!recent.isEmpty() && now - recent.element().at > MEMORY_NANOS) {
             recent.remove();
+        }
+        if (!filling) {
+            usualNanos = recent.stream().mapToLong(Sample::nanos).min().orElse(usualNanos);
         }
         // Silence is for elections to judge.
         delayed &= !recent.isEmpty();
@@ -50,7 +54,7 @@ final class RoundTrips {
         return fellowsBytes;
     }
 
-    long bestNanos() {
+    long usualNanos() {
         return usualNanos;
     }
 
