@@ -81,7 +81,9 @@ public final class StatusCommand extends OperatorCommand {
     private void groups(ClusterStatus status) {
         list(
                 status.groups(),
-                group -> !group.healthy() || group.stalled() || !group.passedOver().isEmpty(),
+                group -> !group.healthy()
+                        || group.stalled()
+                        || !group.passedOver().isEmpty(),
                 "groups",
                 new Table("GROUP", "LEADER", "MEMBERS", "AGENTS", "STATE"),
                 group -> new Object[] {

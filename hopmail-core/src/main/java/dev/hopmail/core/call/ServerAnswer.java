@@ -50,7 +50,7 @@ public sealed interface ServerAnswer extends Answer {
             long agents,
             @Nullable DepotStatus depot,
             @Nullable RosterStatus roster,
- String passedOver)
+            String passedOver)
             implements ServerAnswer {
         public MemberStatus(
                 int group,

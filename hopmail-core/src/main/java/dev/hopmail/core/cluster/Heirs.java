@@ -20,7 +20,9 @@ public final class Heirs {
             if (each.id() == group) {
                 return ranked(each, server, led);
             } else if (each.members().getFirst().equals(server)) {
-                ranked(each, server, led).stream().limit(1).forEach(heir -> led.merge(heir, weight(each), Integer::sum));
+                ranked(each, server, led).stream()
+                        .limit(1)
+                        .forEach(heir -> led.merge(heir, weight(each), Integer::sum));
             }
         }
         return List.of();

@@ -318,7 +318,15 @@ public final class Member<R> implements Node, GroupContext<R> {
 
     private ServerAnswer.MemberStatus status(@Nullable DepotStatus depot) {
         return new ServerAnswer.MemberStatus(
-                group, server, inOffice, log.status(), counters(), service.agents(), depot, service.rosterStatus(), tenure.passedOver());
+                group,
+                server,
+                inOffice,
+                log.status(),
+                counters(),
+                service.agents(),
+                depot,
+                service.rosterStatus(),
+                tenure.passedOver());
     }
 
     @Override

@@ -83,8 +83,8 @@ final class SlownessGauge {
         boolean depot = context.group() != ClusterMap.ROSTER
                 && !context.topology().homes().contains(context.group());
         return new Slowness(
-reading.majorityNanos(context.topology().members(context.group())),
-reading.stallNanos(),
+                reading.majorityNanos(context.topology().members(context.group())),
+                reading.stallNanos(),
                 Math.max(syncs.quantile(0.5), waitedNanos()),
                 depot && hostTrips.isEmpty() ? Long.MAX_VALUE : hostTrips.quantile(0.5));
     }

@@ -75,8 +75,8 @@ final class LineMonitor {
                         .filter(fellow -> fellow.getValue().congested(now))
                         .map(Map.Entry::getKey)
                         .collect(Collectors.toUnmodifiableSet()),
-new LineQuality.Reading(unloaded, lateness.quantile(0.75)),
-new LineQuality.Reading(roundTrips, lateness.quantile(0.9)),
+                new LineQuality.Reading(unloaded, lateness.quantile(0.75)),
+                new LineQuality.Reading(roundTrips, lateness.quantile(0.9)),
                 gathering.review(fellows.values(), surge.bytesPerSecond())));
         peers.tick(peers::closed);
         fellows.forEach((name, trips) -> {

@@ -3,6 +3,7 @@ package dev.hopmail.core.roster;
 import java.util.ArrayDeque;
 import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** The times of one server's pings to another, and what they say about the line. */
 final class RoundTrips {
@@ -17,13 +18,14 @@ final class RoundTrips {
 
     private final ArrayDeque<Sample> recent = new ArrayDeque<>();
     private long usualNanos = Long.MAX_VALUE / 4;
+    private @Nullable Long usualSince;
     private boolean delayed;
     private long delayedSince;
     private boolean waiting;
     private long waitingSince;
     private long fellowsBytes;
 
-    /** The line's own delay is the least of the last few seconds, but does not rise while load is {@code filling} it. */
+    /** The line's own delay is the least of the last few seconds, or of a spell of delay, unless load is {@code filling} it. */
     void sent(long now, boolean filling) {
         if (!waiting) {
             waiting = true;
@@ -32,11 +34,18 @@ final class RoundTrips {
         while (!recent.isEmpty() && now - recent.element().at > MEMORY_NANOS) {
             recent.remove();
         }
-        if (!filling) {
-            usualNanos = recent.stream().mapToLong(Sample::nanos).min().orElse(usualNanos);
-        }
         // Silence is for elections to judge.
         delayed &= !recent.isEmpty();
+        if (!filling) {
+            if (slow()) {
+                usualSince = delayedSince;
+            }
+            usualNanos = recent.stream()
+                    .filter(sample -> usualSince == null || sample.at - usualSince >= 0)
+                    .mapToLong(Sample::nanos)
+                    .min()
+                    .orElse(usualNanos);
+        }
     }
 
     void answered(RosterFrame.Pong pong, long now) {

@@ -64,8 +64,10 @@ final class Surge {
             excusedBeats = Math.max(excusedBeats, ONSET);
         }
         peakBytes = Math.max(excusedBeats == 0 ? 0 : peakBytes, appendedInWindow(0));
-        outdone = 2 * lines.stream()
-                                .filter(line -> line.fellowsBytes() * WINDOW_SECONDS > peakBytes * 3 / 2 + LARGE_RISE_BYTES)
+        outdone = 2
+                        * lines.stream()
+                                .filter(line ->
+                                        line.fellowsBytes() * WINDOW_SECONDS > peakBytes * 3 / 2 + LARGE_RISE_BYTES)
                                 .count()
                 > lines.size();
     }

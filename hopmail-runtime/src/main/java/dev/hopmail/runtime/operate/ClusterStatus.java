@@ -59,7 +59,13 @@ public record ClusterStatus(
      * @param passedOver why its first member is too slow to lead it, or empty
      */
     public record Group(
-            int id, String name, String leader, Map<String, State> members, long agents, String waitingFor, String passedOver) {
+            int id,
+            String name,
+            String leader,
+            Map<String, State> members,
+            long agents,
+            String waitingFor,
+            String passedOver) {
         public boolean healthy() {
             return !leader.isEmpty() && members.values().stream().allMatch(State.OK::equals);
         }
@@ -240,7 +246,7 @@ public record ClusterStatus(
                     members,
                     leader.agents(),
                     leader.log().waitingFor(),
- leader.passedOver());
+                    leader.passedOver());
         }
         String disks = accounts.stream()
                 .filter(account -> account.log().diskFails())

@@ -69,8 +69,11 @@ class StarvedServerTest {
         assertThat(terms()).isEqualTo(terms);
         assertThat(fleet.traffic.p99(all, 0, 40)).isLessThan(30);
         assertThat(preferring(starved))
-                .allSatisfy(group -> assertThat(
-                                fleet.cluster.leader(group).orElseThrow().member().passedOver())
+                .allSatisfy(group -> assertThat(fleet.cluster
+                                .leader(group)
+                                .orElseThrow()
+                                .member()
+                                .passedOver())
                         .startsWith(starved.machine().name() + " is slow: work waits"));
 
         mend.run();
@@ -115,9 +118,10 @@ class StarvedServerTest {
         starve(server(0), 0.9);
         fleet.runTo(5);
         List<Integer> depots = fleet.cluster.founding().depots();
-        assertThat(Stream.of(0, 1, 2).map(index -> ledBy(server(index)).stream()
-                        .filter(depots::contains)
-                        .count()))
+        assertThat(Stream.of(0, 1, 2)
+                        .map(index -> ledBy(server(index)).stream()
+                                .filter(depots::contains)
+                                .count()))
                 .containsExactly(0L, 6L, 6L);
     }
 
