@@ -37,5 +37,7 @@ The mechanism of these is gone. Each keeps its classes and its check, and now ha
 `memoized-getter-is-dropped`, `transient-field-changes-a-repeat` and `transient-sum-is-sent`. `copied-prefixed-secret-is-stored` checks both the refusal and the
 annotation. `TransientGetterTest` has all 30 forms of getter refused without one, sent with one and left out with the other.
 
+`ReceiptScenariosTest` called a repeat with a tab before a colon other content. By rule 4 it is a duplicate, and another value is still refused.
+
 `set-keyed-by-id-is-called-reuse` and `set-keyed-by-int-is-called-reuse` wanted `DUPLICATE` for a `HashSet` that is repeated across an upgrade from 0.3.0. Sorting
 gives that up, so they are looser: they accept `UNKNOWN`, and now also check that it was applied once.

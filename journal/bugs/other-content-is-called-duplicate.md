@@ -8,6 +8,6 @@
 
 **Fix.** Format 4 keeps the inverse of the digest, so only an earlier release's slot can match that spelling. Only a tab between a name and its colon is dropped.
 
-**Test.** `ReceiptScenariosTest.contentThatTheLastReleaseWouldHaveSpeltAlikeIsNoRepeat`, and `SlotDigestTest`.
+**Test.** `ReceiptScenariosTest.contentThatTheLastReleaseWouldHaveSpeltAlikeIsNoRepeat`, and `DigestsTest`.
 
 **Cost.** A rule of format 4.

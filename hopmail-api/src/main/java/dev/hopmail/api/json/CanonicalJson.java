@@ -41,10 +41,14 @@ public final class CanonicalJson extends ByteArrayOutputStream {
         return text.toByteArray();
     }
 
-    /** The canonical form of one JSON value. Other bytes, which a user may give as a payload, are their own. */
+    /** The canonical form of one JSON object or array. Other bytes may be a user's own frame, in which a space is data. */
     public static byte[] orAsItIs(byte[] json) {
+        if (json.length == 0 || (json[0] != '{' && json[0] != '[')) {
+            return json;
+        }
         try (JsonParser in = JsonMapper.shared().createParser(json)) {
-            byte[] canonical = in.nextToken() == null ? json : read(in);
+            in.nextToken();
+            byte[] canonical = read(in);
             return in.nextToken() == null ? canonical : json;
         } catch (JacksonException | TooLargeException _) {
             return json;

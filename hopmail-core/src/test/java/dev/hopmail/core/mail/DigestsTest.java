@@ -32,6 +32,8 @@ class DigestsTest {
     @Test
     void bytesThatAreNotOneJsonValueAreAllContent() {
         assertThat(Digests.of(payload("", "{ }"))).isNotEqualTo(Digests.of(payload("", "{}")));
+        assertThat(Digests.of(payload("Frame", "1\t"))).isNotEqualTo(Digests.of(payload("Frame", "1")));
+        assertThat(Digests.of(payload("Frame", "[1] 2"))).isNotEqualTo(Digests.of(payload("Frame", "[1] 3")));
         assertThat(Digests.of(payload("Frame", "1 2"))).isNotEqualTo(Digests.of(payload("Frame", "1 3")));
         assertThat(Digests.of(payload("Frame", "{a"))).isNotEqualTo(Digests.of(payload("Frame", "{b")));
     }

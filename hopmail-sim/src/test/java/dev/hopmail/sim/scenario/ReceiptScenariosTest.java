@@ -44,7 +44,10 @@ class ReceiptScenariosTest {
         assertThat(post.apply("List", "[{\"live\":true}]")).isEqualTo(Receipt.Status.SAVED);
         assertThat(post.apply("List", "[{\"live\":true}]")).isEqualTo(Receipt.Status.DUPLICATE);
         assertThat(post.apply("List<Open>", "[{\"live\":true}]")).isEqualTo(Receipt.Status.REFUSED);
-        assertThat(post.apply("List", "[{\"live\"\t:true}]")).isEqualTo(Receipt.Status.REFUSED);
+        assertThat(post.apply("List", "[{\"live\"\t:false}]")).isEqualTo(Receipt.Status.REFUSED);
+        assertThat(post.apply("List", "[{\"live\"\t:true}]"))
+                .as("spacing is no content")
+                .isEqualTo(Receipt.Status.DUPLICATE);
     }
 
     private Lane open() {
