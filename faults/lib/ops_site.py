@@ -168,18 +168,30 @@ class Site:
             shutil.rmtree(self.data(name), ignore_errors=True)
             subprocess.run(["cp", "-a", "--sparse=always", self.trial.folder / f"{label}-{name}", self.data(name)], check=True)
 
-    def say_restored(self):
-        """The operator's step after a restore, which must succeed."""
-        done = self.try_restored()
+    def backup(self, label="backup"):
+        self.trial.cli("backup", self.trial.folder / label, timeout=300)
+
+    def copies(self, label="copy"):
+        """Gathers what `copy` made in one folder, and gives that folder's label for `restore_backup`."""
+        (self.trial.folder / label).mkdir(exist_ok=True)
+        for folder in self.trial.folder.glob(f"{label}-server-*"):
+            folder.rename(self.trial.folder / label / folder.name)
+        return label
+
+    def restore_backup(self, label="backup", *flags):
+        """Runs `hopmail restore` on the running servers, which must succeed. With no label it names no folder."""
+        done = self.try_restore(label, *flags)
         if done.returncode:
-            raise Wrong(f"hopmail restored exited with {done.returncode}: {(done.stdout + done.stderr).strip()}")
+            raise Wrong(f"hopmail restore exited with {done.returncode}: {(done.stdout + done.stderr).strip()}")
+        self.await_door()
         return done
 
-    def try_restored(self):
+    def try_restore(self, label="backup", *flags):
         """The same, for a caller that judges a refusal itself."""
         self.await_door()  # A command gives up soon if no server listens yet.
-        done = self.trial.cli("restored", "--timeout", "60s", check=False)
-        print(f"hopmail restored exited with {done.returncode}: {(done.stdout + done.stderr).strip()}", flush=True)
+        source = [self.trial.folder / label] if label else []
+        done = self.trial.cli("restore", *source, *flags, check=False, timeout=300)
+        print(f"hopmail restore exited with {done.returncode}: {(done.stdout + done.stderr).strip()}", flush=True)
         return done
 
     def note(self, agent, text):

@@ -21,7 +21,7 @@ import dev.hopmail.cli.cluster.HostsCommand;
 import dev.hopmail.cli.cluster.InitCommand;
 import dev.hopmail.cli.cluster.JoinCommand;
 import dev.hopmail.cli.cluster.LocksCommand;
-import dev.hopmail.cli.cluster.RestoredCommand;
+import dev.hopmail.cli.cluster.RestoreCommand;
 import dev.hopmail.cli.cluster.ServerCommand;
 import dev.hopmail.cli.cluster.ServersCommand;
 import dev.hopmail.cli.cluster.StartCommand;
@@ -89,7 +89,7 @@ public final class Main {
             JoinCommand.class,
             TrustDiskCommand.class,
             BackupCommand.class,
-            RestoredCommand.class,
+            RestoreCommand.class,
             PrepareCommand.class,
             SimCommand.class,
             BenchCommand.class,

@@ -45,7 +45,11 @@ public final class Hopmail {
      */
     public static ClientNode connect(List<String> seeds, Path credentials, Duration timeout) {
         Addresses.checkSeeds(seeds);
-        Network network = new Network(Credentials.load(credentials));
+        return connect(new Network(Credentials.load(credentials)), seeds, timeout);
+    }
+
+    /** The same, on a network that has not been used yet. */
+    public static ClientNode connect(Network network, List<String> seeds, Duration timeout) {
         CompletableFuture<Void> answered = new CompletableFuture<>();
         Map<String, String> causes = new TreeMap<>();
         network.onDialFailure((address, cause) -> {

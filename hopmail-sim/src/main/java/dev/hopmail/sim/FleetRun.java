@@ -76,7 +76,6 @@ public final class FleetRun {
         SimCluster cluster =
                 new SimCluster(world, shape, new Software(Map.of(Worker.TYPE, _ -> new Worker(stage)), _ -> Map.of()));
         cluster.observe(ledger);
-        cluster.observe(ledger.effectsOnce());
         cluster.start();
         Crowd crowd = new Crowd(stage, cluster.connect(cluster.addClientMachine(), Duration.ofMinutes(1)), agents);
         crowd.start();

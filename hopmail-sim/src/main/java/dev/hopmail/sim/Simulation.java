@@ -10,6 +10,7 @@ import dev.hopmail.sim.fault.HostDiskTrouble;
 import dev.hopmail.sim.fault.Nemesis;
 import dev.hopmail.sim.load.Backups;
 import dev.hopmail.sim.load.Devices;
+import dev.hopmail.sim.load.Disaster;
 import dev.hopmail.sim.load.Extras;
 import dev.hopmail.sim.load.Load;
 import dev.hopmail.sim.load.Stage;
@@ -51,11 +52,10 @@ public final class Simulation {
                 world, plan.shape(), new Software(Map.of(Worker.TYPE, _ -> new Worker(stage)), devices::connectors));
         devices.serve(cluster);
         cluster.observe(ledger);
-        cluster.observe(ledger.effectsOnce());
         new NoFalseAlarm(cluster).start();
         Nemesis nemesis = new Nemesis(cluster, plan.faults());
         Load load = new Load(stage, cluster);
-        Backups backups = new Backups(stage, cluster, seed);
+        Disaster disaster = new Disaster(stage, cluster, load, nemesis, seed);
 
         cluster.network().fragments(plan.fragmentBytes());
         if (plan.bitsPerSecond() > 0) {
@@ -67,10 +67,12 @@ public final class Simulation {
         }
         cluster.start();
         load.start();
-        backups.start();
         nemesis.start(plan.faultGapNanos());
         HostDiskTrouble hostDisks = new HostDiskTrouble(cluster);
         hostDisks.start(4 * plan.faultGapNanos());
+        disaster.strike();
+        Backups backups = new Backups(stage, cluster, seed);
+        backups.start();
         world.runFor(plan.stormNanos());
 
         // Load goes on for a while after healing, so that recovery is raced too.

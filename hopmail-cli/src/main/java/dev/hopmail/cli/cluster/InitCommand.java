@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,11 +42,17 @@ public final class InitCommand implements Callable<Integer> {
     @Option(names = "--dry-run", description = "Print the plan and write nothing.")
     private boolean dryRun;
 
+    @Option(
+            names = "--like",
+            paramLabel = "FOLDER",
+            description =
+                    "The folder of a cluster that exists. Make new servers for it, which wait for \"hopmail restore\".")
+    private @Nullable Path like;
+
     @Override
     public Integer call() throws IOException {
-        ClusterFile planned = MachinesFile.plan(machines, BuiltInTypes.offered());
-        // From the clock, so that a device's gateway which knew an earlier cluster does not take this one for stale.
-        ClusterFile file = planned.with(planned.map().inEra(System.currentTimeMillis(), List.of()));
+        ClusterFolder old = like == null ? null : ClusterFolder.open(like);
+        ClusterFile file = old == null ? planAnew() : MachinesFile.like(machines, old.read(), old.nextServerNumber());
         List<String> apiNames = MachinesFile.apiNames(machines);
         Connectors.open(file.connectors());
         ClusterMap map = file.map();
@@ -56,6 +63,9 @@ public final class InitCommand implements Callable<Integer> {
         if (!dryRun) {
             output.progress("Issuing credentials for " + map.servers().size() + " servers and "
                     + map.hosts().size() + " hosts");
+            if (old != null) {
+                folder.folder().takeAuthorityOf(old);
+            }
             ClusterFolder here = ClusterFolder.begin(folder.folder().path(), map, apiNames);
             output.progress("Writing each machine's folder");
             map.namesByMachine().entrySet().parallelStream().forEach(machine -> {
@@ -74,6 +84,12 @@ public final class InitCommand implements Callable<Integer> {
         }
         output.print(map, () -> describe(map, kits));
         return 0;
+    }
+
+    private ClusterFile planAnew() throws IOException {
+        ClusterFile planned = MachinesFile.plan(machines, BuiltInTypes.offered());
+        // From the clock, so that a device's gateway which knew an earlier cluster does not take this one for stale.
+        return planned.with(planned.map().inEra(System.currentTimeMillis(), List.of()));
     }
 
     private void describe(ClusterMap map, Path kits) {
@@ -104,6 +120,10 @@ public final class InitCommand implements Callable<Integer> {
         if (!dryRun) {
             output.line("Copy " + kits.resolve("NAME")
                     + " to each machine, and there run: hopmail start --dir THAT_FOLDER");
+            if (like != null) {
+                output.line("The servers serve nothing until you run: hopmail restore BACKUP --dir "
+                        + folder.folder().path());
+            }
             output.line("Keep " + folder.folder().path() + " safe. Its authority can admit anyone.");
         }
     }

@@ -165,55 +165,24 @@ class ProcessesTest {
         }
     }
 
-    /** The steps of "Backing up and restoring" in docs/operations.md. */
+    /** The steps of "Restoring" in docs/backup.md. */
     @Test
     void aBackupIsRestoredAsTheManualSays() throws Exception {
         ClusterMap map = plan(Layout.DEFAULT);
         try (LocalCluster cluster = launch(map).testing().build()) {
             Path folder = cluster.folder().path();
-            Path data = folder.resolve("data");
-            List<String> servers =
-                    map.servers().stream().map(ClusterMap.Server::name).toList();
+            String backup = temp.resolve("backup").toString();
             cluster.start();
             Run.in(folder, "spawn", "copied", "Tally", "--timeout", "2m").succeeded();
-
-            servers.forEach(server -> cluster.process(server).kill());
-            for (String server : servers) {
-                copy(data.resolve(server), temp.resolve(server));
-            }
-            startAll(cluster, servers);
+            Run.in(folder, "backup", backup).succeeded();
             Run.in(folder, "spawn", "lost", "Tally", "--timeout", "2m").succeeded();
 
-            servers.forEach(server -> cluster.process(server).kill());
-            for (String server : servers) {
-                PrivateFiles.deleteTree(data.resolve(server));
-                copy(temp.resolve(server), data.resolve(server));
-                Files.createFile(data.resolve(server).resolve("copied"));
-            }
-            startAll(cluster, servers);
-            while (!Run.in(folder, "status").out().contains("hopmail restored")) {
-                Thread.sleep(100);
-            }
-            Run.in(folder, "restored", "--timeout", "2m").succeeded();
-            while (Run.in(folder, "status").status() != 0) {
-                Thread.sleep(100);
-            }
+            assertThat(Run.in(folder, "restore", backup, "--timeout", "2m").succeeded())
+                    .contains("Restored 1 agents");
 
             assertThat(Run.in(folder, "agents").succeeded()).contains("copied").doesNotContain("lost");
             Run.in(folder, "spawn", "lost", "Tally", "--timeout", "2m").succeeded();
         }
-    }
-
-    private static void startAll(LocalCluster cluster, List<String> servers) {
-        servers.forEach(server -> cluster.process(server).start());
-        servers.forEach(server -> cluster.process(server).ready().join());
-    }
-
-    private static void copy(Path from, Path to) throws Exception {
-        assertThat(new ProcessBuilder("cp", "-a", from.toString(), to.toString())
-                        .start()
-                        .waitFor())
-                .isZero();
     }
 
     @Test

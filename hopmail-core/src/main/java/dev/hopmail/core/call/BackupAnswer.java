@@ -25,4 +25,14 @@ public sealed interface BackupAnswer extends Answer {
     /** The member no longer has what was asked for. */
     @Tag(104)
     record Gone() implements BackupAnswer {}
+
+    /**
+     * A frozen member's log.
+     *
+     * @param freeze the same for as long as it stays frozen
+     * @param whole false if it knows that it has lost something
+     */
+    @Tag(109)
+    record Frozen(long freeze, LogPosition snapshot, LogPosition end, List<String> voters, boolean whole)
+            implements BackupAnswer {}
 }

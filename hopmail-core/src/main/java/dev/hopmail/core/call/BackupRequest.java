@@ -26,4 +26,11 @@ public sealed interface BackupRequest extends Request {
     /** Of any member. Answered with {@link BackupAnswer.Entries} or {@link BackupAnswer.Gone}. */
     @Tag(103)
     record ReadLog(LogPosition after) implements BackupRequest {}
+
+    /**
+     * Of any member, for a salvage: it serves nothing until this link ends, which may read its whole log. Answered with
+     * {@link BackupAnswer.Frozen}.
+     */
+    @Tag(109)
+    record Freeze() implements BackupRequest {}
 }

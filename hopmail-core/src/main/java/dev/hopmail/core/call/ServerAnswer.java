@@ -5,7 +5,6 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.codec.Tag;
-import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.core.node.Identity;
 import java.util.List;
@@ -83,29 +82,4 @@ public sealed interface ServerAnswer extends Answer {
 
     @Tag(8)
     record Events(List<Event> events) implements ServerAnswer {}
-
-    /**
-     * Where a group stands after a restore.
-     *
-     * @param heldSince in microseconds, or 0 if it is not held
-     * @param heldAfter where its log ended before that
-     * @param stamp that of its last restore, or 0
-     * @param micros its leader's clock
-     * @param loggedMap the newest version of the map that its log records
-     * @param heardMap the version of its leader's map
-     */
-    @Tag(30)
-    record Standing(
-            long heldSince,
-            LogPosition heldAfter,
-            long stamp,
-            long micros,
-            long loggedMap,
-            long heardMap,
-            Holdings holdings)
-            implements ServerAnswer {
-        public boolean held() {
-            return heldSince > 0;
-        }
-    }
 }

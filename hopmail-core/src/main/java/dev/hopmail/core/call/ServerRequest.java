@@ -67,31 +67,6 @@ public sealed interface ServerRequest extends Request {
     @Tag(7)
     record GetEvents() implements ServerRequest {}
 
-    /** Of a group's leader, even one that is held. Answered with {@link ServerAnswer.Standing}. */
-    @Tag(30)
-    record GetStanding() implements ServerRequest {
-        @Override
-        public Identity.Role needs() {
-            return Identity.Role.ADMIN;
-        }
-    }
-
-    /**
-     * Of a group's leader: ends its hold. Only a leader that is not held answers {@code Done}.
-     *
-     * @param heldSince the hold that is meant
-     * @param stamp in microseconds, and above every number that the lost future can have used; 0 if nothing was lost
-     * @param quietMicros how long commands count as repeats that old work may have set off
-     * @param mapVersion the leader waits until it has that map
-     */
-    @Tag(31)
-    record Resume(long heldSince, long stamp, long quietMicros, long mapVersion) implements ServerRequest {
-        @Override
-        public Identity.Role needs() {
-            return Identity.Role.ADMIN;
-        }
-    }
-
     /** Of the leader that answered with {@link AgentAnswer.LargeState}. */
     @Tag(15)
     record ReadPage(long copy, int index) implements ServerRequest {}

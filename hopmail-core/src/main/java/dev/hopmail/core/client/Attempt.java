@@ -4,6 +4,7 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.Request;
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Identity;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,9 @@ final class Attempt {
     record AnySteward() implements Target {}
 
     record OneMember(String server, int group) implements Target {}
+
+    /** The same, for a server that the map may not have. */
+    record AtAddress(ClusterMap.Server server, int group) implements Target {}
 
     record Leader(int group) implements Target {}
 

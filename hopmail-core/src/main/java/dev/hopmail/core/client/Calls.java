@@ -247,6 +247,7 @@ final class Calls {
         return switch (target) {
             case Attempt.AnySteward _ -> lines.steward();
             case Attempt.OneMember one -> lines.member(one.server(), one.group());
+            case Attempt.AtAddress at -> lines.member(at.server(), at.group());
             case Attempt.Leader leader -> lines.leader(leader.group());
             case Attempt.HomeOf of -> home(of.agent());
             case Attempt.Near near -> home(near.agent());

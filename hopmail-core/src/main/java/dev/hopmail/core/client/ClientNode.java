@@ -269,6 +269,11 @@ public final class ClientNode implements Node, Client {
         return submit(() -> calls.start(calls.to(new Attempt.OneMember(server, group), request)));
     }
 
+    /** As {@link #callMember}, whatever map it has. */
+    public CompletableFuture<Answer> callServer(ClusterMap.Server server, int group, Request request) {
+        return submit(() -> calls.start(calls.to(new Attempt.AtAddress(server, group), request)));
+    }
+
     /** The status of every member that answers soon. */
     public CompletableFuture<List<ServerAnswer.MemberStatus>> status() {
         return topology().thenCompose(topology -> status(topology.map()));

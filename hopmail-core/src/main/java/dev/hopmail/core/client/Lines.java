@@ -96,7 +96,11 @@ final class Lines {
     @Nullable
     Line member(String server, int group) {
         ClusterMap.Server found = topology == null ? null : topology.server(server);
-        return found == null ? null : line(server, new Key(found.address(), group));
+        return found == null ? null : member(found, group);
+    }
+
+    Line member(ClusterMap.Server server, int group) {
+        return line(server.name(), new Key(server.address(), group));
     }
 
     /** Null if the map has no such group. */

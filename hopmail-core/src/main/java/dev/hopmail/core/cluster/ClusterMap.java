@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -19,7 +20,7 @@ import java.util.stream.Stream;
  * @param agentTypes every type that can be created: those built in and those of the active bundle
  * @param bundle the active code bundle's version, or 0. A roll-back lowers it.
  * @param retiring servers that are handing their groups over, and leave the map once they have
- * @param revoked identities as {@link #revocationOf} writes them, and logs as {@link #revocationOfLogs} does
+ * @param revoked identities as {@link #revocationOf} writes them
  * @param replaceAfterSeconds how long a server stays down before a spare replaces it; 0 for never
  * @param era the {@link Era}'s number. 0 in data of an earlier release, until its roster has taken one.
  * @param restores those that led to this era, the oldest first
@@ -99,26 +100,6 @@ public record ClusterMap(
         return kind + identity.name();
     }
 
-    /**
-     * The entry of {@link #revoked} that bars a group's logs with a lower restore stamp. A group that is founded after a
-     * restore may get the number of one that was taken back. No identity's entry can start with that sign.
-     */
-    public static String revocationOfLogs(int group, long leastStamp) {
-        return logsOf(group) + leastStamp;
-    }
-
-    private static String logsOf(int group) {
-        return "@logs:" + group + ":";
-    }
-
-    /** A log of that number with a lower restore stamp is another group's. 0 unless it was founded after a restore. */
-    public long leastStamp(int group) {
-        return revokedAfter(logsOf(group)).stream()
-                .mapToLong(Long::parseLong)
-                .max()
-                .orElse(0);
-    }
-
     /** Every identity that {@link #revoked} bars. */
     public Set<Identity> revokedIdentities() {
         Set<String> entries = Set.copyOf(revoked);
@@ -188,6 +169,48 @@ public record ClusterMap(
                 seconds,
                 era,
                 restores);
+    }
+
+    /** This map on other servers, of which none is retiring. */
+    public ClusterMap reseated(
+            List<Server> newServers, List<Group> newGroups, List<Host> newHosts, List<String> barred) {
+        return new ClusterMap(
+                cluster,
+                version,
+                newServers,
+                newGroups,
+                newHosts,
+                agentTypes,
+                bundle,
+                List.of(),
+                barred,
+                replaceAfterSeconds,
+                era,
+                restores);
+    }
+
+    /** This map with another active bundle. */
+    public ClusterMap withCode(List<String> types, long newBundle) {
+        return new ClusterMap(
+                cluster,
+                version,
+                servers,
+                groups,
+                hosts,
+                types,
+                newBundle,
+                retiring,
+                revoked,
+                replaceAfterSeconds,
+                era,
+                restores);
+    }
+
+    /** Above any count that the future which the last restore took back can have reached. 0 if there was no restore. */
+    public long restoreStamp() {
+        return restores.isEmpty()
+                ? 0
+                : TimeUnit.MILLISECONDS.toMicros(restores.getLast().era());
     }
 
     /** This map in another era, with the restores that led to that. */

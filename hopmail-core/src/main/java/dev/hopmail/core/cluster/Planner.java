@@ -51,15 +51,21 @@ public final class Planner {
     public static ClusterMap across(
             String cluster, List<Machine> machines, int port, Layout layout, List<String> agentTypes) {
         List<Host> hosts = new ArrayList<>();
+        machines.forEach(machine -> addHosts(hosts, machine.hosts(), machine.region(), machine.name()));
+        return plan(cluster, serversOn(machines, port, 0), hosts, layout, agentTypes);
+    }
+
+    /** The servers of {@link #across}, numbered from {@code first}. */
+    public static List<Server> serversOn(List<Machine> machines, int port, int first) {
         List<Server> servers = new ArrayList<>();
         for (Machine machine : machines) {
-            addHosts(hosts, machine.hosts(), machine.region(), machine.name());
             for (int i = 0; i < machine.servers(); i++) {
                 String address = Names.address(machine.address(), port + 2 * i);
-                servers.add(new Server("server-" + servers.size(), address, machine.region(), machine.name()));
+                servers.add(
+                        new Server("server-" + (first + servers.size()), address, machine.region(), machine.name()));
             }
         }
-        return plan(cluster, servers, hosts, layout, agentTypes);
+        return servers;
     }
 
     private static void addHosts(List<Host> hosts, int count, String region, String machine) {

@@ -1,7 +1,6 @@
 package dev.hopmail.core.depot;
 
 import dev.hopmail.core.call.DepotStatus;
-import dev.hopmail.core.call.Holdings;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.depot.leader.DepotLeader;
@@ -13,6 +12,7 @@ import dev.hopmail.core.depot.state.DepotEvents;
 import dev.hopmail.core.depot.state.DepotItem;
 import dev.hopmail.core.depot.state.DepotMachine;
 import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.DepotRewrite;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.flow.Grant;
@@ -105,21 +105,8 @@ public final class Depot implements Service<DepotRecord> {
     }
 
     @Override
-    public Holdings holdings() {
-        DepotState state = machine.rules.state;
-        return new Holdings(state.outbound.sent(), state.inbound.taken(), state.heard, state.retirements, null);
-    }
-
-    @Override
     public DepotRecord recordOf(Map<Integer, LogPosition> heard) {
         return new DepotRecord.Heard(heard);
-    }
-
-    @Override
-    public void restored(long stamp, long quietMicros) {
-        // Ahead of the next term's welcome, or a host would run agents on code that the restore took back.
-        uplinks.sendDistricts();
-        context.propose(new DepotRecord.Restored(stamp, quietMicros));
     }
 
     @Override
@@ -225,6 +212,11 @@ public final class Depot implements Service<DepotRecord> {
             leader.tick();
             mapCheck.tick();
         }
+    }
+
+    /** For a restore that has replayed into it. */
+    public DepotRewrite rewrite(long micros) {
+        return new DepotRewrite(machine.rules, micros);
     }
 
     /** For whoever has replayed a backup into it. */

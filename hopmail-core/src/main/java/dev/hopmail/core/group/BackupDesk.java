@@ -22,9 +22,11 @@ final class BackupDesk {
     private final ReplicatedLog log;
     private final GroupState state;
     private final CutNumber cut;
+    private final Freeze freeze;
     private final Map<Link, Long> lastReads = new HashMap<>();
 
-    BackupDesk(GroupContext<?> context, ReplicatedLog log, GroupState state, CutNumber cut) {
+    BackupDesk(GroupContext<?> context, ReplicatedLog log, GroupState state, CutNumber cut, Freeze freeze) {
+        this.freeze = freeze;
         this.context = context;
         this.log = log;
         this.state = state;
@@ -42,6 +44,7 @@ final class BackupDesk {
                 cut.raise(atLeast);
                 context.afterCommit(() -> reply.accept(new BackupAnswer.Raised(state.cut(), log.appliedIndex())));
             }
+            case BackupRequest.Freeze _ -> reply.accept(freeze.hold(link));
             case BackupRequest.DescribeLog _ -> reply.accept(extent());
             case BackupRequest.ReadSnapshot(long index, long position) -> {
                 if (isNew(link, id)) {
@@ -53,6 +56,7 @@ final class BackupDesk {
                     log.committed()
                             .readAfter(
                                     after,
+                                    freeze.readableThrough(link),
                                     found -> reply.accept(
                                             found == null ? new BackupAnswer.Gone() : entries(after, found)));
                 }

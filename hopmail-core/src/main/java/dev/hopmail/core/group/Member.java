@@ -61,6 +61,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final Headroom headroom;
     private final ReplicatedLog log;
     private final EventLog events;
+    private final Freeze freeze;
     private final Seen seen;
     private final Witnesses witnesses;
     private final CrossCheck crossCheck;
@@ -102,7 +103,8 @@ public final class Member<R> implements Node, GroupContext<R> {
         this.batches = new Batches<>(this, service, positions, state, cut);
         this.headroom = new Headroom(this, memory, () -> service.footprint() + batches.pendingFootprint());
         this.log = logs.create(env, new Fellows(), new Machine());
-        this.backups = new BackupDesk(this, log, state, cut);
+        this.freeze = new Freeze(env, log, this::closed);
+        this.backups = new BackupDesk(this, log, state, cut, freeze);
         this.witnesses = new Witnesses(this, service, log);
         this.crossCheck = new CrossCheck(this, leaders, log);
         this.tenure = new Tenure(this, service, log, peers, standbyLinks);
@@ -162,6 +164,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     }
 
     private void tick() {
+        freeze.tick();
         peers.tick(this::closed);
         batches.tick();
         cut.tick();
@@ -183,6 +186,9 @@ public final class Member<R> implements Node, GroupContext<R> {
 
     @Override
     public void receive(Link link, Frame frame) {
+        if (freeze.drops(link, frame)) {
+            return;
+        }
         Identity.Role role = link.peer().role();
         if (frame instanceof Testimony testimony && !witnesses.hear(link, testimony)) {
             serve(false);
@@ -346,6 +352,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         }
         cut.closed(link);
         backups.closed(link);
+        freeze.closed(link);
         Peers.Peer peer = peers.closed(link);
         if (peer == null) {
             service.closed(link);

@@ -1,7 +1,6 @@
 package dev.hopmail.core.group;
 
 import dev.hopmail.core.call.DepotStatus;
-import dev.hopmail.core.call.Holdings;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.codec.In;
@@ -53,19 +52,10 @@ public interface Service<R> {
     /** Stops leading. Anything kept only for leading must be dropped. */
     void follow();
 
-    /** For comparing groups after a restore. Also while held. */
-    Holdings holdings();
-
-    /** A record that adds those positions of other groups to its {@link #holdings}. Null if it exchanges nothing with them. */
+    /** A record that adds those positions of other groups to its state. Null if it exchanges nothing with them. */
     default @Nullable R recordOf(Map<Integer, LogPosition> heard) {
         return null;
     }
-
-    /**
-     * Proposes what makes its state safe to go on from after a restore. Only on a held leader, which has not been told to
-     * {@link #lead}.
-     */
-    default void restored(long stamp, long quietMicros) {}
 
     /** A client's call, with its role already checked. Only while leading. Answer with {@code CallFrame.Return}. */
     void call(Link link, long id, Identity caller, Request request);

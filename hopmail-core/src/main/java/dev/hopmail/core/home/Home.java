@@ -1,7 +1,6 @@
 package dev.hopmail.core.home;
 
 import dev.hopmail.client.Location;
-import dev.hopmail.core.call.Holdings;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.group.GroupContext;
@@ -11,7 +10,6 @@ import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
-import dev.hopmail.core.parcel.LastRestore;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.parcel.Outbound;
 import dev.hopmail.core.parcel.Parcel;
@@ -43,7 +41,6 @@ public final class Home implements Service<HomeRecord> {
     /** At least the number of all mail that was recalled from names that did not exist. */
     private long floor;
 
-    private @Nullable LastRestore lastRestore;
     private @Nullable HomeLeader leader;
 
     public Home(GroupContext<HomeRecord> context) {
@@ -75,7 +72,7 @@ public final class Home implements Service<HomeRecord> {
             case HomeRecord.Landed(Parcel.Id id) -> outbound.landed(id);
             case HomeRecord.RaiseFloor raise -> floor = Math.max(floor, raise.floor());
             case HomeRecord.Heard news -> LogPosition.raise(heard, news.positions());
-            case HomeRecord.Restore restore -> lastRestore = restore.last();
+            case HomeRecord.Restore _ -> {}
             case HomeRecord.Deny deny -> denied.add(deny.denied());
         }
     }
@@ -108,9 +105,6 @@ public final class Home implements Service<HomeRecord> {
         items.add(new HomeItem.Floor(floor));
         items.add(new HomeItem.Heard(new TreeMap<>(heard)));
         items.add(new HomeItem.Issued(outbound.issued()));
-        if (lastRestore != null) {
-            items.add(new HomeItem.Restore(lastRestore));
-        }
         outbound.parcels().forEach(parcel -> items.add(new HomeItem.Shipping(parcel)));
         return new Chunks<>(HomeItem.class, stepBytes, items.iterator());
     }
@@ -121,7 +115,6 @@ public final class Home implements Service<HomeRecord> {
         denied.clear();
         heard.clear();
         floor = 0;
-        lastRestore = null;
         outbound = new Outbound();
     }
 
@@ -133,16 +126,11 @@ public final class Home implements Service<HomeRecord> {
                 case HomeItem.Floor raised -> floor = raised.floor();
                 case HomeItem.Denied refusal -> denied.add(refusal);
                 case HomeItem.Heard kept -> heard.putAll(kept.positions());
-                case HomeItem.Restore restore -> lastRestore = restore.last();
+                case HomeItem.Restore _ -> {}
                 case HomeItem.Issued issued -> outbound.restore(issued.numbers());
                 case HomeItem.Shipping shipping -> outbound.restore(shipping.parcel());
             }
         });
-    }
-
-    @Override
-    public Holdings holdings() {
-        return new Holdings(outbound.sent(), Map.of(), heard, Map.of(), null);
     }
 
     @Override
@@ -151,13 +139,8 @@ public final class Home implements Service<HomeRecord> {
     }
 
     @Override
-    public void restored(long stamp, long quietMicros) {
-        context.propose(new HomeRecord.Restore(new LastRestore(stamp, stamp + quietMicros)));
-    }
-
-    @Override
     public void lead() {
-        leader = new HomeLeader(context, names, denied, outbound, () -> floor, lastRestore, mapCheck);
+        leader = new HomeLeader(context, names, denied, outbound, () -> floor, mapCheck);
     }
 
     @Override

@@ -26,7 +26,7 @@ public sealed interface HomeItem {
             String creator,
             long token,
             @Nullable List<LastLane> lastLanes) implements HomeItem {
-        boolean retired() {
+        public boolean retired() {
             return lastLanes != null;
         }
 
@@ -51,6 +51,7 @@ public sealed interface HomeItem {
     @Tag(31)
     record Heard(Map<Integer, LogPosition> positions) implements HomeItem {}
 
+    /** Only snapshots of format 4 hold it. */
     @Tag(30)
     record Restore(LastRestore last) implements HomeItem {}
 }

@@ -9,14 +9,12 @@ import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.group.GroupContext;
-import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.Spawn;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
-import dev.hopmail.core.parcel.LastRestore;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.parcel.Outbound;
 import dev.hopmail.core.parcel.Parcel;
@@ -36,7 +34,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** A home's leader: forwards envelopes without a log write, takes reports, and creates agents. */
 final class HomeLeader {
@@ -65,7 +62,6 @@ final class HomeLeader {
             Set<HomeItem.Denied> denied,
             Outbound outbound,
             LongSupplier floor,
-            @Nullable LastRestore lastRestore,
             MapCheck mapCheck) {
         this.context = context;
         this.names = names;
@@ -74,8 +70,7 @@ final class HomeLeader {
         this.floor = floor;
         this.desk = new Desk(context);
         this.forwarding = new Forwarding(context, _ -> {});
-        this.shipper = new Shipper(
-                context, outbound, () -> lastRestore, id -> context.proposeLazily(new HomeRecord.Landed(id)));
+        this.shipper = new Shipper(context, outbound, id -> context.proposeLazily(new HomeRecord.Landed(id)));
         this.births = new Births(context, names, denied, shipper, mapCheck);
     }
 
@@ -261,8 +256,7 @@ final class HomeLeader {
     private void acknowledge(int reporter, HomeItem.Name name) {
         long incarnation =
                 name.retired() ? RouteFrame.Recorded.RETIRED : name.location().incarnation();
-        LogPosition retiredBy = name.retired() ? context.landmark().position() : null;
-        context.send(reporter, new RouteFrame.Recorded(name.agent(), incarnation, retiredBy));
+        context.send(reporter, new RouteFrame.Recorded(name.agent(), incarnation));
     }
 
     void leaderChanged(int group) {

@@ -36,6 +36,7 @@ public sealed interface HomeRecord {
     @Tag(31)
     record Heard(Map<Integer, LogPosition> positions) implements HomeRecord {}
 
+    /** Only logs of format 4 hold it. */
     @Tag(30)
     record Restore(LastRestore last) implements HomeRecord {}
 }

@@ -21,6 +21,11 @@ public final class CommittedLog {
         return new LogPosition(log.snapshot().index(), log.snapshot().term());
     }
 
+    /** Where the log ends, committed or not. */
+    public LogPosition end() {
+        return log.end();
+    }
+
     public long commitIndex() {
         return log.commit();
     }
@@ -35,12 +40,12 @@ public final class CommittedLog {
     }
 
     /**
-     * Gives some of the committed entries that follow that one, which are valid only during the callback. Gives null if
+     * Gives some of the entries that follow that one, up to {@code through}, which are valid only during the callback. Gives null if
      * they have gone, or this log has another entry in that place.
      */
-    public void readAfter(LogPosition last, Consumer<@Nullable List<LogEntry>> found) {
+    public void readAfter(LogPosition last, long through, Consumer<@Nullable List<LogEntry>> found) {
         // An entry that is not committed yet may be replaced while the read is under way.
-        long available = log.commit() - last.index();
+        long available = through - last.index();
         Consumer<List<LogEntry>> committed = entries ->
                 found.accept(entries.isEmpty() ? null : entries.subList(0, (int) Math.min(available, entries.size())));
         if (last.index() < log.base() || (available >= 0 && log.termAt(last.index()) != last.term())) {

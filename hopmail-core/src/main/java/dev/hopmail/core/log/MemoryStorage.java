@@ -102,6 +102,28 @@ public final class MemoryStorage implements Storage {
         return copy;
     }
 
+    /** Replaces its snapshot at once, as in a folder that no member has run on. */
+    public void install(Snapshot description, List<byte[]> contents) {
+        snapshot = description;
+        chunks = List.copyOf(contents);
+    }
+
+    /** The chunks of the snapshot that is durable. */
+    public List<byte[]> chunks() {
+        return chunks;
+    }
+
+    /** What a start would find now. Unlike that of a real disk, it has every entry's data. */
+    public Recovered durable() {
+        Stored first = entries.get(snapshot.index() + 1);
+        List<LogEntry> log = first == null || first.previousTerm() != snapshot.term()
+                ? List.of()
+                : entries.tailMap(snapshot.index(), false).values().stream()
+                        .map(Stored::entry)
+                        .toList();
+        return new Recovered(ballot, snapshot, log, damage);
+    }
+
     /** Makes this a copy of files, which unlike an image of a disk can tell that it is one. */
     public void markCopied() {
         copied = true;
@@ -161,12 +183,11 @@ public final class MemoryStorage implements Storage {
         env = thread;
         onDamage = damaged;
         entries.headMap(snapshot.index(), true).clear();
-        Stored first = entries.get(snapshot.index() + 1);
-        if (first == null || first.previousTerm() != snapshot.term()) {
+        Recovered found = durable();
+        if (found.entries().isEmpty()) {
             entries.clear();
         }
-        return new Recovered(
-                ballot, snapshot, entries.values().stream().map(Stored::entry).toList(), damage);
+        return found;
     }
 
     @Override

@@ -16,7 +16,22 @@ public interface Storage {
      * @param entries those that follow the snapshot; only rolls come with their data
      * @param damage what was found damaged and dropped, or empty
      */
-    record Recovered(Ballot ballot, Snapshot snapshot, List<LogEntry> entries, String damage) {}
+    record Recovered(Ballot ballot, Snapshot snapshot, List<LogEntry> entries, String damage) {
+        public LogPosition end() {
+            return new LogPosition(
+                    snapshot.index() + entries.size(),
+                    entries.isEmpty() ? snapshot.term() : entries.getLast().term());
+        }
+
+        /** The one in force at its end. */
+        public MembershipEntry roll() {
+            return entries.reversed().stream()
+                    .filter(LogEntry::roll)
+                    .findFirst()
+                    .map(entry -> MembershipEntry.STORED.decode(entry.data().toBytes()))
+                    .orElse(snapshot.roll());
+        }
+    }
 
     /**
      * Consecutive chunks of a snapshot.

@@ -1,6 +1,5 @@
 package dev.hopmail.core.parcel;
 
-import dev.hopmail.core.call.Holdings;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Since;
@@ -18,7 +17,11 @@ import org.jspecify.annotations.Nullable;
 /** The replicated receiving ends of a depot's channels. It never refuses a parcel, and never takes one twice. */
 public final class Inbound {
     /** Which of one channel's numbers have landed: all up to {@code low}, and a set, as small parcels overtake big ones. */
-    public record Landed(int source, long low, List<Long> above) {}
+    public record Landed(int source, long low, List<Long> above) {
+        public boolean has(long number) {
+            return number <= low || above.contains(number);
+        }
+    }
 
     /** Consecutive pieces of a parcel. */
     public record Partial(
@@ -115,13 +118,6 @@ public final class Inbound {
         return all;
     }
 
-    /** By source. */
-    public Map<Integer, Holdings.Landed> taken() {
-        Map<Integer, Holdings.Landed> taken = new TreeMap<>();
-        landed().forEach(each -> taken.put(each.source(), new Holdings.Landed(each.low(), each.above())));
-        return taken;
-    }
-
     /** One for each piece, in order, so that a snapshot need not copy a whole parcel. */
     public List<Partial> partials() {
         return partials.values().stream()
@@ -129,6 +125,11 @@ public final class Inbound {
                 .flatMap(partial -> partial.pieces().stream()
                         .map(piece -> new Partial(partial.id(), partial.count(), List.of(piece), partial.format())))
                 .toList();
+    }
+
+    public void clear() {
+        channels.clear();
+        partials.clear();
     }
 
     public void restore(Landed landed) {

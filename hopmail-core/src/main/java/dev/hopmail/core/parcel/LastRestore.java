@@ -1,4 +1,4 @@
 package dev.hopmail.core.parcel;
 
-/** What a group knows of the last restore. It goes with each parcel, since the target may have been founded since. */
+/** What a group knew of the last restore, and sent with each parcel. Only format 4 holds it. */
 public record LastRestore(long stamp, long quietUntilMicros) {}

@@ -1,6 +1,5 @@
 package dev.hopmail.core.parcel;
 
-import dev.hopmail.core.call.Holdings;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,18 +54,11 @@ public final class Outbound {
         return new TreeMap<>(issued);
     }
 
-    /** By target. */
-    public Map<Integer, Holdings.Sent> sent() {
-        Map<Integer, Holdings.Sent> sent = new TreeMap<>();
-        issued.forEach((target, last) -> sent.put(
-                target,
-                new Holdings.Sent(
-                        last,
-                        parcels.keySet().stream()
-                                .filter(id -> id.group() == target)
-                                .map(Parcel.Id::number)
-                                .toList())));
-        return sent;
+    public void clear() {
+        issued.clear();
+        parcels.clear();
+        footprint = 0;
+        departures = 0;
     }
 
     public void restore(Map<Integer, Long> numbers) {

@@ -16,6 +16,7 @@ public sealed interface ParcelFrame extends Frame {
      * @param format that of the cargo's bytes, or 0 for any before 3
      * @param hop on the first piece of a hop that was asked for, for observers
      * @param sent its sender's steady time, if the cargo has readings of that clock
+     * @param restore only in logs of format 4
      */
     @Tag(50)
     record Piece(

@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's work on its outbound channels: sends each parcel until its target has committed it. A piece is sent again only when it is known to be lost. */
@@ -52,7 +51,6 @@ public final class Shipper {
     }
 
     private final GroupContext<?> context;
-    private final Supplier<@Nullable LastRestore> lastRestore;
     private final Consumer<Parcel.Id> onLanded;
     private final Map<Parcel.Id, Shipment> shipments = new LinkedHashMap<>();
     private final Map<Integer, Debt> debts = new HashMap<>();
@@ -60,13 +58,8 @@ public final class Shipper {
     private long ticks;
 
     /** Resumes every parcel in {@code outbound}. {@code onLanded} must propose the record that removes one. */
-    public Shipper(
-            GroupContext<?> context,
-            Outbound outbound,
-            Supplier<@Nullable LastRestore> lastRestore,
-            Consumer<Parcel.Id> onLanded) {
+    public Shipper(GroupContext<?> context, Outbound outbound, Consumer<Parcel.Id> onLanded) {
         this.context = context;
-        this.lastRestore = lastRestore;
         this.onLanded = onLanded;
         outbound.parcels().forEach(parcel -> ship(parcel, null));
     }
@@ -184,7 +177,7 @@ public final class Shipper {
                             pieces.slice(index),
                             index == 0 ? shipment.hop : null,
                             Codec.FORMAT,
-                            lastRestore.get(),
+                            null,
                             parcel.cargo().timed() ? context.steady() : null));
         }
     }

@@ -1,4 +1,4 @@
-/** The operator's step that lets a cluster go on from copies of its servers' data. */
+/** Makes a new era of a cluster from a backup, from copies of its folders, or from what its servers have left. */
 @NullMarked
 package dev.hopmail.core.restore;
 

@@ -69,11 +69,7 @@ final class HostChanges {
             seated.add(host.inDistrict(depot));
             count.accept(seated.getLast());
         }
-        List<String> earlierLogs = depots.stream()
-                .filter(_ -> decision.state.restoreStamp() > 0)
-                .map(depot -> ClusterMap.revocationOfLogs(depot.id(), map.version()))
-                .toList();
-        decision.edit(new RosterRecord.Edited(List.of(), depots, seated, List.of(), earlierLogs));
+        decision.edit(new RosterRecord.Edited(List.of(), depots, seated, List.of(), List.of()));
         depots.forEach(
                 depot -> decision.audit("add district", depot.label(), "on " + String.join(", ", depot.members())));
         decision.audit("add hosts", Names.summary(fresh.stream().map(Host::name).toList()), "");

@@ -6,7 +6,6 @@ import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.CallFrame;
-import dev.hopmail.core.call.Holdings;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
@@ -97,16 +96,6 @@ public final class Roster implements Service<RosterRecord> {
     @Override
     public void restore(byte[] chunk) {
         state.apply(RosterChunks.decode(chunk), 0);
-    }
-
-    @Override
-    public Holdings holdings() {
-        return new Holdings(Map.of(), Map.of(), Map.of(), Map.of(), state.founded() ? state.map() : null);
-    }
-
-    @Override
-    public void restored(long stamp, long quietMicros) {
-        context.propose(new RosterRecord.Resumed(stamp));
     }
 
     @Override
@@ -422,10 +411,7 @@ public final class Roster implements Service<RosterRecord> {
             return;
         }
         watchers.heard(link, watch.have());
-        // An earlier map may have a group that the restore took back, whose number another will get.
-        if (watch.have() >= state.restoreStamp()) {
-            watchers.formed.addAll(watch.formed());
-        }
+        watchers.formed.addAll(watch.formed());
         link.send(new RosterFrame.Pulse(true, state.version(), null));
         if (!watch.settled().isEmpty()) {
             decideAlone(decision -> {

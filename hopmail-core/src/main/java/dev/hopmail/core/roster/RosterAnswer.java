@@ -3,6 +3,7 @@ package dev.hopmail.core.roster;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.lock.Clearance;
 import dev.hopmail.core.lock.Lock;
@@ -86,4 +87,12 @@ public sealed interface RosterAnswer extends Answer {
     /** The version of the roster's map at some time after the request came. */
     @Tag(56)
     record Version(long version) implements RosterAnswer {}
+
+    /**
+     * What a server tells a restore.
+     *
+     * @param highestEra that it is in, has been shown, or has been asked to stage
+     */
+    @Tag(110)
+    record Standing(ClusterMap map, long highestEra) implements RosterAnswer {}
 }

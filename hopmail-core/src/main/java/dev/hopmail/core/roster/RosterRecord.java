@@ -108,7 +108,7 @@ public sealed interface RosterRecord {
     @Tag(31)
     record Locking(LockRecord record) implements RosterRecord {}
 
-    /** The operator's step after a restore: versions of the map and of bundles go on above those that were lost. */
+    /** A restore has ended all tokens. Versions of the map and of bundles go on above those that were lost. */
     @Tag(20)
     record Resumed(long stamp) implements RosterRecord {}
 }

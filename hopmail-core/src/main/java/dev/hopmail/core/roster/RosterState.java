@@ -48,11 +48,6 @@ final class RosterState {
         return Objects.requireNonNull(map, "the roster has no map yet");
     }
 
-    /** 0 if it was never restored. Every map since has at least that version. */
-    long restoreStamp() {
-        return restoreStamp;
-    }
-
     /** Hosts know code by its number. After a restore it counts on from the clock's seconds, which no deploys outrun. */
     long nextBundle() {
         return Math.max(shelf.nextVersion(), TimeUnit.MICROSECONDS.toSeconds(restoreStamp) + 1);

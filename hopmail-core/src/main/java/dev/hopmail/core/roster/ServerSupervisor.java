@@ -45,6 +45,7 @@ public final class ServerSupervisor implements Node {
     private final FormedGroups formed;
     private final Relays relays;
     private final LineMonitor lines;
+    private final Staging staging;
     private final long boot;
     private Topology topology;
     private @Nullable Link gossip;
@@ -57,7 +58,8 @@ public final class ServerSupervisor implements Node {
      *
      * @param seed any map of this cluster, however old; used unless the store has a newer one
      */
-    public ServerSupervisor(Env env, String server, ClusterMap seed, MapStore store, Seen seen, Members members) {
+    public ServerSupervisor(
+            Env env, String server, ClusterMap seed, MapStore store, Seen seen, Members members, StagingArea area) {
         this.seen = seen;
         this.env = env;
         this.server = server;
@@ -69,6 +71,7 @@ public final class ServerSupervisor implements Node {
         formed = new FormedGroups(env, members);
         relays = new Relays(env, roster);
         lines = new LineMonitor(env, server, members);
+        staging = new Staging(env, server, area);
         boot = env.random().nextLong();
     }
 
@@ -255,6 +258,8 @@ public final class ServerSupervisor implements Node {
             case SupervisorRequest.FindHosts find when host != null -> relays.pass(caller, find, reply);
             case SupervisorRequest.CheckLocks check when host != null -> relays.pass(caller, check, reply);
             case SupervisorRequest.Redeem redeem when isHost -> relays.pass(caller, redeem, reply);
+            case StagingRequest step
+            when link.peer().role() == Identity.Role.ADMIN -> staging.call(step, topology.map(), reply);
             case SupervisorRequest.GetBoot _ when !isHost -> reply.accept(new RosterAnswer.Boot(boot));
             case SupervisorRequest.Restart asked when caller.may(Identity.Role.ADMIN) -> reply.accept(restart(asked));
             default ->

@@ -4,12 +4,10 @@ import dev.hopmail.client.Location;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.codec.Tag;
-import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** What leaders say to each other to find agents. */
 public sealed interface RouteFrame extends Frame
@@ -79,10 +77,9 @@ public sealed interface RouteFrame extends Frame
         }
     }
 
-    /** The home has committed at least this incarnation. {@link #RETIRED} acknowledges a retirement, which its log has by {@code retiredBy}. */
+    /** The home has committed at least this incarnation. {@link #RETIRED} acknowledges a retirement. */
     @Tag(46)
-    record Recorded(
-            String agent, long incarnation, @Nullable LogPosition retiredBy) implements RouteFrame {
+    record Recorded(String agent, long incarnation) implements RouteFrame {
         @Override
         public long orderKey() {
             return agent.hashCode();

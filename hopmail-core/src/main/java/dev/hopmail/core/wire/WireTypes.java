@@ -21,6 +21,7 @@ import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterFrame;
 import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.StagingRequest;
 import dev.hopmail.core.roster.SupervisorRequest;
 import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.uplink.DepotFrame;
@@ -45,13 +46,15 @@ public final class WireTypes implements Unions {
                                 HostFrame.class,
                                 DepotFrame.class,
                                 TrunkFrame.class),
-                // Tags of requests and of answers: servers 1 to 19, agents 20 to 49, roster 50 to 99, backups 100 on.
+                // Tags of requests and of answers: servers 1 to 19, agents 20 to 49, roster 50 to 99, backups 100 to
+                // 109, restores 110 on.
                 Request.class,
                         List.of(
                                 ServerRequest.class,
                                 BackupRequest.class,
                                 RosterRequest.class,
                                 SupervisorRequest.class,
+                                StagingRequest.class,
                                 AgentRequest.class),
                 Answer.class, List.of(ServerAnswer.class, BackupAnswer.class, RosterAnswer.class, AgentAnswer.class),
                 Cargo.class, List.of(Newborn.class, AgentImage.class));

@@ -347,7 +347,7 @@ class RosterTest {
     @Test
     void aRestoreEndsEarlierTokensButNotLaterOnes() {
         leader.ask(new RosterRequest.PutToken("join-1", "host-0", new byte[] {7}, 10));
-        leader.roster.restored(1, 0);
+        leader.roster.apply(new RosterRecord.Resumed(1), 0);
         leader.ask(new RosterRequest.PutToken("join-2", "host-1", new byte[] {8}, 10));
         Iterator<byte[]> chunks = leader.roster.snapshot(1);
         leader.roster.clear();

@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -59,9 +60,7 @@ public final class ClusterFolder {
     /** As {@link #create}, but it can be begun again until the caller {@linkplain #write writes} the cluster file. */
     public static ClusterFolder begin(Path path, ClusterMap map, List<String> apiNames) throws IOException {
         ClusterFolder folder = new ClusterFolder(path);
-        if (folder.exists()) {
-            throw new IllegalArgumentException(path + " holds a cluster already; choose another folder");
-        }
+        folder.requireUnused();
         PrivateFiles.folder(path);
         // An authority without a cluster file is what an interrupted attempt leaves, or a company's own.
         Authority authority =
@@ -194,6 +193,38 @@ public final class ClusterFolder {
 
     public boolean hasAuthority() {
         return Authority.existsIn(authorityPath());
+    }
+
+    /** For a folder that is about to {@linkplain #begin begin} new servers of that one's cluster. */
+    public void takeAuthorityOf(ClusterFolder old) throws IOException {
+        requireUnused();
+        PrivateFiles.folder(path);
+        var _ = old.authority();
+        // The key comes last, since an authority counts once it has one.
+        try (Stream<Path> files = Files.list(old.authorityPath())) {
+            for (Path file : files.filter(Files::isRegularFile)
+                    .sorted(Comparator.comparing(Authority::isKey))
+                    .toList()) {
+                PrivateFiles.replace(
+                        authorityPath().resolve(String.valueOf(file.getFileName())), Files.readAllBytes(file));
+            }
+        }
+    }
+
+    private void requireUnused() {
+        if (exists()) {
+            throw new IllegalArgumentException(path + " holds a cluster already; choose another folder");
+        }
+    }
+
+    /** Above the number in the name of any server that this folder knows of, or has known. */
+    public int nextServerNumber() throws IOException {
+        return Stream.concat(
+                        credentialNames().stream(), map().servers().stream().map(ClusterMap.Server::name))
+                .filter(name -> name.matches("server-[0-9]{1,6}"))
+                .mapToInt(name -> 1 + Integer.parseInt(name.substring(name.indexOf('-') + 1)))
+                .max()
+                .orElse(0);
     }
 
     public Authority authority() {

@@ -36,7 +36,19 @@ final class Disk {
     private final DiskFaults faults;
     private final Set<OpenOption> direct;
 
+    private final boolean readOnly;
+
     Disk(Path existingFile, DiskFaults faults) {
+        this(existingFile, faults, false);
+    }
+
+    /** One that renames and deletes nothing, so that a backup can be recovered where it lies. */
+    static Disk readOnly(Path existingFile) {
+        return new Disk(existingFile, new DiskFaults(), true);
+    }
+
+    private Disk(Path existingFile, DiskFaults faults, boolean readOnly) {
+        this.readOnly = readOnly;
         this.faults = faults;
         this.direct = directOption(existingFile);
     }
@@ -113,7 +125,9 @@ final class Disk {
     }
 
     void rename(Path from, Path to) throws IOException {
-        faults.rename(from, to);
+        if (!readOnly) {
+            faults.rename(from, to);
+        }
     }
 
     /** Gives a file a second name, if the file system can. */
@@ -128,7 +142,9 @@ final class Disk {
 
     void delete(Path file) throws IOException {
         faults.beforeChange();
-        Files.deleteIfExists(file);
+        if (!readOnly) {
+            Files.deleteIfExists(file);
+        }
     }
 
     static ByteBuffer read(FileChannel channel, long position, int bytes) throws IOException {

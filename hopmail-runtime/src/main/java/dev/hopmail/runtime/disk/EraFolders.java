@@ -82,11 +82,25 @@ public final class EraFolders {
     /** Deletes what was staged for that era or an earlier one, which can never be entered again. */
     static void tidy(Path data, long era) throws IOException {
         for (Path part : Disk.list(data)) {
-            String name = nameOf(part);
-            if (name.matches(STAGED + "[0-9]{1,18}") && Long.parseLong(name.substring(STAGED.length())) <= era) {
+            if (stagedEra(part) > 0 && stagedEra(part) <= era) {
                 PrivateFiles.deleteTree(part);
             }
         }
+    }
+
+    /** Deletes what restores have begun to stage and not finished. */
+    static void deleteUnfinished(Path data) throws IOException {
+        for (Path part : Disk.list(data)) {
+            if (stagedEra(part) > 0 && !ready(data, stagedEra(part))) {
+                PrivateFiles.deleteTree(part);
+            }
+        }
+    }
+
+    /** 0 unless it is a staged folder. */
+    private static long stagedEra(Path part) {
+        String name = nameOf(part);
+        return name.matches(STAGED + "[0-9]{1,18}") ? Long.parseLong(name.substring(STAGED.length())) : 0;
     }
 
     private static String nameOf(Path path) {

@@ -42,6 +42,10 @@ final class SnapshotFiles {
     }
 
     private Path finished(int group) {
+        return finished(folder, group);
+    }
+
+    static Path finished(Path folder, int group) {
         return folder.resolve(group + ".snapshot");
     }
 
@@ -77,6 +81,7 @@ final class SnapshotFiles {
                     throw e;
                 }
                 setAside(group);
+                holding.damage = e.toString();
             }
         }
         if (Files.exists(damaged(group))) {

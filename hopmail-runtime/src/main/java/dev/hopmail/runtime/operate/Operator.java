@@ -14,7 +14,6 @@ import dev.hopmail.core.lock.Target;
 import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
-import dev.hopmail.core.restore.Restoration;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.core.roster.SupervisorRequest;
@@ -344,11 +343,6 @@ public final class Operator {
         }
     }
 
-    /** As {@link Restoration#run}. */
-    public List<String> restored(Restoration.Claim claim, Duration quiet) {
-        return new Restoration(client, Operator::await).run(claim, quiet);
-    }
-
     /** Waits until every group has a leader, and all its members are verified and caught up. */
     public void awaitGroupsHealthy(Duration timeout) {
         poll(
@@ -409,7 +403,7 @@ public final class Operator {
         }
     }
 
-    static <T> T await(CompletableFuture<T> future) {
+    public static <T> T await(CompletableFuture<T> future) {
         try {
             return future.join();
         } catch (CompletionException e) {

@@ -23,11 +23,11 @@ import org.slf4j.LoggerFactory;
  * record format (4 bytes) | CRC32C of the rest (4 bytes) | a {@link Saved}
  * </pre>
  */
-final class MapFile implements MapStore {
+public final class MapFile implements MapStore {
     private static final Logger LOG = LoggerFactory.getLogger(MapFile.class);
     private static final int HEADER_BYTES = 8;
 
-    private final Path file;
+    private final Path data;
     private final String server;
     private final @Nullable ClusterMap found;
 
@@ -36,9 +36,9 @@ final class MapFile implements MapStore {
 
     /** Refuses a folder that holds another server's logs, whose votes this server would then cast a second time. */
     MapFile(Path data, String cluster, String server) throws IOException {
-        this.file = data.resolve("map");
+        this.data = data;
         this.server = server;
-        Saved saved = Files.exists(file) ? decode(read()) : null;
+        Saved saved = savedIn(data);
         if (saved != null
                 && !(saved.server().equals(server) && saved.map().cluster().equals(cluster))) {
             throw new IOException("the data folder " + data + " belongs to " + saved.server() + " of cluster "
@@ -47,8 +47,18 @@ final class MapFile implements MapStore {
         found = saved == null ? null : saved.map();
     }
 
+    /** Null if that data folder has none that can be read. */
+    public static @Nullable Saved savedIn(Path data) throws IOException {
+        Path file = in(data);
+        return Files.exists(file) ? decode(file, read(file)) : null;
+    }
+
+    private static Path in(Path data) {
+        return data.resolve("map");
+    }
+
     /** Nothing if a sector is unreadable, which is damage like any other. A file that may not be opened is not. */
-    private byte[] read() throws IOException {
+    private static byte[] read(Path file) throws IOException {
         try (InputStream in = Files.newInputStream(file)) {
             try {
                 return in.readAllBytes();
@@ -59,7 +69,7 @@ final class MapFile implements MapStore {
         }
     }
 
-    private @Nullable Saved decode(byte[] bytes) throws IOException {
+    private static @Nullable Saved decode(Path file, byte[] bytes) throws IOException {
         ByteBuffer header = ByteBuffer.wrap(bytes);
         byte[] body = Arrays.copyOfRange(bytes, Math.min(HEADER_BYTES, bytes.length), bytes.length);
         if (body.length == 0 || header.getInt(4) != checksum(header.getInt(0), body)) {
@@ -90,18 +100,22 @@ final class MapFile implements MapStore {
         if (map.equals(found)) {
             return;
         }
-        byte[] body = Codec.of(Saved.class).encode(new Saved(server, map));
         try {
-            PrivateFiles.replace(
-                    file,
-                    ByteBuffer.allocate(HEADER_BYTES + body.length)
-                            .putInt(Codec.FORMAT)
-                            .putInt(checksum(Codec.FORMAT, body))
-                            .put(body)
-                            .array());
+            write(data, server, map);
         } catch (IOException e) {
             // A server with a full disk must still learn that it is being replaced. Its next start has an older map.
-            LOG.warn("cannot save the cluster map in {}: {}", file, e.toString());
+            LOG.warn("cannot save the cluster map in {}: {}", in(data), e.toString());
         }
+    }
+
+    static void write(Path data, String server, ClusterMap map) throws IOException {
+        byte[] body = Codec.of(Saved.class).encode(new Saved(server, map));
+        PrivateFiles.replace(
+                in(data),
+                ByteBuffer.allocate(HEADER_BYTES + body.length)
+                        .putInt(Codec.FORMAT)
+                        .putInt(checksum(Codec.FORMAT, body))
+                        .put(body)
+                        .array());
     }
 }

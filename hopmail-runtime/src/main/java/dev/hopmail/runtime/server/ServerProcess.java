@@ -11,6 +11,7 @@ import dev.hopmail.core.roster.ServerSupervisor;
 import dev.hopmail.runtime.disk.EraFolders;
 import dev.hopmail.runtime.disk.FileStorage;
 import dev.hopmail.runtime.disk.SeenFile;
+import dev.hopmail.runtime.disk.StagedFolder;
 import dev.hopmail.runtime.files.PrivateFiles;
 import dev.hopmail.runtime.net.Halt;
 import dev.hopmail.runtime.net.Network;
@@ -37,6 +38,7 @@ public final class ServerProcess implements AutoCloseable {
     private final Eras eras;
     private final Settings settings;
     private final String name;
+    private final StagedFolder staged;
     private final AtomicBoolean following = new AtomicBoolean();
     private @Nullable FileStorage storage;
     private @Nullable RunningMembers members;
@@ -71,6 +73,8 @@ public final class ServerProcess implements AutoCloseable {
         this.eras = network.eras();
         this.settings = settings;
         this.name = network.credentials().identity().name();
+        this.staged = new StagedFolder(
+                settings.data(), network.hooks().disk(), (folder, map) -> MapFile.write(folder, name, map));
     }
 
     /** Returns once it listens. It owns the network from then on, whose credentials give the server its name. */
@@ -105,7 +109,7 @@ public final class ServerProcess implements AutoCloseable {
         members.foundWith(settings.firstDevices());
         NodeLoop loop = network.loop("steward", Link.SUPERVISOR);
         supervisor = loop;
-        ServerSupervisor steward = new ServerSupervisor(loop, name, settings.seed(), maps, seen, members);
+        ServerSupervisor steward = new ServerSupervisor(loop, name, settings.seed(), maps, seen, members, staged);
         if (settings.exit() != null) {
             steward.allowRestart(settings.exit());
         }

@@ -90,6 +90,10 @@ public final class Authority {
         }
     }
 
+    public static boolean isKey(Path file) {
+        return file.endsWith(KEY_FILE);
+    }
+
     /** The key is written last, so an attempt that was interrupted does not count. */
     public static boolean existsIn(Path folder) {
         return Files.exists(folder.resolve(KEY_FILE));

@@ -7,6 +7,8 @@ import java.util.function.Supplier;
 /** Watches one promise, and ends the run at the first event that breaks it. */
 public abstract class Checker {
     private final World world;
+    /** While it is told again of turns that have been judged. */
+    boolean muted;
 
     Checker(World world) {
         this.world = world;
@@ -30,7 +32,9 @@ public abstract class Checker {
     }
 
     final void broken(String detail) {
-        world.fail(new Violation(name(), detail));
+        if (!muted) {
+            world.fail(new Violation(name(), detail));
+        }
     }
 
     final String name() {

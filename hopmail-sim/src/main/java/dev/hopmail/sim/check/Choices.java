@@ -19,6 +19,10 @@ final class Choices {
         byOperators.add(host);
     }
 
+    void inherit(Choices earlier) {
+        byOperators.addAll(earlier.byOperators);
+    }
+
     boolean ordered(String host) {
         return byOperators.contains(host);
     }

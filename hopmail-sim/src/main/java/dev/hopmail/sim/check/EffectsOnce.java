@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -45,6 +46,9 @@ public final class EffectsOnce extends Checker implements Observer {
         boolean handedOver;
         boolean acted;
         boolean ruledOut;
+        /** It was unfinished in a backup, so hosts of the lost future may have had it. */
+        boolean doubted;
+
         Outcome.@Nullable Status outcome;
 
         Entry(String agent, Step.Commanded recorded, String host, Moves moves, List<Entry> ahead) {
@@ -60,7 +64,7 @@ public final class EffectsOnce extends Checker implements Observer {
 
         /** Any other is tried until its device answers or its deadline passes. */
         boolean mayBeGivenUp() {
-            return withdrawn || (!recorded.kind().shared && (neverGotThere() || leftBehind()));
+            return withdrawn || doubted || (!recorded.kind().shared && (neverGotThere() || leftBehind()));
         }
 
         private boolean neverGotThere() {
@@ -94,6 +98,7 @@ public final class EffectsOnce extends Checker implements Observer {
     private final Map<String, Predicate<String>> reads = new HashMap<>();
 
     private final Set<String> resolving = new HashSet<>();
+    private boolean restored;
 
     private final Deadlines deadlines;
 
@@ -161,7 +166,12 @@ public final class EffectsOnce extends Checker implements Observer {
             case CONFIRMED -> entry.acted;
             case REFUSED -> !entry.acted && (entry.handedOver || entry.mayBeGivenUp());
             case EXPIRED -> entry.recorded.mayExpire() && !entry.handedOver;
-            case UNKNOWN -> !entry.recorded.kind().storesIds || entry.recorded.mayExpire() || entry.mayBeGivenUp();
+            // A locked device's commands end so, unsent.
+            case UNKNOWN ->
+                (restored && !entry.handedOver)
+                        || !entry.recorded.kind().storesIds
+                        || entry.recorded.mayExpire()
+                        || entry.mayBeGivenUp();
         };
         require(
                 truthful,
@@ -244,7 +254,7 @@ public final class EffectsOnce extends Checker implements Observer {
                 !entry.handedOver || entry.recorded.kind().storesIds,
                 () -> id + " was retried on a device without ids");
         require(entry.outcome != Outcome.Status.EXPIRED, () -> id + " was released after it had expired");
-        require(!entry.ruledOut, () -> id + " was sent after it was resolved as not acted");
+        require(!entry.ruledOut || entry.doubted, () -> id + " was sent after it was resolved as not acted");
         entry.handedOver = true;
         Entry previous = lastSent.put(entry.device(), entry);
         if (previous != null
@@ -253,6 +263,35 @@ public final class EffectsOnce extends Checker implements Observer {
             require(
                     resolving.contains(previous.recorded.effect()),
                     () -> id + " was released while " + previous.recorded.effect() + " was unknown");
+        }
+    }
+
+    /** A restore takes back no device's deed. */
+    void inherit(EffectsOnce earlier) {
+        restored = true;
+        resolving.addAll(earlier.resolving);
+        earlier.choices.forEach((agent, chosen) -> choices(agent).inherit(chosen));
+        effects.forEach((id, entry) -> {
+            Entry known = Objects.requireNonNull(earlier.effects.get(id));
+            entry.place = known.place;
+            entry.withdrawn = known.withdrawn;
+            entry.handedOver = known.handedOver;
+            entry.acted = known.acted;
+            entry.doubted = entry.outcome == null || entry.outcome == Outcome.Status.UNKNOWN;
+        });
+    }
+
+    /** Whether it was unfinished in a backup, so that no host can say that it will not act. */
+    public boolean doubted(String id) {
+        Entry entry = effects.get(id);
+        return entry != null && entry.doubted;
+    }
+
+    /** A host that has not heard of the restore sent this command, which the backup may lack. */
+    public void sentInLostFuture(String id) {
+        Entry entry = effects.get(id);
+        if (entry != null) {
+            entry.handedOver = true;
         }
     }
 
@@ -267,7 +306,7 @@ public final class EffectsOnce extends Checker implements Observer {
                 entry.outcome == null || entry.outcome == Outcome.Status.UNKNOWN,
                 () -> id + " acted after its outcome");
         entry.acted = true;
-        Entry previous = resolving.contains(id) ? null : lastActed.put(entry.device(), entry);
+        Entry previous = resolving.contains(id) || entry.doubted ? null : lastActed.put(entry.device(), entry);
         if (previous != null) {
             require(
                     previous.recorded.command() < entry.recorded.command(),

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Tells every checker of each committed turn. */
 public final class Ledger implements Observer {
@@ -20,22 +22,27 @@ public final class Ledger implements Observer {
     private final List<String> names = new ArrayList<>();
     private final Set<String> named = new HashSet<>();
     private final Purges purges = new Purges();
-    private final AppliedOnce appliedOnce;
-    private final OneIncarnation oneIncarnation;
-    private final NeverLost neverLost;
-    private final EffectsOnce effectsOnce;
-    private final WholeCuts wholeCuts;
-    private final List<Checker> checkers;
+    private final Set<String> toldToRetire = new HashSet<>();
+    /** Each committed turn and placing, in order. */
+    private final List<Event> events = new ArrayList<>();
+
+    private @Nullable LongSupplier cuts;
+    private Checkers checkers;
     private long lastId;
 
-    public Ledger(World world) {
-        this.world = world;
-        appliedOnce = new AppliedOnce(world, purges);
-        oneIncarnation = new OneIncarnation(world);
-        neverLost = new NeverLost(world, letters, retiring, purges);
-        effectsOnce = new EffectsOnce(world);
-        wholeCuts = new WholeCuts(world, appliedOnce);
-        checkers = List.of(
+    private record Event(long cut, Runnable tell) {}
+
+    /** What a backup that begins now must have. */
+    public record Mark(int events, List<Letter> saved) {}
+
+    /** Those of one era. */
+    private final class Checkers {
+        final AppliedOnce appliedOnce = new AppliedOnce(world, purges);
+        final OneIncarnation oneIncarnation = new OneIncarnation(world);
+        final NeverLost neverLost = new NeverLost(world, letters, retiring, purges);
+        final EffectsOnce effectsOnce = new EffectsOnce(world);
+        final WholeCuts wholeCuts = new WholeCuts(world, appliedOnce);
+        final List<Checker> all = List.of(
                 wholeCuts,
                 appliedOnce,
                 new SenderOrder(world, letters),
@@ -45,18 +52,73 @@ public final class Ledger implements Observer {
                 new Stays(world, effectsOnce::mayHaveChosen));
     }
 
+    public Ledger(World world) {
+        this.world = world;
+        checkers = new Checkers();
+    }
+
     @Override
     public void turnCommitted(String agent, long incarnation, long turn, String host, byte[] note) {
+        byte[] kept = note.clone();
+        record(() -> committed(agent, incarnation, turn, host, kept));
+    }
+
+    @Override
+    public void placed(String agent, long turns, long micros, String host) {
+        record(() -> checkers.effectsOnce.placed(agent, turns, micros, host));
+    }
+
+    /** Keeps what it is told from now on, for {@link #rewind}. {@code cut} gives that of the entry that is being applied. */
+    public void keepHistory(LongSupplier cut) {
+        cuts = cut;
+    }
+
+    private void record(Runnable tell) {
+        if (cuts != null) {
+            events.add(new Event(cuts.getAsLong(), tell));
+        }
+        tell.run();
+    }
+
+    public Mark mark() {
+        return new Mark(events.size(), checkers.appliedOnce.awaited());
+    }
+
+    /**
+     * Forgets all that the backup with that cut lacks. The checkers go on from what is left, and from what devices did.
+     *
+     * @param begun taken when the backup began
+     * @param unborn the host of each agent that is still at its home in the backup
+     */
+    public void rewind(long cut, Mark begun, Map<String, String> unborn) {
+        if (events.subList(0, begun.events()).stream().anyMatch(event -> event.cut() > cut)) {
+            throw new Violation("WholeBackup", "cut " + cut + " lacks a turn that had committed when its backup began");
+        }
+        events.removeIf(event -> event.cut() > cut);
+        letters.values().removeIf(letter -> !letter.sender().startsWith("@"));
+        retiring.retainAll(toldToRetire);
+        Checkers earlier = checkers;
+        checkers = new Checkers();
+        checkers.neverLost.inherit(earlier.neverLost);
+        checkers.all.forEach(checker -> checker.muted = true);
+        unborn.forEach((agent, host) -> checkers.effectsOnce.placed(agent, 0, 0, host));
+        events.forEach(event -> event.tell().run());
+        checkers.all.forEach(checker -> checker.muted = false);
+        checkers.effectsOnce.inherit(earlier.effectsOnce);
+        begun.saved().forEach(checkers.appliedOnce::acknowledged);
+    }
+
+    private void committed(String agent, long incarnation, long turn, String host, byte[] note) {
         Step step = Step.CODEC.decode(note);
-        if (!oneIncarnation.extend(agent, incarnation, turn, host, step, note)) {
+        if (!checkers.oneIncarnation.extend(agent, incarnation, turn, host, step, note)) {
             return;
         }
         world.trace(() -> "turn " + turn + " of " + agent + " commits: " + Printer.print(step));
-        checkers.forEach(checker -> checker.turned(agent, step));
+        checkers.all.forEach(checker -> checker.turned(agent, step));
         for (Step.Deed deed : step.deeds()) {
-            checkers.forEach(checker -> checker.committed(agent, deed));
+            checkers.all.forEach(checker -> checker.committed(agent, deed));
             if (deed instanceof Step.Retired) {
-                retiring(agent);
+                retiring.add(agent);
             } else if (deed instanceof Step.Created created && created.knownType()) {
                 expect(created.name());
             }
@@ -87,25 +149,30 @@ public final class Ledger implements Observer {
         return Collections.unmodifiableList(names);
     }
 
-    /** Records that the agent has retired, or that an operator has asked it to. */
+    /** Records that an operator has asked the agent to retire. */
     public void retiring(String agent) {
+        toldToRetire.add(agent);
         retiring.add(agent);
     }
 
     /** An operator is about to purge the agent's mailbox. Returns what is surely in it. */
     public List<Letter> purging(String agent) {
         purges.ordered(agent);
-        return appliedOnce.awaitedBy(agent);
+        return checkers.appliedOnce.awaitedBy(agent);
     }
 
     /** None of those letters may be applied from now on, and all later ones must be. */
     public void purged(String agent, List<Letter> saved) {
         purges.done(agent, lastId);
-        saved.forEach(neverLost::purged);
+        saved.forEach(checkers.neverLost::purged);
     }
 
     public void purgeRefused(String agent) {
         purges.refused(agent);
+    }
+
+    public List<String> toldToRetire() {
+        return toldToRetire.stream().sorted().toList();
     }
 
     public boolean isRetiring(String agent) {
@@ -118,33 +185,34 @@ public final class Ledger implements Observer {
 
     /** The first thing that some checker still waits for. */
     public Optional<String> owed() {
-        return checkers.stream()
+        return checkers.all.stream()
                 .flatMap(checker -> checker.owed().map(what -> checker.name() + ": " + what).stream())
                 .findFirst()
                 // A creation that was recalled is made again by the operator, some seconds later.
                 .or(() -> living().stream()
-                        .filter(name -> oneIncarnation.turns(name) == 0 && neverLost.creationWasRecalled(name))
+                        .filter(name -> checkers.oneIncarnation.turns(name) == 0
+                                && checkers.neverLost.creationWasRecalled(name))
                         .map(name -> name + " has had no turn")
                         .findFirst());
     }
 
     public AppliedOnce appliedOnce() {
-        return appliedOnce;
+        return checkers.appliedOnce;
     }
 
     public OneIncarnation oneIncarnation() {
-        return oneIncarnation;
+        return checkers.oneIncarnation;
     }
 
     public WholeCuts wholeCuts() {
-        return wholeCuts;
+        return checkers.wholeCuts;
     }
 
     public NeverLost neverLost() {
-        return neverLost;
+        return checkers.neverLost;
     }
 
     public EffectsOnce effectsOnce() {
-        return effectsOnce;
+        return checkers.effectsOnce;
     }
 }

@@ -82,6 +82,16 @@ public final class NeverLost extends Checker {
         return recall;
     }
 
+    /** After a restore, refusals still stand, and any earlier recall may be in the backup. */
+    void inherit(NeverLost earlier) {
+        earlier.fates.forEach((id, fate) -> {
+            if (fate.equals("refused")) {
+                fates.put(id, fate);
+            }
+        });
+        recalls.addAll(earlier.recalls);
+    }
+
     /** One order, with the letters that it may take back. */
     public final class Recall {
         private final String sender;

@@ -30,6 +30,7 @@ public final class Administrator {
     private final Queue<Order> orders = new ArrayDeque<>();
     private @Nullable ClientNode client;
     private int serversEver;
+    private boolean suspended;
 
     Administrator(SimCluster cluster) {
         this.cluster = cluster;
@@ -38,6 +39,22 @@ public final class Administrator {
 
     public boolean idle() {
         return orders.isEmpty();
+    }
+
+    /** Gives up its orders, and takes no more until {@link #resume}. */
+    public void suspend() {
+        suspended = true;
+        orders.clear();
+    }
+
+    /** After a restore: switches off the servers that its map lacks, and ends the backup's drains. */
+    public void resume(ClusterMap restored) {
+        suspended = false;
+        Topology topology = new Topology(restored);
+        cluster.servers().stream()
+                .filter(server -> topology.server(server.machine().name()) == null)
+                .forEach(cluster::remove);
+        drain(restored.hosts().stream().map(ClusterMap.Host::name).toList(), false);
     }
 
     public void drain(List<String> hosts, boolean draining) {
@@ -90,9 +107,8 @@ public final class Administrator {
     }
 
     private void order(Request request, Predicate<Answer> done) {
-        orders.add(new Order(request, done));
-        if (orders.size() == 1) {
-            attempt();
+        if (!suspended && orders.add(new Order(request, done)) && orders.size() == 1) {
+            attempt(orders.element());
         }
     }
 
@@ -103,21 +119,26 @@ public final class Administrator {
                 && refusal.problem() == Problem.CONFLICT;
     }
 
-    private void attempt() {
+    private void attempt(Order order) {
+        if (!order.equals(orders.peek())) {
+            return;
+        }
         if (client == null) {
             client = cluster.connect(
                     new SimMachine(cluster.world(), "administrator", Shape.region(0)), Duration.ofSeconds(5));
         }
-        Order order = orders.element();
         var _ = client.call(ClusterMap.ROSTER, order.request)
                 .whenComplete((answer, error) -> cluster.world().after(0, () -> {
+                    if (!order.equals(orders.peek())) {
+                        return;
+                    }
                     if (error != null ? !refusedForGood(order, error) : !order.done.test(answer)) {
-                        cluster.world().after(RETRY_NANOS, this::attempt);
+                        cluster.world().after(RETRY_NANOS, () -> attempt(order));
                         return;
                     }
                     orders.remove();
                     if (!orders.isEmpty()) {
-                        attempt();
+                        attempt(orders.element());
                     }
                 }));
     }

@@ -6,6 +6,7 @@ import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.node.Eras;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Observer;
@@ -22,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Servers, hosts and clients on one simulated network. */
 public final class SimCluster {
@@ -45,8 +48,10 @@ public final class SimCluster {
     private final List<SimServer> servers = new ArrayList<>();
     private final Map<String, SimHost> hosts = new LinkedHashMap<>();
     private final List<SimMachine> clientMachines = new ArrayList<>();
-    private final Observers observers = new Observers();
+    private final List<Observer> observers = new ArrayList<>();
     private final Administrator administrator;
+    private long observedEra;
+    private LongSupplier observedCut = () -> 0;
 
     public SimCluster(World world, Shape shape, Software software) {
         this(world, shape, software, Map.of());
@@ -140,7 +145,7 @@ public final class SimCluster {
         return client;
     }
 
-    /** The running member that leads the group's latest term. */
+    /** The running member that leads the group's latest term, in the latest era. */
     public Optional<SimServer.Running> leader(int group) {
         return leadingServer(group).map(server -> server.members().get(group));
     }
@@ -148,9 +153,14 @@ public final class SimCluster {
     public Optional<SimServer> leadingServer(int group) {
         SimServer found = null;
         long term = 0;
+        long era = servers.stream()
+                .mapToLong(server -> server.era().number())
+                .max()
+                .orElseThrow();
         for (SimServer server : servers) {
             SimServer.Running running = server.members().get(group);
             if (running != null
+                    && (server.era().number() == era || server.era().none())
                     && running.member().leading()
                     && running.member().term() > term) {
                 found = server;
@@ -171,7 +181,7 @@ public final class SimCluster {
     }
 
     public void observe(Observer observer) {
-        observers.all.add(observer);
+        observers.add(observer);
     }
 
     public World world() {
@@ -228,8 +238,18 @@ public final class SimCluster {
         return founding.map().seeds();
     }
 
-    Observer observer() {
-        return observers;
+    /** From now on observers hear only of that era, though an earlier one may go on for a while. */
+    public void observeEra(long era) {
+        observedEra = era;
+    }
+
+    /** For an observer: the cut number of the entry that it is being told of. */
+    public long observedCut() {
+        return observedCut.getAsLong();
+    }
+
+    Observer observer(Eras eras, LongSupplier cut) {
+        return new Observers(eras, cut);
     }
 
     void add(SimServer server) {
@@ -243,22 +263,36 @@ public final class SimCluster {
         servers.remove(server);
     }
 
-    private static final class Observers implements Observer {
-        final List<Observer> all = new ArrayList<>();
+    /** Passes on what one member reports. */
+    private final class Observers implements Observer {
+        private final Eras eras;
+        private final LongSupplier cut;
+
+        Observers(Eras eras, LongSupplier cut) {
+            this.eras = eras;
+            this.cut = cut;
+        }
+
+        private void tell(Consumer<Observer> report) {
+            if (eras.own().number() >= observedEra) {
+                observedCut = cut;
+                observers.forEach(report);
+            }
+        }
 
         @Override
         public void hopReached(HopStep step, Hop hop) {
-            all.forEach(observer -> observer.hopReached(step, hop));
+            tell(observer -> observer.hopReached(step, hop));
         }
 
         @Override
         public void turnCommitted(String agent, long incarnation, long turn, String host, byte[] note) {
-            all.forEach(observer -> observer.turnCommitted(agent, incarnation, turn, host, note));
+            tell(observer -> observer.turnCommitted(agent, incarnation, turn, host, note));
         }
 
         @Override
         public void placed(String agent, long turns, long micros, String host) {
-            all.forEach(observer -> observer.placed(agent, turns, micros, host));
+            tell(observer -> observer.placed(agent, turns, micros, host));
         }
     }
 }

@@ -123,7 +123,8 @@ public final class SimServer {
         eras.onOutranked(_ -> process.background(World.MILLI, () -> follow(eras, stoppedFor)));
         SimNode thread = process.newNode(Link.SUPERVISOR);
         Seen seen = Seen.in(folder.seen());
-        steward = new ServerSupervisor(thread, machine.name(), seed, folder, seen, new Crew(process, seen));
+        steward = new ServerSupervisor(
+                thread, machine.name(), seed, folder, seen, new Crew(process, seen), new SimStaging(this, process));
         thread.run(steward);
     }
 
@@ -149,6 +150,11 @@ public final class SimServer {
     /** Gives it a complete folder, to which it switches when it hears of that era. */
     public void stage(long era, Folder restored) {
         folder.staged.put(era, restored);
+    }
+
+    /** Whether it has data of an earlier era than one that it knows of, and so serves nothing. */
+    public boolean superseded() {
+        return folder.next.number() > folder.era.number();
     }
 
     /** The era of the data that it has. */
@@ -203,7 +209,11 @@ public final class SimServer {
                         made.add(services.apply(context));
                         return made.getFirst();
                     },
-                    cluster.observer(),
+                    cluster.observer(
+                            process.eras(),
+                            () -> Objects.requireNonNull(running.get(group.id()))
+                                    .member()
+                                    .appliedCut()),
                     cluster.shape().tuning(),
                     memory,
                     seen);

@@ -23,6 +23,7 @@ final class DiskTrouble {
     private int additionsLeft = 2;
     private int rollBacks;
     private boolean replacing;
+    boolean spared;
 
     DiskTrouble(SimCluster cluster, Repairs repairs) {
         this.cluster = cluster;
@@ -60,7 +61,7 @@ final class DiskTrouble {
         suspects.removeIf(this::cleared);
         boolean minority =
                 suspects.contains(server) || suspects.size() < cluster.shape().groupSize() / 2;
-        if (!minority || !cluster.servers().contains(server)) {
+        if (spared || !minority || !cluster.servers().contains(server)) {
             return;
         }
         suspects.remove(server);

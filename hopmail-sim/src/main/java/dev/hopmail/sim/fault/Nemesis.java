@@ -53,6 +53,11 @@ public final class Nemesis {
         world.repeat(meanGapNanos, () -> active && !faults.isEmpty(), () -> inject(dice.pick(faults)));
     }
 
+    /** While so, no disk loses anything. */
+    public void spareDisks(boolean spared) {
+        disks.spared = spared;
+    }
+
     public void heal() {
         world.trace(() -> "healing");
         active = false;

@@ -71,7 +71,11 @@ final class Customer {
                         stage.told(agent, false, Objects.requireNonNull(receipt.problem()));
                     }
                 },
-                problem -> stage.world.fail(new AssertionError("a send's future failed with " + problem)));
+                problem -> {
+                    if (stage.era == 0) {
+                        stage.world.fail(new AssertionError("a send's future failed with " + problem));
+                    }
+                });
     }
 
     private void ask(String agent) {

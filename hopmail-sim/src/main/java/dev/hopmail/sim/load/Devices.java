@@ -137,7 +137,9 @@ public final class Devices {
                 return answer;
             }
             String place = host.machine().name();
-            stage.ledger.effectsOnce().attempted(command, place, deadlineMicros(host.machine()));
+            if (!inLostFuture(command)) {
+                stage.ledger.effectsOnce().attempted(command, place, deadlineMicros(host.machine()));
+            }
             if (lost()) {
                 host.background(delay(), () -> answer.completeExceptionally(AttemptException.notSent("no connection")));
                 return answer;
@@ -152,8 +154,16 @@ public final class Devices {
             return answer;
         }
 
+        private boolean inLostFuture(Command command) {
+            return command.era() < stage.era;
+        }
+
         private void write(Command command, CompletableFuture<Result> answer) {
-            stage.ledger.effectsOnce().sent(command);
+            if (inLostFuture(command)) {
+                stage.ledger.effectsOnce().sentInLostFuture(command.id());
+            } else {
+                stage.ledger.effectsOnce().sent(command);
+            }
             Gateway gateway =
                     gateways.computeIfAbsent(kind.shared ? "" : host.machine().name(), _ -> new Gateway());
             if (!lost()) {

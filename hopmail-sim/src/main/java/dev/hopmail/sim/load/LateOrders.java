@@ -79,8 +79,11 @@ final class LateOrders {
 
     private void letThrough() {
         release.run();
+        int eraChanges = stage.eraChanges;
         stage.world.after(300 * World.MILLI, () -> {
-            if (stage.busy()) {
+            if (stage.eraChanges != eraChanges) {
+                nextRound();
+            } else if (stage.busy()) {
                 stage.call(AGENT, () -> client.lanes(AGENT), this::check, _ -> nextRound());
             }
         });

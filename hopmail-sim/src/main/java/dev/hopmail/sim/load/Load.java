@@ -30,8 +30,8 @@ public final class Load {
     private final Ledger ledger;
     private final SimCluster cluster;
     private final ClientNode console;
-    private final Operator operator;
-    private final AtomicLong highestNumber = new AtomicLong();
+    final Operator operator;
+    final AtomicLong highestNumber = new AtomicLong();
 
     public Load(Stage stage, SimCluster cluster) {
         this.stage = stage;

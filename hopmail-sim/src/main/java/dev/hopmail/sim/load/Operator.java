@@ -86,6 +86,15 @@ final class Operator {
                 .forEach(this::create);
     }
 
+    /** Repeats the creations and retirements that a restore may have taken back. */
+    void catchUp() {
+        stage.ledger.names().stream()
+                .filter(name -> stage.ledger.oneIncarnation().turns(name) == 0)
+                .toList()
+                .forEach(this::create);
+        stage.ledger.toldToRetire().forEach(this::retire);
+    }
+
     private void retire(String agent) {
         stage.call(agent, () -> client.retire(agent), _ -> {}, problem -> {
             if (problem != Problem.RETIRED) {
@@ -147,7 +156,14 @@ final class Operator {
         for (AgentInfo.PendingEffect effect : agent.effects()) {
             if (effect.unknown()) {
                 boolean acted = stage.ledger.effectsOnce().inspect(effect.id());
-                stage.call(agent.name(), () -> client.resolve(agent.name(), effect.id(), acted), _ -> {}, _ -> {});
+                boolean hostsOff = !acted && stage.ledger.effectsOnce().doubted(effect.id());
+                stage.call(
+                        agent.name(),
+                        () -> hostsOff
+                                ? client.resolveWithHostOff(agent.name(), effect.id())
+                                : client.resolve(agent.name(), effect.id(), acted),
+                        _ -> {},
+                        _ -> {});
             } else if (stage.busy() && stage.dice.chance(0.1)) {
                 stage.ledger.effectsOnce().withdrawing(effect.id());
                 stage.call(

@@ -25,6 +25,10 @@ public final class Stage {
     final List<String> hosts;
     private final Set<String> failing = new HashSet<>();
     private boolean busy = true;
+    /** The latest that a restore has announced. */
+    long era;
+    /** Rises as a restore announces its era, and again once no earlier era can answer. So it is odd in between. */
+    int eraChanges;
 
     public Stage(World world, Ledger ledger, Habits habits, Extras extras, List<String> hosts) {
         this.world = world;
@@ -74,10 +78,14 @@ public final class Stage {
     /** As {@link #call}, where {@code existed} says whether "no such agent" would be a wrong answer. */
     <T extends @Nullable Object> void hear(
             String agent, boolean existed, CompletableFuture<T> call, Consumer<T> success, Consumer<Problem> failure) {
+        int changesAtStart = eraChanges;
         var _ = call.whenComplete((value, thrown) -> {
             Throwable error = thrown instanceof CompletionException ? thrown.getCause() : thrown;
             try {
-                if (error == null) {
+                if (eraChanges != changesAtStart || eraChanges % 2 == 1) {
+                    // The answer may be from a future that has been taken back.
+                    failure.accept(Problem.TIMEOUT);
+                } else if (error == null) {
                     success.accept(value);
                 } else if (error instanceof HopmailException refusal) {
                     told(agent, existed, refusal.problem());

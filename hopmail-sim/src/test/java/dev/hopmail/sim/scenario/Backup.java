@@ -1,70 +1,67 @@
 package dev.hopmail.sim.scenario;
 
-import dev.hopmail.core.restore.Restoration;
-import dev.hopmail.sim.cluster.Folder;
+import dev.hopmail.core.backup.BackupJob;
+import dev.hopmail.core.backup.MemoryStore;
+import dev.hopmail.core.restore.Plan;
+import dev.hopmail.core.restore.Remains;
+import dev.hopmail.core.restore.ServerLogs;
 import dev.hopmail.sim.cluster.SimCluster;
-import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.cluster.SimRestore;
+import dev.hopmail.sim.load.Backups;
+import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
-/** Copies of servers' folders, made while all of those servers were stopped. */
+/** One cut of a running cluster, as {@code hopmail backup} takes it. */
 final class Backup {
-    static final Duration QUIET = Duration.ofSeconds(10);
-
     private final SimCluster cluster;
-    private final Map<SimServer, Folder> copies = new LinkedHashMap<>();
+    private final MemoryStore store = new MemoryStore();
 
     Backup(SimCluster cluster) {
-        this(cluster, cluster.servers(), Folder::copyFiles);
-    }
-
-    Backup(SimCluster cluster, List<SimServer> servers, UnaryOperator<Folder> how) {
         this.cluster = cluster;
-        servers.forEach(server -> server.machine().kill());
-        servers.forEach(server -> copies.put(server, how.apply(server.folder())));
-        start();
+        SimMachine machine = cluster.addClientMachine();
+        cluster.world()
+                .await(
+                        BackupJob.start(
+                                cluster.connect(machine, Duration.ofSeconds(2)),
+                                store,
+                                BackupJob.Settings.once(Backups.AUTHORITY),
+                                BackupJob.Listener.NONE),
+                        60 * World.SECOND);
+        machine.kill();
     }
 
-    /** Stops those servers, gives them their copies, and starts them. */
-    void putBack() {
-        copies.keySet().forEach(server -> server.machine().kill());
-        copies.forEach((server, copy) -> server.swapFolder(copy.copy()));
-        start();
+    Remains remains() {
+        return Remains.of(dev.hopmail.core.backup.Backup.open(store));
     }
 
-    /** Puts the copies back, and takes the operator's step. */
-    void restore() {
-        putBack();
-        step(cluster, Restoration.Claim.BACKUP);
+    /** Runs {@code hopmail restore}, and returns once every group has a leader. */
+    Plan restore() {
+        return tellClients(cluster, new SimRestore(cluster).run(remains()));
     }
 
-    /** Has that group alone start on copies, and takes the operator's step. */
-    static void restoreOnly(SimCluster cluster, int group) {
-        for (SimServer server : cluster.servers()) {
-            server.machine().kill();
-            server.folder().disks().get(group).markCopied();
-        }
-        cluster.servers().forEach(server -> cluster.restart(server.machine()));
-        step(cluster, Restoration.Claim.PARTIAL);
+    /** The same with {@code --salvage}. */
+    Plan salvage() {
+        SimRestore restore = new SimRestore(cluster);
+        return tellClients(
+                cluster,
+                restore.run(
+                        new ServerLogs(restore, restore.site()).remains(dev.hopmail.core.backup.Backup.open(store))));
     }
 
-    private void start() {
-        copies.keySet().forEach(server -> cluster.restart(server.machine()));
+    /** Runs {@code hopmail restore --salvage} with no backup. */
+    static Plan salvage(SimCluster cluster) {
+        SimRestore restore = new SimRestore(cluster);
+        return tellClients(cluster, restore.run(new ServerLogs(restore, restore.site()).remains(null)));
     }
 
-    static List<String> step(SimCluster cluster, Restoration.Claim claim) {
-        Restoration.Waiter waiter = new Restoration.Waiter() {
-            @Override
-            public <T> T await(CompletableFuture<T> answer) {
-                return cluster.world().await(answer, 60 * World.SECOND);
-            }
-        };
-        return new Restoration(cluster.connect(cluster.addClientMachine(), Duration.ofSeconds(30)), waiter)
-                .run(claim, QUIET);
+    /** An idle client would find out by its next call, which would fail. */
+    static Plan tellClients(SimCluster cluster, Plan plan) {
+        cluster.clientMachines().stream()
+                .flatMap(machine -> Stream.ofNullable(machine.process()))
+                .forEach(process -> process.eras().heard(plan.map().statedEra()));
+        cluster.world().runFor(World.MILLI);
+        return plan;
     }
 }

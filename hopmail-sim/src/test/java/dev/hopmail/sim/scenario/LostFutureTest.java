@@ -3,14 +3,13 @@ package dev.hopmail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.client.Sender;
-import dev.hopmail.core.restore.Restoration.Claim;
 import dev.hopmail.sim.cluster.Folder;
 import dev.hopmail.sim.cluster.SimServer;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A disk from between a backup and its restore is an old disk like any other, though it seems to be ahead. */
+/** A disk from between a backup and its restore seems to be ahead, and must count for nothing. */
 class LostFutureTest {
     private final Rig rig = new Rig();
     private final int depot = rig.depotOf("host-1");
@@ -33,7 +32,8 @@ class LostFutureTest {
         "5, 1, 0, 1, true",
         "30, 20000, 0, 1, true"
     })
-    void itsPeersRepairIt(int lost, int lostBytes, int later, int laterBytes, boolean restoredTwice) {
+    void itServesNothingAndItsPeersFillItOnceItIsEmpty(
+            int lost, int lostBytes, int later, int laterBytes, boolean restoredTwice) {
         rig.create("a", "host-1");
         rig.create("filler", "host-1");
         rig.send("a", "copied");
@@ -49,8 +49,7 @@ class LostFutureTest {
         rig.runSeconds(2);
         Folder old = victim.folder().copy();
 
-        backup.putBack();
-        Backup.step(rig.cluster, Claim.BACKUP);
+        backup.restore();
         Sender after = rig.newClient().sender("ops/new");
         rig.await(after.ask("a", "new"));
         sendFiller(after, later, laterBytes);
@@ -60,6 +59,12 @@ class LostFutureTest {
         rig.cluster.restart(victim.machine());
         rig.runSeconds(30);
 
+        assertThat(victim.members()).isEmpty();
+        assertThat(rig.diary("a")).isEqualTo(List.of("copied", "new"));
+        victim.machine().kill();
+        victim.swapFolder(old.empty());
+        rig.cluster.restart(victim.machine());
+        rig.runSeconds(30);
         assertThat(rig.leaderOf(depot)).isEqualTo(victim);
         rig.await(after.ask("a", "last"));
         assertThat(rig.diary("a")).isEqualTo(List.of("copied", "new", "last"));

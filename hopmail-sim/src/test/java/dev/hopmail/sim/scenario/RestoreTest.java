@@ -4,33 +4,40 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.Payload;
-import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Lane;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.log.LogFrame;
-import dev.hopmail.core.log.MemoryStorage;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.parcel.ParcelFrame;
-import dev.hopmail.core.restore.Restoration.Claim;
+import dev.hopmail.core.restore.Plan;
+import dev.hopmail.core.restore.Restorer;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterRequest;
-import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.roster.StagingRequest;
+import dev.hopmail.core.roster.SupervisorRequest;
+import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.sim.cluster.Folder;
+import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.sim.cluster.SimServer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** A cluster that has gone back serves nothing until an operator says so, and is right from then on. */
+/** A restore begins a new era that has just the backup's state, whatever the old one still does. */
 class RestoreTest {
-    private final Rig rig = new Rig();
+    private final Rig rig = new Rig(4, 6, 2, Tuning.DEFAULT);
     private final List<SimServer> servers = rig.cluster.servers();
 
     @BeforeEach
@@ -40,214 +47,312 @@ class RestoreTest {
         rig.awaitDiary("a", 1);
     }
 
-    private boolean serves(int group) {
-        return rig.cluster.leadingServer(group).isPresent();
+    private Backup backUpAndGoOn() {
+        Backup backup = new Backup(rig.cluster);
+        rig.send("a", "lost");
+        rig.awaitDiary("a", 2);
+        return backup;
     }
 
-    private long groupsServing() {
-        return rig.cluster.founding().map().groups().stream()
-                .filter(group -> serves(group.id()))
-                .count();
-    }
-
-    private void cutPower() {
-        servers.forEach(server -> server.machine().cutPower());
-        servers.forEach(server -> rig.cluster.restart(server.machine()));
-        rig.runSeconds(5);
+    private void startOn(SimServer server, Folder folder) {
+        server.machine().kill();
+        server.swapFolder(folder);
+        rig.cluster.restart(server.machine());
     }
 
     private void assertServesNewMail(String... earlier) {
+        rig.runSeconds(3);
         rig.await(rig.newClient().sender("ops/new").ask("a", "new"));
         List<String> expected = new ArrayList<>(List.of(earlier));
         expected.add("new");
         assertThat(rig.diary("a")).isEqualTo(expected);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aRestoredClusterIsHeldUntilTheStepAndItsRunningHostsThenServe(boolean images) {
-        UnaryOperator<Folder> how = images ? Folder::copy : Folder::copyFiles;
-        Backup backup = new Backup(rig.cluster, servers, how);
-        for (int terms = 0; terms < 5; terms++) {
-            rig.runSeconds(1);
-            cutPower();
-        }
-        rig.send("a", "lost");
-        rig.awaitDiary("a", 2);
+    @Test
+    void runningHostsServeTheBackupsStateAlsoAfterAPowerCut() {
+        backUpAndGoOn().restore();
 
-        backup.putBack();
-        rig.runSeconds(5);
-        cutPower();
-        assertThat(groupsServing()).isZero();
-        assertThat(rig.await(rig.client.status()))
-                .filteredOn(ServerAnswer.MemberStatus::leading)
-                .hasSize(5)
-                .allMatch(leader -> leader.log().waitingFor().contains("hopmail restored"));
-
-        assertThat(Backup.step(rig.cluster, Claim.BACKUP)).hasSize(5);
         assertServesNewMail("copied");
         assertThat(rig.await(rig.client.audit()))
-                .anyMatch(entry -> entry.action().equals("restored"));
-        assertThat(Backup.step(rig.cluster, Claim.BACKUP)).isEmpty();
-        cutPower();
-        assertThat(groupsServing()).isEqualTo(5);
+                .anyMatch(entry -> entry.action().equals("restore"));
+        servers.forEach(server -> server.machine().cutPower());
+        servers.forEach(server -> rig.cluster.restart(server.machine()));
+        assertServesNewMail("copied", "new");
     }
 
     @Test
-    void aHostDropsACopyOfAnAgentThatRanAsManyTurnsInTheLostFuture() {
-        rig.machine("host-2").kill();
-        rig.await(rig.client.pause("a"));
-        Backup backup = new Backup(rig.cluster);
-        rig.await(rig.client.resume("a"));
-        rig.send("a", "lost");
-        rig.awaitDiary("a", 2);
-        List<Long> attachments = new ArrayList<>();
-        rig.drop(frame -> frame instanceof DepotFrame.Load load && !attachments.add(load.attachment()));
+    void itNeedsNoDataAndNoQuorumOnTheServers() {
+        Backup backup = backUpAndGoOn();
+        servers.forEach(server -> startOn(server, server.folder().empty()));
 
         backup.restore();
-        rig.await(rig.client.resume("a"));
-        assertServesNewMail("copied");
-        assertThat(attachments).isNotEmpty().allMatch(number -> number > 1_000_000);
-    }
 
-    @Test
-    void oneCopyAtATimeIsRepairedByItsPeersEvenAcrossPowerCuts() {
-        for (SimServer server : servers) {
-            new Backup(rig.cluster, List.of(server), Folder::copyFiles).putBack();
-            cutPower();
-            assertThat(groupsServing()).isEqualTo(5);
-        }
         assertServesNewMail("copied");
     }
 
     @Test
-    void aServerWithoutACopyStartsEmpty() {
-        Backup backup = new Backup(rig.cluster, servers.subList(0, 1), Folder::copyFiles);
-        servers.forEach(server -> server.machine().kill());
-        servers.forEach(server -> server.swapFolder(server.folder().empty()));
-        backup.putBack();
-        servers.forEach(server -> rig.cluster.restart(server.machine()));
-
-        assertThat(Backup.step(rig.cluster, Claim.BACKUP)).hasSize(5);
+    void theSameBackupCanBeRestoredAgainAndSoCanOneOfTheNewEra() {
+        Backup backup = backUpAndGoOn();
+        backup.restore();
         assertServesNewMail("copied");
-    }
-
-    @Test
-    void movedDisksNeedOnlyTheOperatorsWord() {
-        new Backup(rig.cluster).putBack();
-        assertThat(Backup.step(rig.cluster, Claim.EXACT)).hasSize(5);
-        rig.send("a", "same lane");
-        rig.awaitDiary("a", 2);
-        assertServesNewMail("copied", "same lane");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"host-1", "host-3"})
-    void copiesFromBeforeAndAfterAHopAreRefused(String behind) {
-        Backup early = new Backup(rig.cluster);
-        rig.move("a", "host-3");
+        Backup later = new Backup(rig.cluster);
+        backup.restore();
         rig.runSeconds(3);
-        List<Folder> late =
-                servers.stream().map(server -> server.folder().copyFiles()).toList();
-        early.putBack();
-        servers.forEach(server -> server.machine().kill());
-        int depot = rig.depotOf(behind);
-        for (int i = 0; i < servers.size(); i++) {
-            late.get(i).put(depot, servers.get(i).folder().disks().get(depot));
-            servers.get(i).swapFolder(late.get(i));
-            rig.cluster.restart(servers.get(i).machine());
-        }
+        assertThat(rig.diary("a")).containsExactly("copied");
 
-        for (Claim claim : Claim.values()) {
-            assertThatThrownBy(() -> Backup.step(rig.cluster, claim))
-                    .hasMessageContaining("is later than depot " + depot);
-        }
-        assertThat(groupsServing()).isZero();
+        assertThat(later.restore().map().restores()).hasSize(2);
+
+        assertServesNewMail("copied", "new");
     }
 
     @Test
-    void aGroupThatWentBackAloneNeedsItsLossAccepted() {
-        int depot = rig.depotOf("host-1");
-        servers.forEach(server -> server.machine().kill());
-        rig.onDisksOf(depot, MemoryStorage::markCopied);
-        servers.forEach(server -> rig.cluster.restart(server.machine()));
+    void aServerThatWasOffGetsNoGroupsAndTakesItsShareOnceItIsEmpty() {
+        Backup backup = backUpAndGoOn();
+        SimServer off = servers.getFirst();
+        off.machine().kill();
 
-        assertThatThrownBy(() -> Backup.step(rig.cluster, Claim.BACKUP))
-                .hasMessageContaining("did not go back with depot " + depot);
-        assertThat(Backup.step(rig.cluster, Claim.PARTIAL)).containsExactly("depot " + depot);
+        ClusterMap map = backup.restore().map();
+
+        assertThat(map.groups()).noneMatch(group -> group.runsOn(off.machine().name()));
+        rig.cluster.restart(off.machine());
+        assertServesNewMail("copied");
+        assertThat(off.members()).isEmpty();
+        startOn(off, off.folder().empty());
+        rig.until(() -> !off.members().isEmpty());
+        assertServesNewMail("copied", "new");
+    }
+
+    @Test
+    void tooFewServersAreNamedAndNothingChanges() {
+        Backup backup = backUpAndGoOn();
+        servers.subList(0, 2).forEach(server -> server.machine().kill());
+
+        assertThatThrownBy(backup::restore).hasMessageContaining("Start server-1, server-2");
+
+        servers.forEach(server -> rig.cluster.restart(server.machine()));
+        assertServesNewMail("copied", "lost");
+    }
+
+    @Test
+    void untilItAnnouncesTheEraTheOldOneServesEvenAcrossRestarts() {
+        SimRestore restore = new SimRestore(rig.cluster);
+        Backup backup = backUpAndGoOn();
+        restore.restorer(restore.plan(backup.remains())).stage();
+        restore.end();
+        servers.forEach(server -> startOn(server, server.folder()));
+        assertServesNewMail("copied", "lost");
+
+        backup.restore();
+
         assertServesNewMail("copied");
     }
 
     @Test
-    void noLaneOfTheLostFutureOrOfTheCopyIsOpenAfterwards() {
-        var copied = rig.await(rig.client.openLane("ops/copied", "a"));
-        Backup backup = new Backup(rig.cluster);
-        var lost = rig.await(rig.client.openLane("ops/scada", "a"));
-        backup.restore();
+    void oneServerThatHearsTheAnnouncementTellsTheRestAlsoOneThatWasDown() {
+        SimRestore restore = new SimRestore(rig.cluster);
+        Plan plan = restore.plan(backUpAndGoOn().remains());
+        restore.restorer(plan).stage();
+        servers.getLast().machine().cutPower();
 
-        var standby = rig.await(rig.newClient().openLane("ops/scada", "a"));
-        assertThat(standby.epoch()).isGreaterThan(lost.epoch());
-        assertThat(rig.await(rig.client.post(copied, 1, Payload.of("late"), null))
-                        .acknowledged())
-                .isFalse();
+        restore.await(restore.call(
+                plan.map().servers().getFirst(),
+                Link.SUPERVISOR,
+                new StagingRequest.Announce(plan.map().era())));
+        restore.end();
+        rig.runSeconds(5);
+        rig.cluster.restart(servers.getLast().machine());
+
+        rig.until(() -> servers.stream()
+                .allMatch(server -> server.era().number() == plan.map().era()));
+        Backup.tellClients(rig.cluster, plan);
+        assertServesNewMail("copied");
     }
 
     @Test
-    void norIsOneToAnAgentThatWasInAParcel() {
-        var copied = rig.await(rig.client.openLane("ops/copied", "a"));
+    void noEraBeginsIfAServerLosesItsPartOnTheWay() {
+        SimRestore restore = new SimRestore(rig.cluster);
+        Restorer restorer = restore.restorer(restore.plan(backUpAndGoOn().remains()));
+        SimServer victim = servers.getFirst();
+        rig.network.tap((_, to, frame, _) -> {
+            if (frame instanceof CallFrame.Call call
+                    && call.request() instanceof StagingRequest.Chunk chunk
+                    && chunk.index() == 1
+                    && chunk.group() == victim.members().lastKey()
+                    && to.equals(victim.machine())
+                    && call.id() > 0) {
+                rig.world.after(0, () -> startOn(victim, victim.folder()));
+                return false;
+            }
+            return true;
+        });
+
+        assertThatThrownBy(restorer::stage).hasMessageContaining("server-1 has been restarted");
+
+        assertServesNewMail("copied", "lost");
+    }
+
+    @Test
+    void aServerSealsNoFolderThatLacksASnapshot() {
+        SimRestore restore = new SimRestore(rig.cluster);
+        ClusterMap map = restore.plan(backUpAndGoOn().remains()).map();
+        ClusterMap.Server server = map.servers().getFirst();
+        restore.await(restore.call(server, Link.SUPERVISOR, new StagingRequest.Begin(map)));
+
+        assertThatThrownBy(
+                        () -> restore.await(restore.call(server, Link.SUPERVISOR, new StagingRequest.Seal(map.era()))))
+                .isInstanceOf(HopmailException.class);
+    }
+
+    @Test
+    void onlyAnAdminMayStage() {
+        ClientNode sender = rig.cluster.connect(
+                rig.cluster.addClientMachine(), Duration.ofSeconds(5), new Identity(Identity.Role.SEND, "scada"));
+        ClusterMap map = servers.getFirst().map();
+
+        assertThatThrownBy(() -> rig.await(sender.callServer(
+                        map.servers().getFirst(), Link.SUPERVISOR, new StagingRequest.Announce(Long.MAX_VALUE))))
+                .hasMessageContaining("may not");
+    }
+
+    @Test
+    void serversThatWereAddedOrReplacedSinceAreUsedAsTheyAreNow() {
+        Backup backup = backUpAndGoOn();
+        rig.cluster.administrator().addBeside(servers.getLast());
+        rig.cluster.administrator().replace(servers.getFirst(), () -> {});
+        rig.until(rig.cluster.administrator()::idle);
+
+        ClusterMap map = backup.restore().map();
+
+        assertThat(map.servers())
+                .map(ClusterMap.Server::name)
+                .containsExactly("server-2", "server-3", "server-4", "server-5", "server-6");
+        assertThat(map.revokedServers()).containsExactly("server-1");
+        assertServesNewMail("copied");
+    }
+
+    @Test
+    void aClientThatWasRevokedSinceStaysRevoked() {
+        Backup backup = backUpAndGoOn();
+        Identity leaked = new Identity(Identity.Role.SEND, "scada");
+        rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.Revoke(ClusterMap.revocationOf(leaked))));
+        rig.runSeconds(1);
+
+        assertThat(new Topology(backup.restore().map()).revokes(leaked)).isTrue();
+    }
+
+    @Test
+    void agentsInParcelsLandOnceWithTheirMailAndFencedLanes() {
+        Lane copied = rig.await(rig.client.openLane("ops/copied", "a"));
         Runnable release = rig.drop(frame -> frame instanceof ParcelFrame.Piece);
         rig.on("hop", (turn, _) -> turn.hop("host-3"));
         rig.send("a", "hop");
+        rig.await(rig.client.create("unborn", Rig.TYPE, "host-5", "first"));
         rig.runSeconds(1);
         Backup backup = new Backup(rig.cluster);
         release.run();
+        rig.runSeconds(1);
+
         backup.restore();
 
-        assertThat(rig.await(rig.newClient().post(copied, 1, Payload.of("late"), null))
-                        .acknowledged())
-                .isFalse();
         assertServesNewMail("copied", "hop");
+        assertFenced(copied);
+        assertThat(rig.hostOf("a")).isEqualTo("host-3");
+        assertThat(rig.awaitDiary("unborn", 1)).containsExactly("first");
+        assertThat(rig.copies()).isEqualTo(2);
+    }
+
+    @Test
+    void aParcelThatHasLandedDoesNotLandAgain() {
+        Runnable release = rig.drop(frame -> frame instanceof ParcelFrame.Have);
+        rig.move("a", "host-3");
+        rig.send("a", "after the hop");
+        rig.awaitDiary("a", 2);
+        Backup backup = new Backup(rig.cluster);
+        release.run();
+
+        assertThat(backup.restore().losses().doubled()).isEmpty();
+
+        assertServesNewMail("copied", "after the hop");
+        assertThat(rig.copies()).isEqualTo(1);
+    }
+
+    /** Without its era, as if its holder had kept only the epoch. */
+    private void assertFenced(Lane lane) {
+        Lane bare = new Lane(lane.sender(), lane.agent(), lane.epoch(), lane.last(), 0);
+        assertThat(rig.await(rig.newClient().post(bare, lane.last() + 1, Payload.of("late"), null))
+                        .problem())
+                .isEqualTo(Problem.FENCED);
+    }
+
+    @Test
+    void noLaneOfTheLostFutureOrOfTheBackupIsOpenAfterwards() {
+        Lane copied = rig.await(rig.client.openLane("ops/copied", "a"));
+        Backup backup = new Backup(rig.cluster);
+        rig.await(rig.client.openLane("ops/scada", "a"));
+        Lane lost = rig.await(rig.client.openLane("ops/scada", "a"));
+        backup.restore();
+
+        rig.await(rig.newClient().openLane("ops/scada", "a"));
+
+        assertFenced(lost);
+        assertFenced(copied);
     }
 
     @Test
     void norIsOneToAnAgentThatIsCreatedAgain() {
         Backup backup = new Backup(rig.cluster);
         rig.create("b", "host-1");
-        var lost = rig.await(rig.client.openLane("ops/scada", "b"));
+        Lane lost = rig.await(rig.client.openLane("ops/scada", "b"));
         backup.restore();
-
         rig.await(rig.newClient().create("b", Rig.TYPE, "host-1", null));
-        assertThat(rig.await(rig.newClient().openLane("ops/scada", "b")).epoch())
-                .isGreaterThan(lost.epoch());
+        rig.await(rig.newClient().openLane("ops/scada", "b"));
+
+        assertThat(rig.await(rig.newClient().post(lost, 1, Payload.of("late"), null))
+                        .problem())
+                .isEqualTo(Problem.FENCED);
     }
 
     @Test
-    void evenInADepotThatTookNoPartInTheRestore() {
-        Backup.restoreOnly(rig.cluster, rig.home());
+    void aHomeThatHadNotHeardOfAHopKnowsOfItThoughThePointerIsGone() {
+        rig.drop(frame -> frame instanceof RouteFrame.Report);
+        rig.move("a", "host-3");
 
-        rig.create("b", "host-3");
-        assertThat(rig.await(rig.client.openLane("ops/scada", "b")).epoch()).isGreaterThan(1_000_000);
+        new Backup(rig.cluster).restore();
+
+        assertServesNewMail("copied");
+        assertThat(rig.sum(DepotStatus::pointers)).isZero();
     }
 
     @Test
-    void aSpareWithALaterMapComesRoundAndNoBundlesNumberIsUsedAgain() throws NoSuchAlgorithmException {
-        rig.cluster.administrator().addSpare(servers.getFirst().machine());
-        rig.until(rig.cluster.administrator()::idle);
-        SimServer spare = rig.cluster.servers().getLast();
-        Backup backup = new Backup(rig.cluster, servers, Folder::copyFiles);
+    void aRetiredNameStaysRetired() {
+        rig.on("retire", (turn, _) -> turn.retire());
+        rig.send("a", "retire");
+        rig.until(() -> rig.copies() == 0);
+
+        new Backup(rig.cluster).restore();
+
+        assertThatThrownBy(() -> rig.await(rig.newClient().create("a", Rig.TYPE, null, null)))
+                .hasMessageContaining("has been used");
+    }
+
+    @Test
+    void noBundlesNumberIsUsedAgainAndNoTokenWorksAgain() throws NoSuchAlgorithmException {
+        rig.await(rig.client.call(
+                ClusterMap.ROSTER, new RosterRequest.PutToken("join-1", "host-1", new byte[] {7}, 3_600)));
+        Backup backup = new Backup(rig.cluster);
         deploy(1);
         long lost = deploy(2);
-        rig.until(() -> spare.map().bundle() == lost);
 
-        backup.putBack();
-        rig.runSeconds(10);
-        assertThatThrownBy(() -> Backup.step(rig.cluster, Claim.EXACT)).hasMessageContaining("newer map");
-        Backup.step(rig.cluster, Claim.BACKUP);
-        rig.until(() -> spare.map().bundle() == 0);
-        long mended = deploy(3);
-        assertThat(mended).isGreaterThan(lost);
-        rig.until(
-                () -> rig.cluster.servers().stream().allMatch(each -> each.map().bundle() == mended));
+        assertThat(backup.restore().map().bundle()).isZero();
+
+        assertThat(deploy(3)).isGreaterThan(lost);
+        ClientNode bearer = rig.cluster.connect(
+                rig.cluster.addClientMachine(), Duration.ofSeconds(5), new Identity(Identity.Role.HOST, "join-1"));
+        assertThatThrownBy(() -> rig.await(bearer.callServer(
+                        servers.getFirst().map().servers().getFirst(),
+                        Link.SUPERVISOR,
+                        new SupervisorRequest.Redeem(1))))
+                .hasMessageContaining("token");
     }
 
     private long deploy(int content) throws NoSuchAlgorithmException {
@@ -259,37 +364,5 @@ class RestoreTest {
         rig.await(client.call(ClusterMap.ROSTER, new RosterRequest.Deploy(digest, 1, "app.jar", List.of(), false)));
         return ((RosterAnswer.Bundles) rig.await(client.call(ClusterMap.ROSTER, new RosterRequest.ListBundles())))
                 .active();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void serversAddedSinceTheCopyDeleteAndOverwriteNothing(boolean beforeTheStep) {
-        Backup backup = new Backup(rig.cluster);
-        servers.forEach(rig.cluster.administrator()::addBeside);
-        rig.until(rig.cluster.administrator()::idle);
-        rig.runSeconds(2);
-        List<SimServer> added = rig.cluster.servers().subList(3, 6);
-        assertThat(servers).allMatch(server -> server.members().size() < 5);
-        added.forEach(server -> server.machine().kill());
-
-        backup.putBack();
-        if (beforeTheStep) {
-            // Only its map speaks.
-            rig.drop(frame -> frame instanceof LogFrame);
-            rig.cluster.restart(added.getLast().machine());
-            rig.until(() ->
-                    servers.stream().allMatch(server -> server.map().servers().size() == 6));
-            rig.runSeconds(5);
-        } else {
-            rig.runSeconds(1);
-            Backup.step(rig.cluster, Claim.BACKUP);
-            added.forEach(server -> rig.cluster.restart(server.machine()));
-            rig.runSeconds(20);
-            assertThat(added).allMatch(server -> server.members().isEmpty());
-            assertServesNewMail("copied");
-        }
-        assertThat(servers)
-                .allSatisfy(
-                        server -> assertThat(server.folder().disks().keySet()).isEqualTo(Set.of(0, 1, 2, 3, 4)));
     }
 }

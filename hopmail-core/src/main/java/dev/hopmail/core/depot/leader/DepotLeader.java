@@ -53,7 +53,6 @@ import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Effects;
 import dev.hopmail.core.depot.state.Lookahead;
 import dev.hopmail.core.depot.state.Resident;
-import dev.hopmail.core.depot.state.RestoreRules;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Entry;
@@ -159,11 +158,7 @@ public final class DepotLeader implements DepotEvents {
         mailroom = new Mailroom(context, router, earlyDelivery, memory);
         hosts = new HostSessions(context, state, earlyDelivery, this::loaded);
         windDown = new WindDown(context, hosts, admission);
-        shipper = new Shipper(
-                context,
-                state.outbound,
-                () -> RestoreRules.lastOf(state),
-                id -> context.proposeLazily(new DepotRecord.Landed(id)));
+        shipper = new Shipper(context, state.outbound, id -> context.proposeLazily(new DepotRecord.Landed(id)));
         reports = new Reports(context, state);
         departures = new Departures(context, hosts, reports, shipper, mapCheck, this::wake);
         rescue = new Rescue(context, uplinks, hosts, departures, shipper);

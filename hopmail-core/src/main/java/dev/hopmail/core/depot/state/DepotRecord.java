@@ -147,11 +147,11 @@ public sealed interface DepotRecord {
     @Tag(31)
     record Heard(Map<Integer, LogPosition> positions) implements DepotRecord {}
 
-    /** Precedes a {@link Bury}. A copy of that home from before that entry has the agent as alive, and no depot could correct it. */
+    /** Only logs of format 4 hold it. A copy of that home from before that entry has a buried agent as alive. */
     @Tag(32)
     record Retirements(Map<Integer, LogPosition> positions) implements DepotRecord {}
 
-    /** The operator's step after a restore. Its components are those of {@code ServerRequest.Resume}. */
+    /** Only logs of format 4 hold it: the operator's step after a restore. */
     @Tag(30)
     record Restored(long stamp, long quietMicros) implements DepotRecord {}
 

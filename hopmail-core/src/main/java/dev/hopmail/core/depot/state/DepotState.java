@@ -35,9 +35,9 @@ public final class DepotState {
 
     public final ArrayDeque<AuditEntry> audit = new ArrayDeque<>();
 
-    /** As in {@code Holdings}. */
+    /** By group, the last entry on which its log may rest. Only format 4 wrote it, so that copies of folders can be compared. */
     public final Map<Integer, LogPosition> heard = new TreeMap<>();
-    /** Likewise. */
+    /** Likewise, by home: an entry by which it had recorded all the retirements that this depot has forgotten. */
     public final Map<Integer, LogPosition> retirements = new TreeMap<>();
 
     public final Totals totals = new Totals();
@@ -190,6 +190,16 @@ public final class DepotState {
     /** Hosts may still have copies under the numbers up to that. */
     void skipAttachments(long through) {
         attachments = Math.max(attachments, through);
+    }
+
+    /** For a new era, in which every channel starts again. */
+    void forgetOtherGroups() {
+        outbound.clear();
+        inbound.clear();
+        pointers.clear();
+        heard.clear();
+        retirements.clear();
+        restore = null;
     }
 
     void detach(Resident agent) {

@@ -10,9 +10,8 @@ import dev.hopmail.core.uplink.Input;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Goes on from a copy without trusting or repeating what happened after it was made. */
-public final class RestoreRules {
-    private static final String UNFINISHED = "it may have acted after the backup that was restored";
+/** Replays what format 4 did after a restore. Later formats have no such rules, since {@link DepotRewrite} runs offline. */
+final class RestoreRules {
     private static final String REPEATED =
             "it was not sent, since the same work may have sent it after the backup that was restored";
     /** Ends an outcome's detail, which travels with its agent. */
@@ -32,14 +31,14 @@ public final class RestoreRules {
         for (Resident agent : List.copyOf(state.agents())) {
             state.edit(agent);
             rules.detach(agent);
-            fenceLanes(agent);
-            doubtEffects(agent, Long.MAX_VALUE);
+            DepotRewrite.fenceLanes(agent, nextEpoch(agent));
+            DepotRewrite.doubtCommands(effects, agent, Long.MAX_VALUE);
         }
     }
 
-    public static @Nullable LastRestore lastOf(DepotState state) {
-        DepotItem.Restore kept = state.restore;
-        return kept == null ? null : new LastRestore(kept.stamp(), kept.quietUntilMicros());
+    /** Null for an entry of a later format. */
+    private DepotItem.@Nullable Restore inForce() {
+        return rules.format < 5 ? rules.state.restore : null;
     }
 
     /** A depot that is founded after a restore learns of it from its first parcel. */
@@ -51,21 +50,15 @@ public final class RestoreRules {
         }
     }
 
-    /** A sender must hear that mail for which it has receipts may be gone. */
-    private void fenceLanes(Resident agent) {
-        agent.epochs = nextEpoch(agent);
-        agent.outside.values().forEach(lane -> lane.reopen(agent.epochs, 0));
-    }
-
     /** Above those of the lost future, which may also have had an agent of the same name. */
     long nextEpoch(Resident agent) {
-        DepotItem.Restore restore = rules.state.restore;
+        DepotItem.Restore restore = inForce();
         return Math.max(agent.epochs + 1, restore == null ? 0 : restore.stamp());
     }
 
     /** Now, unless it waited at its home in the copy: its first message must not pass for new mail then. */
     long birthMicros(Newborn newborn) {
-        DepotItem.Restore restore = rules.state.restore;
+        DepotItem.Restore restore = inForce();
         return restore != null && newborn.createdMicros() < restore.stamp()
                 ? Math.min(rules.micros, restore.stamp() - 1)
                 : rules.micros;
@@ -73,44 +66,19 @@ public final class RestoreRules {
 
     /** It may have been in a parcel when the copy was made. */
     void landed(Resident agent) {
-        DepotItem.Restore restore = rules.state.restore;
+        DepotItem.Restore restore = inForce();
         if (restore == null) {
             return;
         }
         if (agent.epochs < restore.stamp()) {
-            fenceLanes(agent);
+            DepotRewrite.fenceLanes(agent, nextEpoch(agent));
         }
-        doubtEffects(agent, restore.stamp());
-    }
-
-    private void doubtEffects(Resident agent, long recordedBefore) {
-        for (Effects.Pending effect : commands(agent)) {
-            if (effect.act().recordedMicros() >= recordedBefore) {
-                continue;
-            }
-            if (effect.act().atMostOnce()) {
-                effects.endUnknown(agent, maybeHeld(effect), UNFINISHED);
-            } else {
-                agent.effects.replace(maybeHeld(
-                        effect.with(effect.released(), effect.attempts().lost(UNFINISHED))));
-            }
-        }
-    }
-
-    private static Effects.Pending maybeHeld(Effects.Pending effect) {
-        Effects.Attempts attempts = effect.attempts();
-        return effect.with(effect.released(), attempts.with(attempts.holders().afterRestore()));
-    }
-
-    private static List<Effects.Pending> commands(Resident agent) {
-        return agent.effects.image().pending().stream()
-                .filter(effect -> !effect.unknown() && !effect.act().read())
-                .toList();
+        DepotRewrite.doubtCommands(effects, agent, restore.stamp());
     }
 
     /** If it acted in the lost future, so may whatever its outcome sets off, however late that outcome comes. */
     String detailOf(Effects.Pending effect, Outcome.Status status, String detail) {
-        DepotItem.Restore restore = rules.state.restore;
+        DepotItem.Restore restore = inForce();
         boolean old = restore != null
                 && status == Outcome.Status.CONFIRMED
                 && (effect.act().recordedMicros() < restore.stamp()
@@ -120,7 +88,7 @@ public final class RestoreRules {
 
     /** Whether that turn may have run in the lost future too, or follows from one that did. Before its input is consumed. */
     boolean mayRepeat(Resident agent, ParsedRecord turn) {
-        DepotItem.Restore restore = rules.state.restore;
+        DepotItem.Restore restore = inForce();
         if (restore == null || turn.plain) {
             return false;
         }
@@ -149,9 +117,9 @@ public final class RestoreRules {
 
     /** Ends the commands that the agent has recorded after that many. They have new ids, so no device would know them. */
     void withhold(Resident agent, long recordedEarlier) {
-        for (Effects.Pending effect : commands(agent)) {
+        for (Effects.Pending effect : DepotRewrite.commands(agent)) {
             if (effect.number() > recordedEarlier) {
-                effects.endUnknown(agent, maybeHeld(effect), REPEATED);
+                effects.endUnknown(agent, DepotRewrite.maybeHeld(effect), REPEATED);
             }
         }
     }

@@ -133,9 +133,7 @@ public final class Reports {
             context.proposeLazily(new DepotRecord.Expire(name, pointer.next().incarnation()));
         }
         Resident agent = state.agent(name);
-        if (agent != null && recorded.retiredBy() != null) {
-            context.proposeLazily(
-                    new DepotRecord.Retirements(Map.of(context.topology().homeOf(name), recorded.retiredBy())));
+        if (agent != null && recorded.incarnation() == RouteFrame.Recorded.RETIRED) {
             context.proposeLazily(new DepotRecord.Bury(name));
         } else if (agent != null && recorded.incarnation() >= AgentSession.of(agent).firstIncarnation) {
             HopState.of(agent).homeKnows = true;

@@ -161,7 +161,7 @@ public final class Uplinks {
         }
     }
 
-    public void sendDistricts() {
+    private void sendDistricts() {
         byHost.values().stream().filter(uplink -> uplink.open).forEach(this::sendDistrict);
     }
 

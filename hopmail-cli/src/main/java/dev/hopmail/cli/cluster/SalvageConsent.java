@@ -1,0 +1,55 @@
+package dev.hopmail.cli.cluster;
+
+import dev.hopmail.cli.Output;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.restore.Losses;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+
+/** Lists what a salvage would lose, and asks whether to go on. */
+final class SalvageConsent {
+    private final Output output;
+    private final Losses losses;
+
+    SalvageConsent(Output output, Losses losses) {
+        this.output = output;
+        this.losses = losses;
+    }
+
+    /** Throws unless the operator says yes, now or by an option. */
+    void obtain(boolean given) throws IOException {
+        list("Nothing is left of these groups", losses.emptyGroups());
+        list("These groups go back to the backup, and lose all that they took since", losses.groupsFromBackup());
+        list("The logs end at different moments", losses.conflicts());
+        list("These agents are lost, and their names will be retired", losses.lost());
+        list("These agents go back to an earlier stay, and lose all that they did since", losses.outdated());
+        list("These agents have a second, older copy, which is dropped", losses.doubled());
+        if (losses.lost().isEmpty()) {
+            output.progress("No agent is known to be lost.");
+        }
+        output.progress(
+                "Whatever the newest logs lack is lost, even if it was acknowledged. Mail between groups may be lost or"
+                        + " repeated, and every device will be locked.");
+        if (given) {
+            return;
+        }
+        output.progress("Go on? Type yes:");
+        String answer = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)).readLine();
+        if (!Objects.requireNonNullElse(answer, "").strip().equals("yes")) {
+            throw new HopmailException(
+                    Problem.CONFLICT, "nothing has changed. To go on, type yes or give --accept-loss");
+        }
+    }
+
+    private void list(String heading, List<String> items) {
+        if (!items.isEmpty()) {
+            output.progress(heading + " (" + items.size() + "):");
+            items.forEach(item -> output.progress("  " + item));
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package dev.hopmail.core.depot.state;
+
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.group.SteadyTime;
+import dev.hopmail.core.parcel.Cargo;
+import dev.hopmail.core.parcel.Newborn;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Turns a depot's replayed state into the first state of a new era. It has agents and an audit trail, and no parcels,
+ * pointers or attachments, so it depends on nothing that other groups or hosts remember.
+ */
+public final class DepotRewrite {
+    private static final String UNFINISHED = "it may have acted after the backup that was restored";
+
+    private final Rules rules;
+    private final DepotState state;
+
+    /** It changes that state, which must be in no running member. */
+    public DepotRewrite(Rules rules, long micros) {
+        this.rules = rules;
+        this.state = rules.state;
+        rules.format = Codec.FORMAT;
+        rules.micros = micros;
+    }
+
+    /** Removes the agents that are elsewhere, or have retired, by a later log than this depot's. */
+    public void drop(Predicate<String> outdated) {
+        for (Resident agent : List.copyOf(state.agents())) {
+            if (outdated.test(agent.name)) {
+                state.detach(agent);
+                state.remove(agent);
+            }
+        }
+    }
+
+    /** Takes a parcel that was on its way here. */
+    public void land(Cargo cargo) {
+        if (cargo instanceof Newborn newborn) {
+            Resident agent = state.add(AgentImage.of(newborn, rules.micros));
+            agent.firstWaits = agent.mailbox().size() > 0;
+        } else {
+            state.add((AgentImage) cargo);
+        }
+    }
+
+    /**
+     * Gives the snapshot's chunks.
+     *
+     * @param leastEpoch above that of any lane that the lost future has opened
+     */
+    public Iterator<byte[]> finish(long leastEpoch, int chunkBytes) {
+        EffectRules effects = new EffectRules(rules);
+        for (Resident agent : state.agents()) {
+            rules.detach(agent);
+            agent.chain = 0;
+            // Nothing has timed its commands while the backup lay on a shelf.
+            agent.effects.retime(SteadyTime.NONE, SteadyTime.NONE);
+            fenceLanes(agent, leastEpoch);
+            doubtCommands(effects, agent, Long.MAX_VALUE);
+        }
+        state.forgetOtherGroups();
+        return state.snapshot(chunkBytes);
+    }
+
+    /** A sender must hear that mail for which it has receipts may be gone. */
+    static void fenceLanes(Resident agent, long leastEpoch) {
+        agent.epochs = Math.max(agent.epochs + 1, leastEpoch);
+        agent.outside.values().forEach(lane -> lane.reopen(agent.epochs, 0));
+    }
+
+    /** The lost future may have sent any of them. One with an id is sent again under that id, and any other never. */
+    static void doubtCommands(EffectRules effects, Resident agent, long recordedBefore) {
+        for (Effects.Pending effect : commands(agent)) {
+            if (effect.act().recordedMicros() >= recordedBefore) {
+                continue;
+            }
+            if (effect.act().atMostOnce()) {
+                effects.endUnknown(agent, maybeHeld(effect), UNFINISHED);
+            } else {
+                agent.effects.replace(maybeHeld(
+                        effect.with(effect.released(), effect.attempts().lost(UNFINISHED))));
+            }
+        }
+    }
+
+    static Effects.Pending maybeHeld(Effects.Pending effect) {
+        Effects.Attempts attempts = effect.attempts();
+        return effect.with(effect.released(), attempts.with(attempts.holders().afterRestore()));
+    }
+
+    static List<Effects.Pending> commands(Resident agent) {
+        return agent.effects
+                .all()
+                .filter(effect -> !effect.unknown() && !effect.act().read())
+                .toList();
+    }
+}

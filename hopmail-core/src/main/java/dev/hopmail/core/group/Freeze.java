@@ -1,0 +1,98 @@
+package dev.hopmail.core.group;
+
+import dev.hopmail.core.call.BackupAnswer;
+import dev.hopmail.core.call.BackupRequest;
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.log.LogPosition;
+import dev.hopmail.core.log.LogStatus;
+import dev.hopmail.core.log.ReplicatedLog;
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Link;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a member's log as it is while a salvage reads it. The member hears nothing else meanwhile, just as in a
+ * partition. That ends with the salvage's link, so a command that is killed or declined leaves nothing frozen.
+ */
+final class Freeze {
+    /** For a salvage whose link has died unnoticed. One that is merely slow finds out that it has ended. */
+    private static final long LONGEST_NANOS = TimeUnit.MINUTES.toNanos(15);
+
+    private final Env env;
+    private final ReplicatedLog log;
+    private final Consumer<Link> onClosed;
+    private final Set<Link> unheard = new LinkedHashSet<>();
+    private @Nullable Link holder;
+    private long id;
+    private long renewedNanos;
+    private LogPosition end = LogPosition.START;
+
+    /** {@code onClosed} hears of each link that this closes. */
+    Freeze(Env env, ReplicatedLog log, Consumer<Link> onClosed) {
+        this.env = env;
+        this.log = log;
+        this.onClosed = onClosed;
+    }
+
+    /** Begins it, or renews it. */
+    BackupAnswer.Frozen hold(Link link) {
+        if (holder == null) {
+            id = env.random().nextLong();
+            end = log.committed().end();
+        }
+        holder = link;
+        renewedNanos = env.nanos();
+        LogStatus status = log.status();
+        return new BackupAnswer.Frozen(
+                id,
+                log.committed().snapshot(),
+                end,
+                status.voters(),
+                status.knownLoss().isEmpty());
+    }
+
+    /** The last entry that this link may read. A salvage also gets those that are not known to have committed. */
+    long readableThrough(Link link) {
+        return link.equals(holder) ? end.index() : log.committed().commitIndex();
+    }
+
+    /** Whether the member must not hear that frame. */
+    boolean drops(Link link, Frame frame) {
+        if (holder == null
+                || (frame instanceof CallFrame.Call call
+                        && call.request() instanceof BackupRequest request
+                        && !(request instanceof BackupRequest.RaiseCut))) {
+            return false;
+        }
+        unheard.add(link);
+        return true;
+    }
+
+    void closed(Link link) {
+        unheard.remove(link);
+        if (link.equals(holder)) {
+            thaw();
+        }
+    }
+
+    void tick() {
+        if (holder != null && env.nanos() - renewedNanos > LONGEST_NANOS) {
+            thaw();
+        }
+    }
+
+    /** A peer may count on every frame of a link that has stayed open. */
+    private void thaw() {
+        holder = null;
+        for (Link link : List.copyOf(unheard)) {
+            link.close();
+            onClosed.accept(link);
+        }
+    }
+}

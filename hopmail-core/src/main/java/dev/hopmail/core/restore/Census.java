@@ -1,0 +1,160 @@
+package dev.hopmail.core.restore;
+
+import dev.hopmail.client.Location;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.depot.Depot;
+import dev.hopmail.core.depot.state.AgentImage;
+import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.group.Chunks;
+import dev.hopmail.core.group.Service;
+import dev.hopmail.core.home.HomeItem;
+import dev.hopmail.core.parcel.Cargo;
+import dev.hopmail.core.parcel.Inbound;
+import dev.hopmail.core.parcel.Newborn;
+import dev.hopmail.core.parcel.Parcel;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where every agent is, found by replaying one group at a time. It keeps names and parcels, and no resident. In one cut
+ * each living name has exactly one copy. Among logs of different moments the highest incarnation counts.
+ */
+final class Census {
+    /** An agent's newest copy. {@code parcel} is null if it is resident, and {@code ended} says that it has retired. */
+    record Whereabouts(Location location, @Nullable Cargo parcel, boolean ended) {}
+
+    private record Shipment(int source, Parcel parcel) {}
+
+    private static final int CHUNK_BYTES = 1 << 20;
+
+    final Evenness evenness;
+    /** Alive by their homes or by a pointer, and in no depot or parcel. */
+    final SortedSet<String> lost = new TreeSet<>();
+    /** Found more than once, or alive although their homes have them as retired. */
+    final SortedSet<String> doubled = new TreeSet<>();
+    /** Known to have moved on from the copy that is left. */
+    final SortedSet<String> outdated = new TreeSet<>();
+
+    private final Map<String, Whereabouts> agents = new HashMap<>();
+    private final Map<Integer, List<Inbound.Landed>> landed = new TreeMap<>();
+    private final List<Shipment> shipments = new ArrayList<>();
+    /** The latest incarnation that a pointer names. */
+    private final Map<String, Long> pointedAt = new HashMap<>();
+
+    /** {@code progress} hears of each group as its turn comes. */
+    Census(ClusterMap map, Remains remains, Consumer<ClusterMap.Group> progress) {
+        evenness = new Evenness(map, remains);
+        for (ClusterMap.Group group : ofKind(map, ClusterMap.Kind.DEPOT)) {
+            progress.accept(group);
+            countDepot(
+                    group.id(),
+                    ((Depot) remains.replay(group.kind(), group.id()).service()).state());
+        }
+        countParcels();
+        for (ClusterMap.Group group : ofKind(map, ClusterMap.Kind.HOME)) {
+            progress.accept(group);
+            countHome(group.id(), remains.replay(group.kind(), group.id()).service());
+        }
+        pointedAt.forEach(this::expect);
+    }
+
+    private static List<ClusterMap.Group> ofKind(ClusterMap map, ClusterMap.Kind kind) {
+        return map.groups().stream().filter(group -> group.kind() == kind).toList();
+    }
+
+    private void countDepot(int depot, DepotState state) {
+        for (Resident agent : state.agents()) {
+            found(agent.name, new Whereabouts(new Location(agent.host, depot, agent.incarnation), null, agent.ended));
+        }
+        state.pointers.forEach(
+                (agent, pointer) -> pointedAt.merge(agent, pointer.next().incarnation(), Math::max));
+        state.outbound.parcels().forEach(parcel -> shipments.add(new Shipment(depot, parcel)));
+        landed.put(depot, state.inbound.landed());
+        evenness.sent(depot, state.outbound.issued(), state.outbound.parcels());
+        evenness.landed(depot, state.inbound.landed());
+        evenness.restsOn(depot, state.heard);
+        evenness.restsOn(depot, state.retirements);
+    }
+
+    /** A parcel is kept for a moment after it has landed, and its agent may even have gone on. */
+    private void countParcels() {
+        for (Shipment shipment : shipments) {
+            Parcel.Id id = shipment.parcel().id();
+            boolean arrived = landed.getOrDefault(id.group(), List.of()).stream()
+                    .anyMatch(channel -> channel.source() == shipment.source() && channel.has(id.number()));
+            if (!arrived && landed.containsKey(id.group())) {
+                Cargo cargo = shipment.parcel().cargo();
+                Location location = cargo instanceof AgentImage image
+                        ? new Location(image.host(), id.group(), image.incarnation())
+                        : new Location(((Newborn) cargo).host(), id.group(), 1);
+                found(cargo.name(), new Whereabouts(location, cargo, false));
+            }
+        }
+        shipments.clear();
+    }
+
+    private void found(String agent, Whereabouts copy) {
+        agents.merge(agent, copy, (first, second) -> {
+            doubled.add(agent);
+            return second.location().incarnation() > first.location().incarnation() ? second : first;
+        });
+    }
+
+    private void countHome(int home, Service<?> service) {
+        List<Parcel> parcels = new ArrayList<>();
+        Map<Integer, Long> issued = new TreeMap<>();
+        List<HomeItem.Name> names = new ArrayList<>();
+        forEachItem(service, item -> {
+            switch (item) {
+                case HomeItem.Name name -> names.add(name);
+                case HomeItem.Shipping(Parcel parcel) -> parcels.add(parcel);
+                case HomeItem.Issued numbers -> issued.putAll(numbers.numbers());
+                case HomeItem.Heard heard -> evenness.restsOn(home, heard.positions());
+                default -> {}
+            }
+        });
+        evenness.sent(home, issued, parcels);
+        parcels.forEach(parcel -> shipments.add(new Shipment(home, parcel)));
+        countParcels();
+        names.forEach(this::countName);
+    }
+
+    private void countName(HomeItem.Name name) {
+        if (!name.retired()) {
+            expect(name.agent(), name.location().incarnation());
+            return;
+        }
+        pointedAt.remove(name.agent());
+        Whereabouts copy = agents.get(name.agent());
+        if (copy != null && !copy.ended()) {
+            agents.remove(name.agent());
+            doubled.add(name.agent());
+        }
+    }
+
+    private void expect(String agent, long incarnation) {
+        Whereabouts copy = agents.get(agent);
+        if (copy == null) {
+            lost.add(agent);
+        } else if (copy.location().incarnation() < incarnation) {
+            outdated.add(agent);
+        }
+    }
+
+    static void forEachItem(Service<?> home, Consumer<HomeItem> action) {
+        home.snapshot(CHUNK_BYTES).forEachRemaining(chunk -> Chunks.unpack(HomeItem.class, chunk, action));
+    }
+
+    Map<String, Whereabouts> agents() {
+        return Collections.unmodifiableMap(agents);
+    }
+}

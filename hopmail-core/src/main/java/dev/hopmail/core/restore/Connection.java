@@ -1,0 +1,15 @@
+package dev.hopmail.core.restore;
+
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.Request;
+import dev.hopmail.core.cluster.ClusterMap;
+import java.util.concurrent.CompletableFuture;
+
+/** How a restore reaches servers, whatever their eras. It runs on its caller's thread, and blocks that. */
+public interface Connection {
+    /** As {@code ClientNode.callServer}, on a client that stands aside from eras. */
+    CompletableFuture<Answer> call(ClusterMap.Server server, int group, Request request);
+
+    /** Throws the {@code HopmailException} with which a call fails. */
+    <T> T await(CompletableFuture<T> answer);
+}

@@ -1,0 +1,148 @@
+package dev.hopmail.core.restore;
+
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.AuditEntry;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.cluster.Reseating;
+import dev.hopmail.core.cluster.Restore;
+import dev.hopmail.core.node.Era;
+import dev.hopmail.core.roster.RosterRewrite;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+
+/** All that a restore will do, worked out before it changes anything. */
+public final class Plan {
+    /**
+     * Who restores, and when.
+     *
+     * @param layout turns the site's map into the one whose servers and sizes of groups are wanted
+     */
+    public record Order(String operator, long micros, RandomGenerator random, UnaryOperator<ClusterMap> layout) {}
+
+    private final Remains remains;
+    private final Site site;
+    private final Order order;
+    private final RosterRewrite roster;
+    private final Census census;
+    private final Losses losses;
+    private final ClusterMap map;
+    private final List<String> owed;
+    private final Rewrite rewrite;
+
+    /** Replays every group. Throws a {@link HopmailException} if the data or the servers will not do. */
+    public Plan(Remains remains, Site site, Order order, Consumer<String> progress) {
+        this.remains = remains;
+        this.site = site;
+        this.order = order;
+        roster = new RosterRewrite(remains.replay(ClusterMap.Kind.ROSTER, ClusterMap.ROSTER)
+                .service()
+                .snapshot(Integer.MAX_VALUE));
+        ClusterMap contents = remains.map(roster.map());
+        if (!contents.cluster().equals(site.map().cluster())) {
+            throw refusal("the data is of cluster " + contents.cluster() + ", and these servers are of cluster "
+                    + site.map().cluster());
+        }
+        site.learnFrom(contents);
+        ClusterMap wanted = order.layout().apply(site.map());
+        map = place(contents, wanted);
+        owed = site.silent().stream()
+                .filter(server -> wanted.groups().stream()
+                        .anyMatch(group -> group.members().contains(server)))
+                .toList();
+        census = new Census(contents, remains, group -> progress.accept("Checking " + group.label()));
+        if (remains.source() != Restore.Source.SALVAGE) {
+            requireOneMoment(contents);
+        }
+        losses = Losses.of(contents, remains, census);
+        rewrite = new Rewrite(remains, census, map, order.micros());
+    }
+
+    private ClusterMap place(ClusterMap contents, ClusterMap wanted) {
+        long era = Era.after(Math.max(site.highestEra(), contents.era()), order.micros(), order.random());
+        ClusterMap restored = contents.after(new Restore(era, contents.era(), remains.cut(), remains.source()));
+        // Agents and clients remember versions of the map.
+        long version = Math.max(restored.restoreStamp(), Math.max(contents.version(), wanted.version()) + 1);
+        List<String> running =
+                site.running().stream().map(ClusterMap.Server::name).toList();
+        try {
+            return Reseating.of(restored.numbered(version), wanted, running);
+        } catch (IllegalArgumentException e) {
+            throw refusal(
+                    site.silent().isEmpty()
+                            ? String.valueOf(e.getMessage())
+                            : "too few servers answer (" + e.getMessage() + "). Start " + Names.summary(site.silent())
+                                    + ", if need be with empty data folders, or make new servers with: hopmail init --like");
+        }
+    }
+
+    private void requireOneMoment(ClusterMap contents) {
+        List<String> faults = new ArrayList<>(census.evenness.conflicts());
+        if (remains.newerMapThan(contents)) {
+            faults.add("a server's map is later than the roster");
+        }
+        if (!faults.isEmpty()) {
+            throw refusal("the copies are of different moments: " + String.join("; ", faults)
+                    + ". Restore another backup, or see what --salvage would lose");
+        }
+        for (ClusterMap.Group group : contents.groups()) {
+            LogCopy log = remains.log(group.id());
+            List<String> missing = new ArrayList<>(log == null ? List.of() : log.voters());
+            missing.removeAll(remains.holders(group.id()));
+            if (log != null && 2 * missing.size() >= log.voters().size()) {
+                throw refusal("the copies may lack the latest of " + group.label() + ", since those of "
+                        + Names.summary(missing)
+                        + " are missing or damaged. Add them, or see what --salvage would lose");
+            }
+        }
+    }
+
+    private static HopmailException refusal(String why) {
+        return new HopmailException(Problem.CONFLICT, why + ". Nothing has changed");
+    }
+
+    /** The new era's. */
+    public ClusterMap map() {
+        return map;
+    }
+
+    public Losses losses() {
+        return losses;
+    }
+
+    /** How many have not retired. */
+    public long agents() {
+        return census.agents().values().stream().filter(copy -> !copy.ended()).count();
+    }
+
+    /** Those that get a folder: all of the new map's that answer, spares too. */
+    public List<ClusterMap.Server> servers() {
+        return site.running().stream().filter(map.servers()::contains).toList();
+    }
+
+    /** The chunks of that group's first snapshot. */
+    Iterator<byte[]> snapshot(ClusterMap.Group group) {
+        return switch (group.kind()) {
+            case DEPOT -> rewrite.depot(group.id());
+            case HOME -> rewrite.home(group.id());
+            case ROSTER ->
+                roster.finish(
+                        map,
+                        owed,
+                        new AuditEntry(order.micros(), order.operator(), "restore", "era " + map.era(), origin()));
+        };
+    }
+
+    private String origin() {
+        return switch (remains.source()) {
+            case BACKUP -> "from cut " + remains.cut() + " of a backup";
+            case OLD_RELEASE -> "from copies of stopped servers' folders";
+            case SALVAGE -> "salvaged, with " + losses.lost().size() + " agents lost";
+        };
+    }
+}

@@ -1,0 +1,144 @@
+package dev.hopmail.core.restore;
+
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.backup.Backup;
+import dev.hopmail.core.backup.Manifest;
+import dev.hopmail.core.backup.Offline;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Restore;
+import dev.hopmail.core.group.GroupState;
+import dev.hopmail.core.log.LogPosition;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** What a restore starts from: for each group, its newest log or its part of a backup. */
+public final class Remains {
+    private final Restore.Source source;
+    private final @Nullable Backup backup;
+    private final Map<Integer, Manifest.Part> parts = new TreeMap<>();
+    private final Map<Integer, LogCopy> logs = new TreeMap<>();
+    private final List<LogCopy> copies;
+    /** The newest that the servers of those copies had. */
+    private final @Nullable ClusterMap seen;
+
+    private Remains(
+            Restore.Source source,
+            @Nullable Backup backup,
+            Collection<? extends LogCopy> copies,
+            @Nullable ClusterMap seen) {
+        this.seen = seen;
+        this.source = source;
+        this.backup = backup;
+        this.copies = List.copyOf(copies);
+        // As an election would. Entries that had not committed may have been acknowledged by a leader that is lost.
+        copies.stream()
+                .filter(copy -> copy.end().index() > 0)
+                .forEach(copy ->
+                        logs.merge(copy.group(), copy, (a, b) -> b.end().after(a.end()) ? b : a));
+        if (backup != null) {
+            backup.manifest().parts().forEach(part -> parts.put(part.group(), part));
+        }
+    }
+
+    /** One cut, which must have been verified. */
+    public static Remains of(Backup backup) {
+        return new Remains(Restore.Source.BACKUP, backup, List.of(), null);
+    }
+
+    /** Copies of folders that 0.4.0 wrote, whose logs say which entries of other groups they rest on. */
+    public static Remains ofStoppedServers(Collection<? extends LogCopy> copies, @Nullable ClusterMap seen) {
+        return new Remains(Restore.Source.OLD_RELEASE, null, copies, seen);
+    }
+
+    /**
+     * Whatever is left.
+     *
+     * @param seen the newest map that the servers of those copies had
+     */
+    public static Remains salvaged(
+            Collection<? extends LogCopy> copies, @Nullable ClusterMap seen, @Nullable Backup backup) {
+        Remains remains = new Remains(Restore.Source.SALVAGE, backup, copies, seen);
+        if (backup != null && seen != null && backup.manifest().era() == seen.era()) {
+            remains.parts
+                    .values()
+                    .forEach(part -> remains.logs.computeIfPresent(
+                            part.group(), (_, log) -> log.end().index() < part.through() ? null : log));
+        }
+        remains.parts.keySet().removeAll(remains.logs.keySet());
+        return remains;
+    }
+
+    Restore.Source source() {
+        return source;
+    }
+
+    /** 0 unless it is one cut. */
+    long cut() {
+        return backup != null && source == Restore.Source.BACKUP
+                ? backup.manifest().cut()
+                : 0;
+    }
+
+    /** The map that says which groups and hosts there are. Servers may know of more than is left of the roster. */
+    ClusterMap map(@Nullable ClusterMap ofRoster) {
+        if (ofRoster == null) {
+            if (seen == null) {
+                throw new HopmailException(Problem.CONFLICT, "there is no roster and no map to restore from");
+            }
+            return seen.withCode(seen.agentTypes(), 0);
+        }
+        return seen != null && source == Restore.Source.SALVAGE && newerMapThan(ofRoster)
+                ? seen.withCode(ofRoster.agentTypes(), ofRoster.bundle())
+                : ofRoster;
+    }
+
+    boolean newerMapThan(ClusterMap map) {
+        return seen != null && Site.OLDEST_FIRST.compare(seen, map) > 0;
+    }
+
+    /** Those of which anything is left. */
+    Set<Integer> groups() {
+        Set<Integer> groups = new TreeSet<>(parts.keySet());
+        groups.addAll(logs.keySet());
+        return groups;
+    }
+
+    /** Null unless the group comes from a log. */
+    @Nullable
+    LogCopy log(int group) {
+        return logs.get(group);
+    }
+
+    /** The servers whose copies of that group's log were found whole. */
+    List<String> holders(int group) {
+        return copies.stream()
+                .filter(copy -> copy.group() == group && copy.end().index() > 0 && copy.whole())
+                .map(LogCopy::server)
+                .toList();
+    }
+
+    LogPosition end(int group) {
+        LogCopy log = logs.get(group);
+        return log == null ? LogPosition.START : log.end();
+    }
+
+    /** A fresh state, which is empty if nothing is left of the group. It takes as much memory as a member's. */
+    GroupState replay(ClusterMap.Kind kind, int group) {
+        Manifest.Part part = parts.get(group);
+        if (backup != null && part != null && part.kind() == kind) {
+            return backup.replay(part);
+        }
+        GroupState state = Offline.state(kind, group);
+        LogCopy log = logs.get(group);
+        if (log != null) {
+            log.replayInto(state);
+        }
+        return state;
+    }
+}

@@ -1,0 +1,102 @@
+package dev.hopmail.core.restore;
+
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.group.GroupState;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.core.roster.StagingRequest;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Carries out a {@link Plan}. It may die at any point. Until it announces the era, servers only write beside their data.
+ * From then on every server has its folder, and hears of the era from the others.
+ */
+public final class Restorer {
+    private final Connection connection;
+    private final Plan plan;
+    private final Consumer<String> progress;
+    private final long era;
+
+    public Restorer(Connection connection, Plan plan, Consumer<String> progress) {
+        this.connection = connection;
+        this.plan = plan;
+        this.progress = progress;
+        this.era = plan.map().era();
+    }
+
+    /** Gives every server its folder. If it throws a {@link HopmailException}, the cluster is as it was. */
+    public void stage() {
+        try {
+            await(call(plan.servers(), new StagingRequest.Begin(plan.map())));
+            List<ClusterMap.Group> groups = plan.map().groups();
+            for (int i = 0; i < groups.size(); i++) {
+                progress.accept("Sending " + groups.get(i).label() + " (" + (i + 1) + " of " + groups.size() + ")");
+                send(groups.get(i));
+            }
+            progress.accept("Sealing the servers' new folders");
+            await(call(plan.servers(), new StagingRequest.Seal(era)));
+        } catch (HopmailException e) {
+            throw new HopmailException(
+                    e.problem(),
+                    e.getMessage()
+                            + ". The cluster is as it was. Run the restore again, which leaves out servers that are off");
+        }
+    }
+
+    /** The next chunk is encoded while the last is on its way. */
+    private void send(ClusterMap.Group group) {
+        List<ClusterMap.Server> members = plan.servers().stream()
+                .filter(server -> group.runsOn(server.name()))
+                .toList();
+        Iterator<byte[]> chunks = plan.snapshot(group);
+        byte[] chunk = GroupState.heading(plan.map().restores().getLast().cut() + 1);
+        for (int index = 0; ; index++) {
+            boolean last = !chunks.hasNext();
+            List<Call> calls = call(members, new StagingRequest.Chunk(era, group.id(), index, chunk, last));
+            if (!last) {
+                chunk = chunks.next();
+            }
+            await(calls);
+            if (last) {
+                return;
+            }
+        }
+    }
+
+    /** Begins the era. A server that does not answer hears of it from the others. */
+    public void announce() {
+        progress.accept("Announcing era " + era);
+        for (Call call : call(plan.servers(), new StagingRequest.Announce(era))) {
+            try {
+                connection.await(call.answer());
+            } catch (HopmailException e) {
+                progress.accept(call.server() + " did not answer, and will hear of it from the others");
+            }
+        }
+    }
+
+    private record Call(String server, CompletableFuture<Answer> answer) {}
+
+    private List<Call> call(List<ClusterMap.Server> servers, StagingRequest request) {
+        return servers.stream()
+                .map(server -> new Call(server.name(), connection.call(server, Link.SUPERVISOR, request)))
+                .toList();
+    }
+
+    private void await(List<Call> calls) {
+        for (Call call : calls) {
+            try {
+                connection.await(call.answer());
+            } catch (HopmailException e) {
+                throw e.problem() == Problem.TIMEOUT
+                        ? new HopmailException(e.problem(), call.server() + " has stopped answering")
+                        : e;
+            }
+        }
+    }
+}

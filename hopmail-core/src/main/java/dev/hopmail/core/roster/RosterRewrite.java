@@ -1,0 +1,44 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.core.call.AuditEntry;
+import dev.hopmail.core.cluster.ClusterMap;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the roster's replayed state into the first state of a new era. */
+public final class RosterRewrite {
+    private final RosterState state = new RosterState();
+
+    /** Takes the chunks of its snapshot, which are none if the roster is lost. */
+    public RosterRewrite(Iterator<byte[]> chunks) {
+        chunks.forEachRemaining(chunk -> state.apply(RosterChunks.decode(chunk), 0));
+    }
+
+    /** Null if it was never founded. */
+    public @Nullable ClusterMap map() {
+        return state.founded() ? state.map() : null;
+    }
+
+    /**
+     * Gives the snapshot's chunks. Join tokens are gone, since the lost future may have used them.
+     *
+     * @param owed the servers that are to get their share of the groups once they run
+     */
+    public Iterator<byte[]> finish(ClusterMap map, List<String> owed, AuditEntry audit) {
+        if (!state.founded()) {
+            state.apply(new RosterRecord.Founded(map), 0);
+        }
+        state.apply(new RosterRecord.Resumed(map.restoreStamp()), 0);
+        state.apply(RosterRecord.Edited.ofRevoked(map.revoked()), 0);
+        state.apply(new RosterRecord.Audited(audit), 0);
+        state.owed.clear();
+        state.owed.addAll(owed);
+        return state.asRecords().stream()
+                .map(record -> record instanceof RosterRecord.Restored last
+                        ? new RosterRecord.Restored(map, last.builtInTypes(), last.previousBundle())
+                        : record)
+                .map(RosterChunks::encode)
+                .iterator();
+    }
+}

@@ -1,0 +1,116 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.log.MembershipEntry;
+import dev.hopmail.core.log.Snapshot;
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Era;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+
+/** A supervisor's part in a restore. Every request bears repeating, and none touches the data that is in use. */
+final class Staging {
+    private final Env env;
+    private final String server;
+    private final StagingArea area;
+    /** The members of each group whose snapshot is not yet whole here. */
+    private final Map<Integer, List<String>> awaited = new TreeMap<>();
+    /** How many chunks of each group it has taken. */
+    private final Map<Integer, Integer> taken = new HashMap<>();
+
+    private long era;
+    private boolean sealed;
+    private CompletableFuture<?> lastStep = CompletableFuture.completedFuture(null);
+
+    Staging(Env env, String server, StagingArea area) {
+        this.env = env;
+        this.server = server;
+        this.area = area;
+    }
+
+    void call(StagingRequest request, ClusterMap current, Consumer<Answer> reply) {
+        switch (request) {
+            case StagingRequest.Survey _ -> reply.accept(new RosterAnswer.Standing(current, highestEra()));
+            case StagingRequest.Begin(ClusterMap map) -> begin(map, reply);
+            case StagingRequest.Chunk chunk -> take(chunk, reply);
+            case StagingRequest.Seal(long sealedEra) -> seal(sealedEra, reply);
+            case StagingRequest.Announce(long begun) -> announce(begun, reply);
+        }
+    }
+
+    private long highestEra() {
+        return Math.max(era, Math.max(env.eras().own().number(), env.eras().highestShown()));
+    }
+
+    private void begin(ClusterMap map, Consumer<Answer> reply) {
+        if (map.era() > highestEra()) {
+            era = map.era();
+            sealed = false;
+            taken.clear();
+            awaited.clear();
+            map.groups().stream()
+                    .filter(group -> group.runsOn(server))
+                    .forEach(group -> awaited.put(group.id(), group.members()));
+            lastStep = area.begin(map);
+        }
+        answer(map.era() == era, reply);
+    }
+
+    private void take(StagingRequest.Chunk chunk, Consumer<Answer> reply) {
+        List<String> members = awaited.get(chunk.group());
+        if (chunk.era() == era && members != null && chunk.index() == taken.getOrDefault(chunk.group(), 0)) {
+            if (chunk.index() == 0) {
+                lastStep =
+                        area.open(chunk.group(), new Snapshot(1, 1, new MembershipEntry(members, List.of(), Map.of())));
+            }
+            lastStep = area.write(chunk.bytes(), chunk.last());
+            taken.put(chunk.group(), chunk.index() + 1);
+            if (chunk.last()) {
+                awaited.remove(chunk.group());
+            }
+        }
+        answer(chunk.era() == era && chunk.index() < taken.getOrDefault(chunk.group(), 0), reply);
+    }
+
+    private void seal(long sealedEra, Consumer<Answer> reply) {
+        if (sealedEra == era && awaited.isEmpty() && !sealed) {
+            sealed = true;
+            lastStep = area.seal();
+        }
+        answer(sealedEra == era && sealed, reply);
+    }
+
+    /** It may have been restarted since it sealed its folder. */
+    private void announce(long begun, Consumer<Answer> reply) {
+        reply.accept(new ServerAnswer.Done());
+        env.eras().heard(new Era(begun, true));
+    }
+
+    /** Once all that was asked of the disk is done, which covers the first copy of a repeated request. */
+    private void answer(boolean inOrder, Consumer<Answer> reply) {
+        if (!inOrder) {
+            reply.accept(refusal(server + " has been restarted, or another restore has begun there"));
+            return;
+        }
+        var _ = lastStep.whenComplete((_, failure) -> env.execute(
+                () -> reply.accept(failure == null ? new ServerAnswer.Done() : refusal(describe(failure)))));
+    }
+
+    private String describe(Throwable failure) {
+        Throwable cause =
+                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        return server + " cannot write its restored data: " + cause.getMessage();
+    }
+
+    private static Answer refusal(String why) {
+        return new ServerAnswer.Refused(Problem.CONFLICT, why);
+    }
+}

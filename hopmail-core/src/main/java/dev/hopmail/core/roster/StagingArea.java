@@ -1,0 +1,23 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.log.Snapshot;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Where a server keeps the data of an era that has not begun. Calls do not block, take effect in their order, and may
+ * complete on any thread. After one has failed, all fail until the next {@link #begin}.
+ */
+public interface StagingArea {
+    /** Starts a folder with that map, and deletes those that can no longer be switched to. */
+    CompletableFuture<?> begin(ClusterMap map);
+
+    /** Starts a group's snapshot. */
+    CompletableFuture<?> open(int group, Snapshot snapshot);
+
+    /** Adds a chunk to it. With the last it becomes durable. */
+    CompletableFuture<?> write(byte[] chunk, boolean last);
+
+    /** Durably marks the folder as complete. */
+    CompletableFuture<?> seal();
+}

@@ -1,0 +1,93 @@
+package dev.hopmail.runtime.restore;
+
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.Request;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.core.restore.Connection;
+import dev.hopmail.core.restore.Plan;
+import dev.hopmail.core.restore.Site;
+import dev.hopmail.core.roster.RosterAnswer;
+import dev.hopmail.core.roster.StagingRequest;
+import dev.hopmail.runtime.Hopmail;
+import dev.hopmail.runtime.net.Network;
+import dev.hopmail.runtime.operate.Operator;
+import dev.hopmail.runtime.tls.Credentials;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** A restore's links to real servers. */
+public final class RestoreClient implements Connection, AutoCloseable {
+    private static final Duration POLL = Duration.ofMillis(50);
+
+    private final Credentials credentials;
+    private final Duration timeout;
+    private final ClientNode client;
+
+    /** Returns once a server has answered. */
+    public RestoreClient(List<String> seeds, Credentials credentials, Duration timeout) {
+        this.credentials = credentials;
+        this.timeout = timeout;
+        Network network = new Network(credentials);
+        network.eras().standAside();
+        client = Hopmail.connect(network, seeds, timeout);
+    }
+
+    /** Finds the servers. The map of a cluster file may name some that those which have lost their disks do not know. */
+    public Site site(@Nullable ClusterMap filed) {
+        ClusterMap heard = await(client.topology()).map();
+        return new Site(this, filed == null || Collections.disjoint(filed.servers(), heard.servers()) ? heard : filed);
+    }
+
+    @Override
+    public CompletableFuture<Answer> call(ClusterMap.Server server, int group, Request request) {
+        return client.callServer(server, group, request);
+    }
+
+    @Override
+    public <T> T await(CompletableFuture<T> answer) {
+        return Operator.await(answer);
+    }
+
+    /** Waits until every group of the new era has a leader, and all its members have loaded their snapshots. */
+    public void awaitServing(Plan plan, Duration patience) {
+        ClusterMap map = plan.map();
+        plan.servers().forEach(server -> awaitSwitch(server, map.era()));
+        Network network = new Network(credentials);
+        network.eras().enter(map.statedEra());
+        try (network;
+                ClientNode inEra = Hopmail.client(network, map.seeds(), timeout, null)) {
+            new Operator(inEra).awaitGroupsHealthy(patience);
+        } catch (HopmailException e) {
+            throw new HopmailException(
+                    Problem.TIMEOUT,
+                    "the new era has begun, but does not serve yet: " + e.getMessage()
+                            + ". A server that has stopped joins when it is started. If one is lost, run the restore again");
+        }
+    }
+
+    /** Until then it refuses links of that era, with a warning. One that has died shows in the status. */
+    private void awaitSwitch(ClusterMap.Server server, long era) {
+        long deadline = System.nanoTime() + timeout.toNanos();
+        while (System.nanoTime() - deadline < 0
+                && call(server, Link.SUPERVISOR, new StagingRequest.Survey())
+                        .thenApply(
+                                answer -> ((RosterAnswer.Standing) answer).map().era() < era)
+                        .exceptionally(_ -> false)
+                        .join()) {
+            LockSupport.parkNanos(POLL.toNanos());
+        }
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+}

@@ -1,0 +1,71 @@
+package dev.hopmail.sim.cluster;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.log.Snapshot;
+import dev.hopmail.core.roster.StagingArea;
+import dev.hopmail.sim.world.SimProcess;
+import dev.hopmail.sim.world.World;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** The folder that a restore stages on one server. It is lost with the process unless it has been sealed. */
+final class SimStaging implements StagingArea {
+    private final SimServer server;
+    private final SimProcess process;
+    private final ArrayDeque<Runnable> steps = new ArrayDeque<>();
+    private final List<byte[]> chunks = new ArrayList<>();
+    private Folder folder;
+    private int group;
+    private Snapshot snapshot = Snapshot.NONE;
+
+    SimStaging(SimServer server, SimProcess process) {
+        this.server = server;
+        this.process = process;
+        folder = server.folder().empty();
+    }
+
+    @Override
+    public CompletableFuture<?> begin(ClusterMap map) {
+        return step(() -> {
+            folder = server.folder().empty();
+            folder.save(map);
+        });
+    }
+
+    @Override
+    public CompletableFuture<?> open(int opened, Snapshot description) {
+        return step(() -> {
+            group = opened;
+            snapshot = description;
+            chunks.clear();
+        });
+    }
+
+    @Override
+    public CompletableFuture<?> write(byte[] chunk, boolean last) {
+        return step(() -> {
+            chunks.add(chunk);
+            if (last) {
+                folder.disk(group).install(snapshot, chunks);
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<?> seal() {
+        return step(() -> server.stage(Objects.requireNonNull(folder.load()).era(), folder));
+    }
+
+    private CompletableFuture<?> step(Runnable action) {
+        CompletableFuture<?> done = new CompletableFuture<>();
+        steps.add(() -> {
+            action.run();
+            done.complete(null);
+        });
+        process.background(World.MILLI, () -> steps.remove().run());
+        return done;
+    }
+}

@@ -1,0 +1,320 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.hopmail.client.Sender;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.codec.Out;
+import dev.hopmail.core.depot.state.CompactRecords;
+import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.log.LogEntry;
+import dev.hopmail.core.log.LogFrame;
+import dev.hopmail.core.log.LogPosition;
+import dev.hopmail.core.log.MemoryStorage;
+import dev.hopmail.core.log.Storage;
+import dev.hopmail.core.restore.Losses;
+import dev.hopmail.core.restore.Remains;
+import dev.hopmail.core.restore.ServerLogs;
+import dev.hopmail.sim.cluster.DiskCopy;
+import dev.hopmail.sim.cluster.Folder;
+import dev.hopmail.sim.cluster.SimRestore;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A salvage keeps each group's newest log, says what is lost, and leaves every name with one agent or retired. */
+class SalvageTest {
+    private final Rig rig = new Rig();
+    private final List<SimServer> servers = rig.cluster.servers();
+
+    @BeforeEach
+    void createAgents() {
+        rig.create("a", "host-1");
+        rig.create("b", "host-3");
+        rig.on("write", (turn, _) -> turn.send("a", "letter"));
+        rig.on("retire", (turn, _) -> turn.retire());
+        rig.send("a", "first");
+        rig.awaitDiary("a", 1);
+    }
+
+    private List<Folder> copy() {
+        return servers.stream().map(each -> each.folder().copyFiles()).toList();
+    }
+
+    /** Restarts the servers with that group's disks from those folders. Being copies, they elect nobody. */
+    private void takeBack(int group, List<Folder> early) {
+        servers.forEach(server -> server.machine().kill());
+        for (int i = 0; i < servers.size(); i++) {
+            servers.get(i).folder().put(group, early.get(i).disks().get(group));
+            rig.cluster.restart(servers.get(i).machine());
+        }
+        rig.runSeconds(3);
+    }
+
+    private void lose(int group) {
+        Runnable elect = rig.drop(frame -> frame instanceof LogFrame.Poll);
+        servers.forEach(server -> server.machine().kill());
+        servers.forEach(server -> server.folder().put(group, new MemoryStorage(1)));
+        servers.forEach(server -> rig.cluster.restart(server.machine()));
+        rig.world.after(World.SECOND / 2, elect);
+    }
+
+    private void ask(String agent, String text) {
+        rig.runSeconds(3);
+        rig.await(rig.newClient().sender("ops/new").ask(agent, text));
+    }
+
+    @Test
+    void aWholeClusterLosesNothingEvenOfMailThatIsSentMeanwhile() {
+        List<String> acknowledged = new ArrayList<>();
+        Sender sender = rig.client.sender("ops/busy");
+        boolean[] sending = {true};
+        rig.world.repeat(World.MILLI, () -> sending[0], () -> {
+            String text = "at " + rig.world.now();
+            var _ = sender.send("a", text).thenAccept(receipt -> {
+                if (receipt.acknowledged()) {
+                    acknowledged.add(text);
+                }
+            });
+        });
+        rig.runSeconds(0.2);
+
+        Losses losses = Backup.salvage(rig.cluster).losses();
+
+        sending[0] = false;
+        ask("a", "last");
+        assertThat(losses.lost()).isEmpty();
+        assertThat(acknowledged).hasSizeGreaterThan(100);
+        assertThat(rig.awaitDiary("a", acknowledged.size()))
+                .containsSubsequence(acknowledged)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void oneThatIsDeclinedOrKilledLeavesTheClusterServing() {
+        SimRestore restore = new SimRestore(rig.cluster);
+        restore.plan(new ServerLogs(restore, restore.site()).remains(null));
+        rig.runSeconds(20);
+        restore.end();
+
+        rig.send("a", "same lane");
+
+        assertThat(rig.awaitDiary("a", 2)).containsExactly("first", "same lane");
+        assertThat(rig.hostOf("a")).isEqualTo("host-1");
+    }
+
+    @Test
+    void itNoticesThatAServerHasGoneOnMeanwhile() {
+        SimRestore restore = new SimRestore(rig.cluster);
+        ServerLogs logs = new ServerLogs(restore, restore.site());
+        logs.requireStillFrozen();
+        servers.getFirst().machine().kill();
+        rig.cluster.restart(servers.getFirst().machine());
+
+        assertThatThrownBy(logs::requireStillFrozen).hasMessageContaining("server-1 has gone on");
+    }
+
+    @Test
+    void oneDiskIsEnoughThoughItKnowsOfNoCommit() {
+        servers.forEach(server -> server.machine().cutPower());
+        servers.subList(1, 3)
+                .forEach(server -> server.swapFolder(server.folder().empty()));
+        servers.forEach(server -> rig.cluster.restart(server.machine()));
+
+        assertThat(Backup.salvage(rig.cluster).losses().lost()).isEmpty();
+
+        ask("a", "new");
+        assertThat(rig.diary("a")).containsExactly("first", "new");
+    }
+
+    @Test
+    void aLostDepotsAgentsAreListedAndTheirMailComesBack() {
+        lose(rig.depotOf("host-1"));
+
+        Losses losses = Backup.salvage(rig.cluster).losses();
+
+        assertThat(losses.lost()).containsExactly("a");
+        assertThat(losses.emptyGroups()).containsExactly("depot " + rig.depotOf("host-1"));
+        ask("b", "write");
+        assertThat(rig.awaitDiary("b", 2)).containsExactly("write", "returned letter");
+        rig.create("c", "host-1");
+    }
+
+    @Test
+    void withABackupOnlyTheLostDepotGoesBack() {
+        Backup backup = new Backup(rig.cluster);
+        rig.send("a", "lost");
+        rig.send("b", "kept");
+        lose(rig.depotOf("host-1"));
+
+        Losses losses = backup.salvage().losses();
+
+        assertThat(losses.groupsFromBackup()).containsExactly("depot " + rig.depotOf("host-1"));
+        ask("b", "write");
+        assertThat(rig.awaitDiary("a", 2)).containsExactly("first", "letter");
+        assertThat(rig.diary("b")).containsExactly("kept", "write");
+    }
+
+    @Test
+    void aLostHomeIsRebuiltFromTheDepots() {
+        rig.move("a", "host-5");
+        lose(rig.home());
+
+        assertThat(Backup.salvage(rig.cluster).losses().lost()).isEmpty();
+
+        ask("b", "write");
+        assertThat(rig.awaitDiary("a", 2)).containsExactly("first", "letter");
+        assertThatThrownBy(() -> rig.create("a", "host-1")).hasMessageContaining("has been used");
+    }
+
+    @Test
+    void aLostRosterIsRebuiltFromTheServersMap() {
+        lose(ClusterMap.ROSTER);
+
+        assertThat(Backup.salvage(rig.cluster).losses().emptyGroups()).containsExactly("roster");
+
+        ask("a", "new");
+        assertThat(rig.diary("a")).containsExactly("first", "new");
+    }
+
+    @Test
+    void ofAnAgentInTwoDepotsTheLaterIncarnationIsKept() {
+        List<Folder> early = copy();
+        rig.move("a", "host-3");
+        rig.send("a", "moved");
+        rig.awaitDiary("a", 2);
+        takeBack(rig.depotOf("host-1"), early);
+
+        Losses losses = Backup.salvage(rig.cluster).losses();
+
+        assertThat(losses.doubled()).containsExactly("a");
+        assertThat(losses.conflicts())
+                .containsExactly("depot " + rig.depotOf("host-3") + " is later than depot " + rig.depotOf("host-1"));
+        ask("a", "new");
+        assertThat(rig.diary("a")).containsExactly("first", "moved", "new");
+        assertThat(rig.copies()).isEqualTo(2);
+    }
+
+    @Test
+    void anAgentThatHoppedIntoADepotsLostFutureIsListed() {
+        List<Folder> early = copy();
+        rig.move("a", "host-3");
+        rig.runSeconds(3);
+        takeBack(rig.depotOf("host-3"), early);
+
+        assertThat(Backup.salvage(rig.cluster).losses().lost()).containsExactly("a");
+    }
+
+    @Test
+    void aHomeFromBeforeAHopLearnsOfIt() {
+        List<Folder> early = copy();
+        rig.move("a", "host-5");
+        rig.runSeconds(150);
+        takeBack(rig.home(), early);
+
+        assertThat(Backup.salvage(rig.cluster).losses().lost()).isEmpty();
+
+        ask("a", "new");
+        assertThat(rig.hostOf("a")).isEqualTo("host-5");
+    }
+
+    @Test
+    void aHomeFromBeforeABurialRetiresTheNameSoThatMailComesBack() {
+        List<Folder> early = copy();
+        rig.send("a", "retire");
+        rig.until(() -> rig.copies() == 1);
+        takeBack(rig.home(), early);
+
+        Backup.salvage(rig.cluster);
+
+        ask("b", "write");
+        assertThat(rig.awaitDiary("b", 2)).containsExactly("write", "returned letter");
+        assertThat(new Backup(rig.cluster).restore().agents()).isEqualTo(1);
+    }
+
+    @Test
+    void aDepotFromBeforeARetirementDoesNotReviveTheAgent() {
+        List<Folder> early = copy();
+        rig.send("a", "retire");
+        rig.until(() -> rig.copies() == 1);
+        takeBack(rig.depotOf("host-1"), early);
+
+        assertThat(Backup.salvage(rig.cluster).agents()).isEqualTo(1);
+
+        assertThat(rig.copies()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"host-1", "host-3"})
+    void withoutSalvageCopiesFromBeforeAndAfterAHopAreRefused(String host) {
+        int behind = rig.depotOf(host);
+        List<DiskCopy> copies =
+                new ArrayList<>(disks().filter(disk -> disk.group() == behind).toList());
+        rig.move("a", "host-3");
+        rig.runSeconds(3);
+        disks().filter(disk -> disk.group() != behind).forEach(copies::add);
+
+        assertThatThrownBy(() -> new SimRestore(rig.cluster).plan(Remains.ofStoppedServers(copies, null)))
+                .hasMessageContaining("is later than depot " + behind);
+    }
+
+    /** Only mail has passed between them, which the entries of 0.4.0 show. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void andThoseOfWhichOneRestsOnAnEntryThatAnotherLacks(int lacking) {
+        int behind = rig.depotOf("host-1");
+        int ahead = rig.depotOf("host-3");
+        rig.runSeconds(3);
+        LogPosition end = disks().filter(disk -> disk.group() == behind)
+                .map(DiskCopy::end)
+                .reduce(LogPosition::max)
+                .orElseThrow();
+        Out entry = new Out(64);
+        entry.writeByte(4);
+        entry.writeLong(1);
+        new CompactRecords()
+                .write(
+                        entry,
+                        new DepotRecord.Heard(Map.of(behind, new LogPosition(end.index() + lacking, end.term()))),
+                        1);
+        List<DiskCopy> copies = disks().map(disk -> disk.group() == ahead ? with(disk, entry.toBytes()) : disk)
+                .toList();
+
+        Throwable refusal =
+                catchThrowable(() -> new SimRestore(rig.cluster).plan(Remains.ofStoppedServers(copies, null)));
+
+        assertThat(String.valueOf(refusal))
+                .contains(lacking == 0 ? "null" : "depot " + ahead + " is later than depot " + behind);
+    }
+
+    private static DiskCopy with(DiskCopy copy, byte[] entry) {
+        Storage.Recovered disk = copy.disk();
+        List<LogEntry> entries = new ArrayList<>(disk.entries());
+        entries.add(new LogEntry(disk.end().term(), false, entry));
+        return new DiskCopy(
+                copy.server(),
+                copy.group(),
+                new Storage.Recovered(disk.ballot(), disk.snapshot(), entries, ""),
+                copy.chunks());
+    }
+
+    @Test
+    void andSoAreTheCopiesOfAMinority() {
+        assertThatThrownBy(() -> new SimRestore(rig.cluster)
+                        .plan(Remains.ofStoppedServers(DiskCopy.of(servers.getFirst()), null)))
+                .hasMessageContaining("are missing or damaged");
+    }
+
+    private Stream<DiskCopy> disks() {
+        return servers.stream().flatMap(server -> DiskCopy.of(server).stream());
+    }
+}
