@@ -247,6 +247,9 @@ public final class EffectDispatcher implements Reviewer {
 
     private void expire(Resident agent, Progress progress) {
         for (Effects.Pending effect : agent.effects.expiring()) {
+            if (progress.phase(effect.number()) instanceof Phase.Ending) {
+                continue;
+            }
             long leftMicros = effect.act().deadlineMicros() - micros(agent, effect);
             if (leftMicros >= 0) {
                 wakeIn(agent, progress, Math.min(leftMicros + 1, LONGEST_SLEEP_NANOS / 1_000) * 1_000);
