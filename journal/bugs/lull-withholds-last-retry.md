@@ -13,7 +13,7 @@ together. One by one, commands whose deadlines are 2 s apart would keep an attem
 The first try had only the 2 s. It failed three scenarios, since a device that asks for 1 s and then for 10 s misses its deadline if the first wait is stretched.
 
 **Test.** `DrainSafetyTest`: `soIsOneWhoseFailuresTakeOverASecond`, `noRetryIsWithheldPastItsDeadlineHoweverLongTheAgentHasWaited` and
-`deadlinesThatFallDueAllThroughTheWaitDoNotHoldAnAgent`.
+`retriesThatBecomeUrgentInTurnDoNotHoldAnAgent`.
 
 **Cost.** A hop's wait has no fixed bound. Slow devices that keep asking for overlapping retries hold it until their commands' deadlines. It cannot be had
 all ways: a hop that left during an attempt would lose its answer.

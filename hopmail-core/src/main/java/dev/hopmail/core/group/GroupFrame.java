@@ -49,9 +49,9 @@ public sealed interface GroupFrame extends Frame {
     @Tag(210)
     record AskTime(long nanos) implements GroupFrame, Control {}
 
-    /** Answers {@link AskTime} with the member's {@linkplain SteadyClock steady clock}. */
+    /** Answers {@link AskTime} with the member's {@linkplain SteadyClock steady clock}, which may be that far ahead. */
     @Tag(211)
-    record Time(long askedNanos, SteadyTime time) implements GroupFrame, Control {}
+    record Time(long askedNanos, SteadyTime time, long doubtNanos) implements GroupFrame, Control {}
 
     /** From each member to the others: its server's memory budget, and what other groups hold of it. */
     @Tag(38)

@@ -225,7 +225,7 @@ public final class Member<R> implements Node, GroupContext<R> {
             case GroupFrame.Reached reached -> positions.hear(reached);
             case GroupFrame.Marked marked -> fromMember(peer, link, cut.take(link, marked));
             case GroupFrame.MarkSeen seen -> cut.take(link, seen);
-            case GroupFrame.AskTime ask -> link.send(new GroupFrame.Time(ask.nanos(), steady()));
+            case GroupFrame.AskTime ask -> link.send(steadyClock.answer(ask));
             case GroupFrame.Time time -> {
                 if (peer.group == group) {
                     steadyClock.heard(time, inOffice);

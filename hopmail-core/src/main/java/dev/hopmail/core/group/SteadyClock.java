@@ -13,6 +13,7 @@ final class SteadyClock {
     private static final long RENEWAL_NANOS = 5_000_000_000L;
     // Far more than two sound machines drift apart.
     private static final int DRIFT_DIVISOR = 100;
+    private static final long BEHIND_MICROS = 1_000_000;
     // A restored group counts its terms again, and must not take up a run of its former life.
     private static final int RANDOM_BITS = 12;
 
@@ -24,7 +25,7 @@ final class SteadyClock {
     private long run;
     private long offsetMicros;
     private long learntNanos;
-    /** The round trip in which the offset was learnt, by which it may be too high. */
+    /** How far it may be ahead of the leader's: the round trips in which it was learnt. */
     private long doubtNanos;
 
     /** One that is not {@code kept} never starts, and costs nothing. */
@@ -42,8 +43,9 @@ final class SteadyClock {
         if (kept && run == 0) {
             run = (term << RANDOM_BITS) | env.random().nextInt(1 << RANDOM_BITS);
             offsetMicros = env.micros() - env.nanos() / 1_000;
-            learntNanos = env.nanos();
         }
+        learntNanos = env.nanos();
+        doubtNanos = 0;
     }
 
     /**
@@ -63,6 +65,10 @@ final class SteadyClock {
         return new GroupFrame.AskTime(now);
     }
 
+    GroupFrame.Time answer(GroupFrame.AskTime question) {
+        return new GroupFrame.Time(question.nanos(), now(), doubtNanos);
+    }
+
     /** It takes the latest time that the answer allows, so that no age is too low. A leader's clock never goes back. */
     void heard(GroupFrame.Time answer, boolean leads) {
         long now = env.nanos();
@@ -71,14 +77,15 @@ final class SteadyClock {
         if (roundTrip < 0 || theirs.run() == 0 || theirs.run() < run) {
             return;
         }
+        long doubt = roundTrip + answer.doubtNanos();
         // As after its machine was suspended, which stops a monotonic clock.
-        boolean behind = theirs.micros() - now().micros() > 2 * doubtNanos / 1_000 + 1_000_000;
-        boolean better = !leads && roundTrip <= doubtNanos + (now - learntNanos) / DRIFT_DIVISOR;
+        boolean behind = theirs.micros() - answer.doubtNanos() / 1_000 - now().micros() > BEHIND_MICROS;
+        boolean better = !leads && doubt <= doubtNanos + (now - learntNanos) / DRIFT_DIVISOR;
         if (theirs.run() > run || behind || better) {
             run = theirs.run();
             offsetMicros = theirs.micros() - answer.askedNanos() / 1_000;
             learntNanos = now;
-            doubtNanos = roundTrip;
+            doubtNanos = doubt;
         }
     }
 }

@@ -213,19 +213,21 @@ class DrainSafetyTest {
         assertThat(grid.statuses()).containsExactly(CONFIRMED);
     }
 
-    @Test
-    void retriesThatBecomeUrgentInTurnDoNotHoldAnAgent() {
+    /** In the second, deadlines fall due all through the wait. */
+    @ParameterizedTest
+    @CsvSource({"40, 20", "26, 30"})
+    void retriesThatBecomeUrgentInTurnDoNotHoldAnAgent(int firstDeadline, int mostSeconds) {
         grid.shared = true;
         grid.nextAttempt = this::timeOut;
         for (int i = 0; i < 100; i++) {
             String device = "meter-" + i;
-            int seconds = 40 + 2 * i;
+            int seconds = firstDeadline + 2 * i;
             grid.run(turn -> turn.effect(
                     Effect.of(GATEWAY, device, "reset").before(turn.now().plusSeconds(seconds))));
             grid.runSeconds(0.25);
         }
         grid.run(turn -> turn.hop("host-5"));
-        grid.runSeconds(20);
+        grid.runSeconds(mostSeconds);
 
         assertThat(grid.host()).isEqualTo("host-5");
     }
@@ -373,23 +375,6 @@ class DrainSafetyTest {
         grid.runSeconds(41);
 
         assertThat(grid.statuses()).containsExactly(CONFIRMED);
-    }
-
-    @Test
-    void deadlinesThatFallDueAllThroughTheWaitDoNotHoldAnAgent() {
-        grid.shared = true;
-        grid.nextAttempt = this::timeOut;
-        for (int i = 0; i < 100; i++) {
-            String device = "meter-" + i;
-            int seconds = 26 + 2 * i;
-            grid.run(turn -> turn.effect(
-                    Effect.of(GATEWAY, device, "reset").before(turn.now().plusSeconds(seconds))));
-            grid.runSeconds(0.25);
-        }
-        grid.run(turn -> turn.hop("host-5"));
-        grid.runSeconds(30);
-
-        assertThat(grid.host()).isEqualTo("host-5");
     }
 
     /** The first attempt fails at once, and asks for as many seconds as its command says. */
