@@ -1,6 +1,9 @@
 """Gives HTTP orders as the manual says: with the ETag of what they are given to, and again if another order came first."""
 
+import itertools
+import random
 import re
+import time
 import uuid
 
 # An order's path, and where its tag is read. The list of bundles has the tag of the status, and costs less.
@@ -36,7 +39,7 @@ def exchange(link, method, path, body=None, headers=None):
     if "If-Match" in headers or not (where or opens):
         return once(method, path, body, {})[:2]
     etag = None
-    while True:
+    for losses in itertools.count():
         if where:
             status, text, etag = once("GET", where, None, {})
             if status != 200:
@@ -45,3 +48,5 @@ def exchange(link, method, path, body=None, headers=None):
         status, text, etag = once(method, path, body, {"Idempotency-Key": uuid.uuid4().hex} | ({"If-Match": etag} if etag else {}))
         if status not in (412, 428) or b'"outcome"' in text or not (where or etag):
             return status, text
+        if status == 412:
+            time.sleep(random.uniform(0, min(2, 0.1 * 2**losses)))
