@@ -11,10 +11,12 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
 import javax.net.ssl.SNIHostName;
+import javax.net.ssl.SNIServerName;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.StandardConstants;
 
 /**
  * TLS to one webhook, whose certificate must come from the JVM's trust store and name its host. The JDK matches no
@@ -53,7 +55,10 @@ final class ClientTls {
         }
         // The JDK would name only a host that has a dot.
         if (!literal) {
-            parameters.setServerNames(List.of(new SNIHostName(name.getBytes(US_ASCII))));
+            parameters.setServerNames(List.of(
+                    matchedByJdk
+                            ? new SNIHostName(name)
+                            : new SNIServerName(StandardConstants.SNI_HOST_NAME, name.getBytes(US_ASCII)) {}));
         }
         engine.setSSLParameters(parameters);
         SslHandler handler = new SslHandler(engine);

@@ -83,7 +83,11 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
                 },
                 connectNanos,
                 TimeUnit.NANOSECONDS);
-        connect(address, security, request);
+        try {
+            connect(address, security, request);
+        } catch (RuntimeException e) {
+            fail(": " + e);
+        }
         return result.whenComplete((_, _) -> List.of(whole, unsent).forEach(timer -> timer.cancel(false)));
     }
 

@@ -61,9 +61,10 @@ class WebhookBytesTest {
         }
     }
 
-    @Test
-    void aNameWithoutADotIsSentInTheHandshake() throws IOException {
-        var _ = Connectors.open(Map.of("hook.url", "https://localhost:" + endpoint.getLocalPort()))
+    @ParameterizedTest
+    @CsvSource({"localhost", "rtu_7"})
+    void aNameWithoutADotIsSentInTheHandshake(String name) throws IOException {
+        var _ = Connectors.open(Map.of("hook.url", "https://" + name + ":" + endpoint.getLocalPort()))
                 .get("hook")
                 .perform(TRIP);
         try (Socket connection = endpoint.accept()) {
@@ -72,7 +73,7 @@ class WebhookBytesTest {
                     .getInputStream()
                     .readNBytes(ByteBuffer.wrap(header).getShort(3));
 
-            assertThat(hello).asString(US_ASCII).contains("localhost");
+            assertThat(hello).asString(US_ASCII).contains(name);
         }
     }
 
