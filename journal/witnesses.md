@@ -31,6 +31,8 @@ and the forgotten names stayed forgotten. So a group that has lost commits now s
 - **Damage as a lasting flaw.** A damaged file stays until it is recycled, and was reported at every start. 48 of the 300 seeds of `RaftSimulationTest` then ended with a group that waited,
   though only a minority had been bad at once. A group now notes the damage that it has repaired.
 - **Trusting every disk.** Two trusted empty disks were a verified majority, and could have outvoted the one with the data. A trusted quorum now needs the vote of every member that answers.
+- **Only outsiders as witnesses.** In 2 of 600 seeds of `RollbackSimulationTest`, a member that had joined after the images stopped on a broken invariant when its leader replaced
+  committed entries. It now keeps them and halts the group.
 
 ## Limits
 

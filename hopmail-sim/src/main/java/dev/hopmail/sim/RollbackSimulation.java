@@ -79,7 +79,7 @@ public final class RollbackSimulation {
 
         rollback.strike();
         WitnessesHeard witnesses = new WitnessesHeard(cluster);
-        cluster.network().tap(witnesses);
+        cluster.network().onHandled(witnesses);
         cluster.machines()
                 .forEach(machine ->
                         world.after(dice.anyScale(World.MILLI, 5 * World.SECOND), () -> cluster.restart(machine)));

@@ -80,6 +80,9 @@ final class Follower implements Role {
                 || replica.now() - ackedAt >= replica.tuning.heartbeatMillis();
         round = Math.max(round, append.round());
         leadersCommit = Math.max(leadersCommit, append.commit());
+        if (objects(append.previousIndex(), append.previousTerm())) {
+            return;
+        }
         if (!log.holds(append.previousIndex(), append.previousTerm())) {
             long hint = Math.max(log.base(), log.lastAtMost(append.previousIndex(), append.previousTerm()));
             replica.network.send(
@@ -91,7 +94,9 @@ final class Follower implements Role {
         attempt = Math.max(attempt, append.attempt());
         long index = append.previousIndex();
         for (LogEntry entry : append.entries()) {
-            index++;
+            if (objects(++index, entry.term())) {
+                return;
+            }
             if (!log.holds(index, entry.term())) {
                 if (index <= log.lastIndex()) {
                     log.truncate(index);
@@ -104,6 +109,20 @@ final class Follower implements Role {
         if (!append.entries().isEmpty()) {
             replica.snapshots.abandonReceived();
         }
+    }
+
+    /** Given an entry of the leader's. A member keeps what it knows to be committed, for a salvage, and bears witness to it. */
+    private boolean objects(long index, long entryTerm) {
+        boolean contradicted = log.contradicts(index, entryTerm);
+        if (contradicted) {
+            long commit = log.commit();
+            Landmark known = new Landmark(
+                    new LogPosition(commit, log.termAt(commit)),
+                    log.rollAt(commit).history().boot(),
+                    0);
+            replica.network.send(leader, new LogFrame.Contradicted(term, known));
+        }
+        return contradicted;
     }
 
     private void noteGain() {
@@ -130,6 +149,9 @@ final class Follower implements Role {
 
     /** False if the leader should go on sending it. */
     private boolean acknowledgeIfHeld(Snapshot snapshot) {
+        if (objects(snapshot.index(), snapshot.term())) {
+            return true;
+        }
         boolean held = log.holds(snapshot.index(), snapshot.term());
         if (held) {
             matched = Math.max(matched, snapshot.index());

@@ -148,6 +148,11 @@ final class LocalLog {
         return index < base || (index <= last && termAt(index) == term);
     }
 
+    /** Whether no log with that entry can have all that this one knows to be committed. */
+    boolean contradicts(long index, long term) {
+        return index < base ? term > termAt(base) : index <= commit && term != termAt(index);
+    }
+
     /** The highest index, up to the one given, whose term is at most the one given. Below the base if none is known. */
     long lastAtMost(long index, long term) {
         long found = Math.min(index, last);

@@ -118,6 +118,10 @@ public sealed interface LogFrame extends Frame {
     @Tag(17)
     record Succeeds(long term, long boot, long named) implements LogFrame, Control {}
 
+    /** The leader's log lacks an entry that the sender knows to be committed, so most disks have gone back. */
+    @Tag(28)
+    record Contradicted(long term, Landmark seen) implements LogFrame, Control, Testimony {}
+
     /** Tells a deposed leader of a later term. */
     @Tag(11)
     record LaterTerm(long term) implements LogFrame, Control {}

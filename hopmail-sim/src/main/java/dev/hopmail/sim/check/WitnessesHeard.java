@@ -1,5 +1,8 @@
 package dev.hopmail.sim.check;
 
+import dev.hopmail.sim.world.SimNode;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Link;
 import dev.hopmail.core.log.Landmark;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.LogStatus;
@@ -23,7 +26,7 @@ import java.util.TreeSet;
  * A member that a witness of a lost entry has reached never serves again, and so acknowledges nothing. An entry counts as
  * lost if no disk and no running member had got that far just after the rollback.
  */
-public final class WitnessesHeard implements Network.Tap {
+public final class WitnessesHeard implements Network.Receipts {
     private final SimCluster cluster;
     private final Map<Landmark, Integer> lost = new HashMap<>();
     private final Set<Integer> lostByHosts = new TreeSet<>();
@@ -72,27 +75,20 @@ public final class WitnessesHeard implements Network.Tap {
         return lostByHosts;
     }
 
-    private boolean isServer(SimMachine machine) {
-        return cluster.servers().stream().anyMatch(server -> server.machine().equals(machine));
-    }
-
     @Override
-    public boolean admit(SimMachine from, SimMachine to, Frame frame, int bytes) {
+    public void handled(SimNode node, Link link, Frame frame) {
+        Integer group = frame instanceof Testimony word ? lost.get(word.seen()) : null;
+        if (group != null && (lostByHosts.contains(group) || link.peer().role() == Identity.Role.SERVER)) {
+            cluster.servers().stream()
+                    .map(server -> server.members().get(group))
+                    .filter(running -> running != null && running.thread().equals(node) && !reached.contains(running))
+                    .forEach(reached::add);
+        }
         for (SimServer.Running running : reached) {
             if (running.member().leading()) {
                 throw new Violation(
-                        "WitnessesHeard",
-                        running.thread() + " serves, though a witness of a lost entry has reached it");
+                        "WitnessesHeard", running.thread() + " serves, though a witness of a lost entry has reached it");
             }
         }
-        Integer group = frame instanceof Testimony word ? lost.get(word.seen()) : null;
-        if (group != null && (lostByHosts.contains(group) || isServer(from))) {
-            cluster.servers().stream()
-                    .filter(server -> server.machine().equals(to))
-                    .map(server -> server.members().get(group))
-                    .filter(running -> running != null && !reached.contains(running))
-                    .forEach(reached::add);
-        }
-        return true;
     }
 }

@@ -46,6 +46,11 @@ public final class Network {
         boolean admit(SimMachine from, SimMachine to, Frame frame, int bytes);
     }
 
+    /** Sees each frame that a node has just handled. */
+    public interface Receipts {
+        void handled(SimNode node, Link link, Frame frame);
+    }
+
     /** A one-way block. */
     public record Cut(Set<SimMachine> from, Set<SimMachine> to) {}
 
@@ -64,6 +69,7 @@ public final class Network {
     private final Map<String, SimMachine> servers = new HashMap<>();
     private final Map<SimMachine, AccessLine> lines = new HashMap<>();
     private BiFunction<SimMachine, Frame, Frame> forger = (_, frame) -> frame;
+    private Receipts receipts = (_, _, _) -> {};
     private int fragmentBytes = Frame.FRAGMENT_BYTES;
     private Weather weather = Weather.CALM;
 
@@ -116,6 +122,10 @@ public final class Network {
     /** Replaces each frame, given its sender, after the taps have seen it. */
     public void forge(BiFunction<SimMachine, Frame, Frame> replacement) {
         forger = replacement;
+    }
+
+    public void onHandled(Receipts listener) {
+        receipts = listener;
     }
 
     public void untap(Tap tap) {
@@ -267,6 +277,7 @@ public final class Network {
         if (!link.ended() && admit(sender(link), to.process().machine(), frame, bytes)) {
             world.trace(() -> SimNode.name(sender(link), link.peerGroup()) + " > " + to + " " + Printer.print(frame));
             to.node().receive(link, asWanted(to.node(), forger.apply(sender(link), frame)));
+            receipts.handled(to, link, frame);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.hopmail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.core.call.ServerRequest;
@@ -221,6 +222,29 @@ class WitnessTest {
         rig.machine("host-1").kill();
         images.putBack();
         expectHaltBy("server-");
+    }
+
+    @Test
+    void aMemberThatKeptRunningIsAWitnessAndKeepsItsEntries() {
+        saveFirstMail();
+        List<Folder> images = servers.stream().map(each -> each.folder().copy()).toList();
+        saveSecondMail();
+        SimServer kept = servers.getLast();
+        long entries = kept.members().get(depot).member().logStatus().lastIndex();
+        rig.drop(frame -> frame instanceof Testimony && !(frame instanceof LogFrame));
+        Runnable rejoin = rig.isolate(kept.machine());
+        for (SimServer server : servers.subList(0, 2)) {
+            server.machine().cutPower();
+            server.swapFolder(images.get(servers.indexOf(server)));
+            rig.cluster.restart(server.machine());
+            rig.await(rig.client.callMember(server.machine().name(), depot, new ServerRequest.TrustDisk(false)));
+        }
+        rig.runSeconds(5);
+        rejoin.run();
+        rig.runSeconds(10);
+
+        assertThat(halt(depot)).startsWith("server-3");
+        assertThat(kept.members().get(depot).member().logStatus().lastIndex()).isEqualTo(entries);
     }
 
     @Test
