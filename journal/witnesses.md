@@ -40,6 +40,7 @@ and the forgotten names stayed forgotten. So a group that has lost commits now s
 - A witness that has missed 128 elections is not judged.
 - A leader that is resumed with its memory keeps its term and boot, so it escapes if its log grows as far again before any witness is back.
 - Hosts witness only their depots. A depot commits an empty entry for each new map, so that its hosts notice the loss of that too. A lost change to the roster that leaves the map alone, such as a join token, has only servers as witnesses.
+- If a group goes back to before a change of members, a leader of the lost future may meet one that uses its term again. Its server then stops on a broken invariant, and returns as a follower.
 - Damage at the very end of a log looks like a torn write, and so like a sound disk.
 
 ## Cost

@@ -1,26 +1,25 @@
 package dev.hopmail.sim.check;
 
-import dev.hopmail.sim.world.SimNode;
-import dev.hopmail.core.node.Identity;
-import dev.hopmail.core.node.Link;
 import dev.hopmail.core.log.Landmark;
+import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.core.log.MemoryStorage;
 import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.log.Testimony;
 import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Link;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.Network;
-import dev.hopmail.sim.world.SimMachine;
-import java.util.ArrayList;
+import dev.hopmail.sim.world.SimNode;
 import java.util.HashMap;
-import java.util.List;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 
 /**
  * A member that a witness of a lost entry has reached never serves again, and so acknowledges nothing. An entry counts as
@@ -29,8 +28,8 @@ import java.util.TreeSet;
 public final class WitnessesHeard implements Network.Receipts {
     private final SimCluster cluster;
     private final Map<Landmark, Integer> lost = new HashMap<>();
-    private final Set<Integer> lostByHosts = new TreeSet<>();
-    private final List<SimServer.Running> reached = new ArrayList<>();
+    private final Set<Landmark> ofHosts = new HashSet<>();
+    private final Map<SimServer.Running, Landmark> reached = new LinkedHashMap<>();
 
     /** Just after the rollback. */
     public WitnessesHeard(SimCluster cluster) {
@@ -42,7 +41,7 @@ public final class WitnessesHeard implements Network.Receipts {
             host.seen().forEach((group, kept) -> {
                 // With no disk left, nothing shows that the group ever sealed it.
                 if (furthest(group).index() > 0 && noteIfLost(group, kept)) {
-                    lostByHosts.add(group);
+                    ofHosts.add(kept.landmark());
                 }
             });
         }
@@ -70,25 +69,37 @@ public final class WitnessesHeard implements Network.Receipts {
         return furthest;
     }
 
-    /** The depots that must end up halted if they elect a leader at all, since their hosts go on calling them. */
-    public Set<Integer> lostByHosts() {
-        return lostByHosts;
+    /** Whether that depot must never serve, since its hosts go on calling it. */
+    public boolean lostByHosts(int group) {
+        return lost.entrySet().stream().anyMatch(each -> each.getValue() == group && ofHosts.contains(each.getKey()));
     }
 
     @Override
     public void handled(SimNode node, Link link, Frame frame) {
-        Integer group = frame instanceof Testimony word ? lost.get(word.seen()) : null;
-        if (group != null && (lostByHosts.contains(group) || link.peer().role() == Identity.Role.SERVER)) {
+        if (frame instanceof LogFrame.Append append) {
+            // It may have been on its way, or waiting for a paused member, when the disks went back.
+            lost.entrySet()
+                    .removeIf(each -> each.getValue() == link.peerGroup()
+                            && carries(append, each.getKey().position()));
+        } else if (frame instanceof Testimony word
+                && lost.containsKey(word.seen())
+                && (ofHosts.contains(word.seen()) || link.peer().role() == Identity.Role.SERVER)) {
             cluster.servers().stream()
-                    .map(server -> server.members().get(group))
-                    .filter(running -> running != null && running.thread().equals(node) && !reached.contains(running))
-                    .forEach(reached::add);
+                    .map(server -> server.members().get(lost.get(word.seen())))
+                    .filter(running -> running != null && running.thread().equals(node))
+                    .forEach(running -> reached.put(running, word.seen()));
         }
-        for (SimServer.Running running : reached) {
-            if (running.member().leading()) {
-                throw new Violation(
-                        "WitnessesHeard", running.thread() + " serves, though a witness of a lost entry has reached it");
+        reached.forEach((running, landmark) -> {
+            if (lost.containsKey(landmark) && running.member().leading()) {
+                throw new Violation("WitnessesHeard", running.thread() + " serves, though it has heard of " + landmark);
             }
-        }
+        });
+    }
+
+    private static boolean carries(LogFrame.Append append, LogPosition entry) {
+        long place = entry.index() - append.previousIndex() - 1;
+        return place >= 0
+                && place < append.entries().size()
+                && append.entries().get((int) place).term() == entry.term();
     }
 }

@@ -3,13 +3,13 @@ package dev.hopmail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.log.Landmark;
+import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.MemoryStorage;
 import dev.hopmail.core.log.Seen;
