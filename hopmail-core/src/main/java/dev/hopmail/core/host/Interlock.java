@@ -46,7 +46,8 @@ final class Interlock {
     private final String host;
     private final FleetView fleet;
     private final BooleanSupplier inSession;
-    private final List<String> shared;
+    private final boolean bare;
+ private final List<String> shared;
     private final CommandLog log;
     private final List<Waiting> waiting = new ArrayList<>();
     private Era era;
@@ -63,7 +64,8 @@ final class Interlock {
         this.fleet = workshop.fleet();
         this.inSession = inSession;
         this.era = env.eras().own();
-        this.shared = workshop.connectors().entrySet().stream()
+        this.bare = workshop.connectors().isEmpty();
+ this.shared = workshop.connectors().entrySet().stream()
                 .filter(each -> each.getValue().shared())
                 .map(Map.Entry::getKey)
                 .sorted()
@@ -129,7 +131,7 @@ final class Interlock {
     }
 
     private void ask() {
-        boolean owesReport = !neverWentBack && clearance() == null;
+        boolean owesReport = !neverWentBack && !bare && clearance() == null;
         if (asking || !(hasNews || owesReport || !waiting.isEmpty())) {
             return;
         }
@@ -138,8 +140,7 @@ final class Interlock {
         long askedIn = round;
         List<Waiting> asked = waiting.stream().limit(CheckLocks.MOST).toList();
         CheckLocks check = new CheckLocks(
-                unjudged == null ? null : log.history.losses(unjudged),
-                shared,
+                unjudged == null ? null : log.history.losses(unjudged), bare, shared,
                 asked.stream().map(Waiting::command).toList(),
                 log.gap(),
                 log.gapOpen());
@@ -161,7 +162,7 @@ final class Interlock {
             log.inheritGap(answer.gap());
         }
         Clearance clearance = answer.clearance();
-        unjudged = neverWentBack || clearance.judged() ? null : clearance;
+        unjudged = neverWentBack || bare || clearance.judged() ? null : clearance;
         if (!clearance.judged()) {
             return;
         }

@@ -50,8 +50,12 @@ final class DeviceLocks {
             case LockRecord.Gap gap -> {
                 HostState was = host(gap.host());
                 if (gap.open() || was.gap() == gap.id()) {
-                    put(new HostState(gap.host(), was.judgedIn(), was.addedIn(), gap.open() ? gap.id() : 0));
+                    put(new HostState(gap.host(), was.judgedIn(), was.addedIn(), was.bareIn(), gap.open() ? gap.id() : 0));
                 }
+            }
+            case LockRecord.Bare(String name) -> {
+                HostState was = host(name);
+                put(new HostState(name, was.judgedIn(), was.addedIn(), state.map().era(), was.gap()));
             }
             case LockRecord.Held(Lock lock) -> locks.put(lock.target(), lock);
             case HostState host -> put(host);
@@ -61,7 +65,7 @@ final class DeviceLocks {
     }
 
     HostState host(String name) {
-        return hosts.getOrDefault(name, new HostState(name, 0, 0, 0));
+        return hosts.getOrDefault(name, new HostState(name, 0, 0, 0, 0));
     }
 
     private void put(HostState host) {
@@ -76,7 +80,7 @@ final class DeviceLocks {
             added.removeAll(new LinkedHashSet<>(
                     before.hosts().stream().map(ClusterMap.Host::name).toList()));
             added.forEach(name -> put(new HostState(
-                    name, host(name).judgedIn(), before.era(), host(name).gap())));
+                    name, host(name).judgedIn(), before.era(), 0, host(name).gap())));
         }
     }
 
@@ -91,13 +95,16 @@ final class DeviceLocks {
         if (map.statedEra().restored() && (predates || !unreported(map).isEmpty())) {
             report.shared().forEach(connector -> lockShared(connector, map));
         }
-        put(new HostState(name, map.era(), was.addedIn(), was.gap()));
+        put(new HostState(name, map.era(), was.addedIn(), 0, was.gap()));
         List<CommandNote> ofHost = new ArrayList<>();
-        boolean whole = predates && !recordIsWhole(losses, was, map);
+        // Without a restore, as after a second upgrade, its lines are the only sign that anything went back.
+        boolean whole = map.statedEra().restored()
+                ? predates && !recordIsWhole(losses, was, map)
+                : was.gap() != 0 || !losses.locks().isEmpty();
         for (Lock claimed : losses.locks()) {
             Target target = claimed.target();
             Lock lock = Lock.of(target, claimed.lostKnown(), claimed.lostCount(), claimed.lost());
-            if (!target.connector().isEmpty()) {
+            if (!target.connector().isEmpty() && !hostLockCoversShared(map)) {
                 locks.computeIfPresent(target, (_, held) -> held.and(lock));
             } else if (whole) {
                 ofHost.addAll(lock.lost());
@@ -202,7 +209,7 @@ final class DeviceLocks {
     }
 
     /** The hosts that were in the restored map, and have not said what they sent after its cut. */
-    List<String> unreported(ClusterMap map) {
+    private List<String> unreported(ClusterMap map) {
         if (!map.statedEra().restored()) {
             return List.of();
         }
@@ -210,6 +217,11 @@ final class DeviceLocks {
                 .map(ClusterMap.Host::name)
                 .filter(name -> host(name).judgedIn() != map.era() && host(name).addedIn() != map.era())
                 .toList();
+    }
+
+    /** Those of them that an operator has to wait for. */
+    List<String> unheard(ClusterMap map) {
+        return unreported(map).stream().filter(name -> host(name).bareIn() != map.era()).toList();
     }
 
     Collection<Lock> all() {

@@ -67,6 +67,9 @@ final class LockDesk {
         if (!judged && check.losses() != null) {
             records.add(new LockRecord.Reported(host, check.losses(), check.shared()));
         }
+        if (!judged && check.bare() && state.map().statedEra().restored() && known.bareIn() != state.map().era()) {
+            records.add(new LockRecord.Bare(host));
+        }
         List<String> unjudged = judged ? state.locks.stillToLock(check.shared(), state.map()) : List.of();
         if (!unjudged.isEmpty()) {
             records.add(new LockRecord.Shares(unjudged));
@@ -85,7 +88,7 @@ final class LockDesk {
         return new RosterAnswer.Locks(
                 locks.stream().limit(MOST_LISTED).toList(),
                 locks.size(),
-                state.locks.unreported(state.map()).stream()
+                state.locks.unheard(state.map()).stream()
                         .filter(host -> query.host().isEmpty() || host.equals(query.host()))
                         .toList());
     }
@@ -136,6 +139,6 @@ final class LockDesk {
                     "device-locked", "others", (locks.size() - MOST_ALERTS) + " more. See: hopmail locks"));
         }
         return new ServerAnswer.RosterStatus(
-                locks.size(), state.locks.unreported(state.map()).size(), alerts);
+                locks.size(), state.locks.unheard(state.map()).size(), alerts);
     }
 }

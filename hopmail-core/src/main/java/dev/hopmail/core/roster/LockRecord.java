@@ -29,6 +29,10 @@ public sealed interface LockRecord {
     @Tag(5)
     record Gap(String host, long id, boolean open) implements LockRecord {}
 
+    /** A host has no connector, and so puts its report off until it has one. */
+    @Tag(10)
+    record Bare(String host) implements LockRecord {}
+
     /** This and those below are only in snapshots. */
     @Tag(6)
     record Held(Lock lock) implements LockRecord {}
@@ -38,10 +42,11 @@ public sealed interface LockRecord {
      *
      * @param judgedIn the era of its last report, or 0
      * @param addedIn the restored era in which it was added, or 0
+     * @param bareIn the era in which it was last {@link Bare}, or 0
      * @param gap the id of its open {@link Gap}, or 0
      */
     @Tag(7)
-    record HostState(String host, long judgedIn, long addedIn, long gap) implements LockRecord {}
+    record HostState(String host, long judgedIn, long addedIn, long bareIn, long gap) implements LockRecord {}
 
     /** The era in which a shared connector was last locked. */
     @Tag(8)

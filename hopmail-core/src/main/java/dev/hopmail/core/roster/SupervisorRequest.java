@@ -87,6 +87,7 @@ public sealed interface SupervisorRequest extends Request {
      * A host's one question about locks. Answered with {@link RosterAnswer.Cleared}. A late copy does no harm.
      *
      * @param losses its report, once an answer has said that it owes one
+     * @param bare it has no connector, and so owes none yet
      * @param shared its shared connectors
      * @param commands that it would send, and that its last clearance does not allow
      * @param gap the id of the last gap in its record, or 0
@@ -94,7 +95,7 @@ public sealed interface SupervisorRequest extends Request {
      */
     @Tag(120)
     record CheckLocks(
-            @Nullable Losses losses, List<String> shared, List<CommandNote> commands, long gap, boolean gapOpen)
+            @Nullable Losses losses, boolean bare, List<String> shared, List<CommandNote> commands, long gap, boolean gapOpen)
             implements SupervisorRequest {
         /** Of commands, and of connectors. */
         public static final int MOST = 256;
