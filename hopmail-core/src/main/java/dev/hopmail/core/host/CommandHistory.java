@@ -56,21 +56,23 @@ final class CommandHistory {
         Key key = new Key(sent.moment().era(), sent.command().target(host));
         List<Sent> ofDevice = Objects.requireNonNullElseGet(latest.remove(key), ArrayList::new);
         latest.put(key, ofDevice);
-        if (ofDevice.contains(sent)) {
-            return false;
+        int lowest = 0;
+        for (int i = 0; i < ofDevice.size(); i++) {
+            Sent earlier = ofDevice.get(i);
+            if (earlier.command().micros() == sent.command().micros() && earlier.command().id().equals(sent.command().id())) {
+                boolean later = sent.moment().cut() > earlier.moment().cut();
+                ofDevice.set(i, later ? sent : earlier);
+                return later;
+            }
+            lowest = earlier.moment().cut() < ofDevice.get(lowest).moment().cut() ? i : lowest;
         }
-        lines -= ofDevice.size();
-        ofDevice.removeIf(
-                earlier -> earlier.command().id().equals(sent.command().id())
-                        && earlier.moment().cut() <= sent.moment().cut());
-        ofDevice.add(sent);
-        if (ofDevice.size() > Lock.NOTES) {
+        if (ofDevice.size() == Lock.NOTES) {
             // Not simply the first, since a host that has changed districts may hear a lower number than before.
-            ofDevice.remove(ofDevice.stream()
-                    .min(Comparator.comparingLong(each -> each.moment().cut()))
-                    .orElseThrow());
+            ofDevice.remove(lowest);
+            lines--;
         }
-        lines += ofDevice.size();
+        ofDevice.add(sent);
+        lines++;
         while (lines > MOST_LINES) {
             shed();
         }
