@@ -8,12 +8,13 @@ import dev.hopmail.core.lock.Losses;
 import dev.hopmail.core.lock.Moment;
 import dev.hopmail.core.lock.Target;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class CommandHistory {
     /** The one that was last written to comes last. */
     private final SequencedMap<Key, List<Sent>> latest = new LinkedHashMap<>();
 
+    private final Set<Long> eras = new TreeSet<>();
     private int lines;
     private @Nullable Moment since;
 
@@ -56,10 +58,12 @@ final class CommandHistory {
         Key key = new Key(sent.moment().era(), sent.command().target(host));
         List<Sent> ofDevice = Objects.requireNonNullElseGet(latest.remove(key), ArrayList::new);
         latest.put(key, ofDevice);
+        eras.add(key.era());
         int lowest = 0;
         for (int i = 0; i < ofDevice.size(); i++) {
             Sent earlier = ofDevice.get(i);
-            if (earlier.command().micros() == sent.command().micros() && earlier.command().id().equals(sent.command().id())) {
+            if (earlier.command().micros() == sent.command().micros()
+                    && earlier.command().id().equals(sent.command().id())) {
                 boolean later = sent.moment().cut() > earlier.moment().cut();
                 ofDevice.set(i, later ? sent : earlier);
                 return later;
@@ -89,17 +93,31 @@ final class CommandHistory {
     }
 
     boolean knowsOtherEraThan(long era) {
-        return (since != null && since.era() != era) || latest.keySet().stream().anyMatch(key -> key.era() != era);
+        return (since != null && since.era() != era) || eras.stream().anyMatch(other -> other != era);
     }
 
     Stream<Sent> all() {
         return latest.values().stream().flatMap(List::stream);
     }
 
+    /** Whether that very command was sent in an earlier era, and only at moments that the cluster remembers. */
+    boolean sentBeforeTheCut(CommandNote command, Clearance clearance) {
+        List<Moment> moments = earlier(command.target(host), clearance)
+                .filter(sent -> sent.command().id().equals(command.id()))
+                .map(Sent::moment)
+                .toList();
+        return !moments.isEmpty() && moments.stream().noneMatch(moment -> moment.lostTo(clearance.ancestry(), 0));
+    }
+
+    private Stream<Sent> earlier(Target target, Clearance clearance) {
+        return eras.stream()
+                .filter(era -> era != clearance.era())
+                .flatMap(era -> latest.getOrDefault(new Key(era, target), List.of()).stream());
+    }
+
     /** The commands for that target that the cluster has forgotten, whether or not they have been counted. */
     List<CommandNote> lost(Target target, Clearance clearance) {
-        return all().filter(sent -> sent.moment().era() != clearance.era()
-                        && sent.command().target(host).equals(target))
+        return earlier(target, clearance)
                 .filter(sent -> sent.moment().lostTo(clearance.ancestry(), 0))
                 .map(Sent::command)
                 .toList();

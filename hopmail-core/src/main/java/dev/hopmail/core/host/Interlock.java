@@ -47,7 +47,7 @@ final class Interlock {
     private final FleetView fleet;
     private final BooleanSupplier inSession;
     private final boolean bare;
- private final List<String> shared;
+    private final List<String> shared;
     private final CommandLog log;
     private final List<Waiting> waiting = new ArrayList<>();
     private Era era;
@@ -65,7 +65,7 @@ final class Interlock {
         this.inSession = inSession;
         this.era = env.eras().own();
         this.bare = workshop.connectors().isEmpty();
- this.shared = workshop.connectors().entrySet().stream()
+        this.shared = workshop.connectors().entrySet().stream()
                 .filter(each -> each.getValue().shared())
                 .map(Map.Entry::getKey)
                 .sorted()
@@ -140,8 +140,13 @@ final class Interlock {
         long askedIn = round;
         List<Waiting> asked = waiting.stream().limit(CheckLocks.MOST).toList();
         CheckLocks check = new CheckLocks(
-                unjudged == null ? null : log.history.losses(unjudged), bare, shared,
-                asked.stream().map(Waiting::command).toList(),
+                unjudged == null ? null : log.history.losses(unjudged),
+                bare,
+                shared,
+                asked.stream()
+                        .map(Waiting::command)
+                        .filter(this::mayRepeatALostOne)
+                        .toList(),
                 log.gap(),
                 log.gapOpen());
         fleet.insist(
@@ -155,6 +160,12 @@ final class Interlock {
                         ask();
                     }
                 });
+    }
+
+    /** A retry of a command that the backup knows to have been sent is withheld too, but must not balance a lost one. */
+    private boolean mayRepeatALostOne(CommandNote command) {
+        Clearance known = unjudged != null ? unjudged : clearance();
+        return known == null || !log.history.sentBeforeTheCut(command, known);
     }
 
     private void answered(RosterAnswer.Cleared answer, List<Waiting> asked) {

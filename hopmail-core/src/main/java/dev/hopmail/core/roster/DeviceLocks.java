@@ -50,12 +50,14 @@ final class DeviceLocks {
             case LockRecord.Gap gap -> {
                 HostState was = host(gap.host());
                 if (gap.open() || was.gap() == gap.id()) {
-                    put(new HostState(gap.host(), was.judgedIn(), was.addedIn(), was.bareIn(), gap.open() ? gap.id() : 0));
+                    put(new HostState(
+                            gap.host(), was.judgedIn(), was.addedIn(), was.bareIn(), gap.open() ? gap.id() : 0));
                 }
             }
             case LockRecord.Bare(String name) -> {
                 HostState was = host(name);
-                put(new HostState(name, was.judgedIn(), was.addedIn(), state.map().era(), was.gap()));
+                put(new HostState(
+                        name, was.judgedIn(), was.addedIn(), state.map().era(), was.gap()));
             }
             case LockRecord.Held(Lock lock) -> locks.put(lock.target(), lock);
             case HostState host -> put(host);
@@ -221,7 +223,9 @@ final class DeviceLocks {
 
     /** Those of them that an operator has to wait for. */
     List<String> unheard(ClusterMap map) {
-        return unreported(map).stream().filter(name -> host(name).bareIn() != map.era()).toList();
+        return unreported(map).stream()
+                .filter(name -> host(name).bareIn() != map.era())
+                .toList();
     }
 
     Collection<Lock> all() {

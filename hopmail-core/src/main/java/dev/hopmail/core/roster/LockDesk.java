@@ -67,7 +67,10 @@ final class LockDesk {
         if (!judged && check.losses() != null) {
             records.add(new LockRecord.Reported(host, check.losses(), check.shared()));
         }
-        if (!judged && check.bare() && state.map().statedEra().restored() && known.bareIn() != state.map().era()) {
+        if (!judged
+                && check.bare()
+                && state.map().statedEra().restored()
+                && known.bareIn() != state.map().era()) {
             records.add(new LockRecord.Bare(host));
         }
         List<String> unjudged = judged ? state.locks.stillToLock(check.shared(), state.map()) : List.of();

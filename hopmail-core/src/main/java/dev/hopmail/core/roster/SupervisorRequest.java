@@ -95,7 +95,12 @@ public sealed interface SupervisorRequest extends Request {
      */
     @Tag(120)
     record CheckLocks(
-            @Nullable Losses losses, boolean bare, List<String> shared, List<CommandNote> commands, long gap, boolean gapOpen)
+            @Nullable Losses losses,
+            boolean bare,
+            List<String> shared,
+            List<CommandNote> commands,
+            long gap,
+            boolean gapOpen)
             implements SupervisorRequest {
         /** Of commands, and of connectors. */
         public static final int MOST = 256;

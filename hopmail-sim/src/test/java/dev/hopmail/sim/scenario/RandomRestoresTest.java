@@ -1,0 +1,306 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.api.Agent;
+import dev.hopmail.api.Connector;
+import dev.hopmail.api.Effect;
+import dev.hopmail.api.Message;
+import dev.hopmail.api.Outcome;
+import dev.hopmail.api.StateKey;
+import dev.hopmail.api.Timer;
+import dev.hopmail.api.Turn;
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.lock.Lock;
+import dev.hopmail.core.lock.Target;
+import dev.hopmail.core.log.LogTuning;
+import dev.hopmail.core.node.Tuning;
+import dev.hopmail.core.roster.RosterAnswer;
+import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.sim.check.NoFalseAlarm;
+import dev.hopmail.sim.cluster.Shape;
+import dev.hopmail.sim.cluster.SimCluster;
+import dev.hopmail.sim.cluster.SimHost;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.cluster.Software;
+import dev.hopmail.sim.fault.Fault;
+import dev.hopmail.sim.fault.Nemesis;
+import dev.hopmail.sim.world.Dice;
+import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Patrols number their steps, and each step commands a device that its number decides. Under faults the cluster is restored
+ * to random cuts, while its old hosts and client run on. An operator then resolves, resumes and unlocks for hours. No step
+ * may ever act twice, and no device may be locked that was not commanded after the cut.
+ */
+class RandomRestoresTest {
+    private static final List<Fault> FAULTS = List.of(
+            Fault.HOST_CRASH,
+            Fault.SERVER_CRASH,
+            Fault.PARTITION,
+            Fault.PAUSE,
+            Fault.LINK_BREAK,
+            Fault.BLACKOUT,
+            Fault.BAD_WEATHER);
+    private static final List<String> HOSTS = Shape.numberedHosts(4);
+    private static final List<String> PATROLS =
+            IntStream.range(0, 6).mapToObj(i -> "patrol-" + i).toList();
+    private static final StateKey<Integer> STEP = StateKey.of("step", Integer.class);
+
+    private World world;
+    private Dice dice;
+    private SimCluster cluster;
+    private ClientNode client;
+    private final List<Act> acts = new ArrayList<>();
+    /** When each device's host was last given a command for it. */
+    private final Map<Target, Long> lastReleased = new HashMap<>();
+
+    private final Set<String> storedIds = new HashSet<>();
+    private final Set<String> damagedHosts = new HashSet<>();
+
+    /** {@code recordedNanos} is the world's time. */
+    public record Order(int step, long recordedNanos) {}
+
+    private record Act(String patrol, Order order, Target device) {}
+
+    private record Cut(Backup backup, long beganNanos, long endedNanos) {}
+
+    static LongStream seeds() {
+        long first = Long.getLong("restores.from", 1);
+        return LongStream.range(first, first + Long.getLong("restores", 8));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void noStepActsTwiceAndOnlyWhatWasCommandedIsLocked(long seed) {
+        begin(seed);
+        List<Cut> cuts = new ArrayList<>();
+        for (int round = 0; round < 3; round++) {
+            storm();
+            List<String> resting =
+                    PATROLS.stream().filter(_ -> dice.chance(0.3)).toList();
+            resting.forEach(patrol -> await(client.pause(patrol)));
+            long began = world.now();
+            Backup backup = new Backup(cluster);
+            cuts.add(new Cut(backup, began, world.now()));
+            resting.stream().filter(_ -> dice.chance(0.7)).forEach(patrol -> await(client.resume(patrol)));
+            storm();
+            // Often the same as before, or one from before the last restore.
+            restore(dice.chance(0.5) ? cuts.getLast() : dice.pick(cuts));
+            workThroughTheLocks();
+        }
+        assertThat(cluster.servers())
+                .extracting(SimServer::era)
+                .containsOnly(cluster.hosts().getFirst().era());
+    }
+
+    private void begin(long seed) {
+        world = new World(seed);
+        dice = world.dice();
+        Shape shape = new Shape(3, 3, 1, HOSTS, 2, World.MILLI, 256 << 10, Tuning.DEFAULT, LogTuning.DEFAULT, Map.of());
+        cluster = new SimCluster(
+                world,
+                shape,
+                new Software(
+                        Map.of("Patrol", _ -> new Patrol()),
+                        host -> Map.of(
+                                "gateway",
+                                new Device(host.machine().name(), true),
+                                "unit",
+                                new Device(host.machine().name(), false))));
+        cluster.network().tap((_, to, frame, _) -> {
+            if (frame instanceof DepotFrame.Perform order) {
+                lastReleased.put(Target.oneDevice(to.name(), order.effect().device()), world.now());
+            }
+            return true;
+        });
+        new NoFalseAlarm(cluster).start();
+        cluster.start();
+        client = cluster.connect(cluster.addClientMachine(), Duration.ofSeconds(60));
+        PATROLS.forEach(patrol -> await(client.create(patrol, "Patrol", HOSTS.getFirst(), "go")));
+    }
+
+    private <T> T await(CompletableFuture<T> future) {
+        return world.await(future, 90 * World.SECOND);
+    }
+
+    private void storm() {
+        Nemesis nemesis = new Nemesis(cluster, FAULTS);
+        nemesis.start(World.SECOND);
+        world.runFor(dice.between(World.SECOND, 5 * World.SECOND));
+        nemesis.heal();
+        if (dice.chance(0.15)) {
+            SimHost host = dice.pick(cluster.hosts());
+            host.machine().kill();
+            host.loseDisk();
+            damagedHosts.add(host.machine().name());
+            cluster.restart(host.machine());
+        }
+        world.runFor(3 * World.SECOND);
+        attend(false);
+        world.runFor(dice.between(0, World.SECOND));
+    }
+
+    private void restore(Cut cut) {
+        SimMachine absent = dice.pick(cluster.hosts()).machine();
+        switch (dice.between(0, 3)) {
+            case 0 -> absent.cutPower();
+            case 1 -> absent.process().pause(15 * World.SECOND);
+            default -> {}
+        }
+        Set<Target> commanded = new HashSet<>();
+        acts.stream()
+                .filter(act -> act.order().recordedNanos() > cut.endedNanos())
+                .forEach(act -> commanded.add(act.device()));
+
+        cut.backup().restore();
+        Map<Target, Long> releasedBefore = Map.copyOf(lastReleased);
+        world.runFor(5 * World.SECOND);
+        cluster.restart(absent);
+        world.runFor(15 * World.SECOND);
+        await(client.topology());
+
+        RosterAnswer.Locks locks = locks();
+        assertThat(locks.unreported()).isEmpty();
+        assertThat(commanded)
+                .allMatch(device -> locks.locks().stream().anyMatch(lock -> lock.concerns(device)), "locked");
+        assertThat(locks.locks())
+                .extracting(Lock::target)
+                .allMatch(
+                        target -> target.device().isEmpty()
+                                ? damagedHosts.contains(target.host())
+                                : Math.max(releasedBefore.getOrDefault(target, 0L), frozenWith(target, absent))
+                                        > cut.beganNanos(),
+                        "commanded after the cut");
+    }
+
+    /** A host that was frozen reads the old era's orders when it wakes. */
+    private long frozenWith(Target target, SimMachine absent) {
+        return target.host().equals(absent.name()) ? lastReleased.getOrDefault(target, 0L) : 0;
+    }
+
+    private RosterAnswer.Locks locks() {
+        return (RosterAnswer.Locks) await(client.call(ClusterMap.ROSTER, new RosterRequest.ListLocks("")));
+    }
+
+    /** Unlocks a device once its patrol is past the steps that have acted. Counts cannot tell that, since new steps count too. */
+    private void workThroughTheLocks() {
+        Map<String, Integer> furthest = new HashMap<>();
+        acts.forEach(act -> furthest.merge(act.patrol(), act.order().step(), Math::max));
+        for (int visit = 0; locks().total() > 0 || visit < 3; visit++) {
+            assertThat(visit).as("visits before every lock has ended").isLessThan(1_000);
+            if (visit < 3) {
+                cluster.machines().forEach(machine -> machine.skewClock(machine.skewMicros() + 3_600_000_000L));
+                cluster.hosts().forEach(SimHost::allClocksWereSet);
+            }
+            world.runFor(World.SECOND / 2);
+            attend(visit >= 2);
+            List<String> past = PATROLS.stream()
+                    .filter(patrol -> await(client.peek(patrol)).get(STEP).orElse(0) > furthest.getOrDefault(patrol, 0))
+                    .toList();
+            for (Lock lock : locks().locks()) {
+                String device = lock.target().device();
+                boolean safe = past.size() == PATROLS.size()
+                        || past.stream().anyMatch(patrol -> device.startsWith(patrol + "/"));
+                if (safe && locks().locks().contains(lock)) {
+                    await(client.call(ClusterMap.ROSTER, new RosterRequest.Unlock(lock.target(), true)));
+                }
+            }
+        }
+        int before = acts.size();
+        for (int visit = 0; visit < 6; visit++) {
+            attend(true);
+            world.runFor(World.SECOND);
+        }
+        assertThat(acts.subList(before, acts.size())).extracting(Act::patrol).containsAll(PATROLS);
+    }
+
+    private void attend(boolean resuming) {
+        for (String patrol : PATROLS) {
+            AgentInfo info = await(client.inspect(patrol));
+            info.effects().stream()
+                    .filter(AgentInfo.PendingEffect::unknown)
+                    .forEach(effect -> await(client.resolve(patrol, effect.id(), true)));
+            if (resuming && info.phase() == AgentInfo.Phase.PAUSED) {
+                await(client.resume(patrol));
+            }
+        }
+    }
+
+    private final class Patrol implements Agent {
+        @Override
+        public void onMessage(Turn turn, Message message) {
+            turn.setTimer("next", Duration.ZERO);
+        }
+
+        @Override
+        public void onTimer(Turn turn, Timer timer) {
+            int step = turn.get(STEP, 0) + 1;
+            int number = PATROLS.indexOf(turn.self());
+            String host = HOSTS.get((number + step / 3) % HOSTS.size());
+            turn.set(STEP, step);
+            if (!host.equals(turn.host())) {
+                turn.hop(host);
+            }
+            turn.effect(Effect.of(
+                            number % 2 == 0 ? "gateway" : "unit",
+                            turn.self() + "/" + step % 5,
+                            new Order(step, world.now()))
+                    .at(host));
+        }
+
+        @Override
+        public void onOutcome(Turn turn, Outcome outcome) {
+            if (outcome.status() != Outcome.Status.UNKNOWN) {
+                turn.setTimer("next", Duration.ofMillis(100L + 150L * PATROLS.indexOf(turn.self())));
+            }
+        }
+    }
+
+    private final class Device implements Connector {
+        private final String host;
+        private final boolean storesIds;
+
+        Device(String host, boolean storesIds) {
+            this.host = host;
+            this.storesIds = storesIds;
+        }
+
+        @Override
+        public boolean storesIds() {
+            return storesIds;
+        }
+
+        @Override
+        public CompletableFuture<Result> perform(Command command) {
+            if (!storesIds || storedIds.add(command.id())) {
+                Act act = new Act(
+                        command.agent(), command.payload().as(Order.class), Target.oneDevice(host, command.device()));
+                acts.stream()
+                        .filter(earlier -> earlier.patrol().equals(act.patrol())
+                                && earlier.order().step() == act.order().step())
+                        .forEach(earlier -> world.fail(new AssertionError(act + " repeats " + earlier)));
+                acts.add(act);
+            }
+            CompletableFuture<Result> answer = new CompletableFuture<>();
+            world.after(dice.anyScale(World.MILLI, 300 * World.MILLI), () -> answer.complete(new Result(true, "")));
+            return answer;
+        }
+    }
+}

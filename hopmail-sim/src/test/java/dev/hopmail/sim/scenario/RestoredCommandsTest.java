@@ -1,0 +1,489 @@
+package dev.hopmail.sim.scenario;
+
+import static dev.hopmail.sim.scenario.Substations.CREW;
+import static dev.hopmail.sim.scenario.Substations.GATEWAY;
+import static dev.hopmail.sim.scenario.Substations.UNIT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.api.AttemptException;
+import dev.hopmail.api.Connector;
+import dev.hopmail.api.DeviceRead;
+import dev.hopmail.api.DeviceReading;
+import dev.hopmail.api.Effect;
+import dev.hopmail.api.Outcome.Status;
+import dev.hopmail.api.Payload;
+import dev.hopmail.api.Turn;
+import dev.hopmail.core.call.AuditEntry;
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.lock.CommandNote;
+import dev.hopmail.core.lock.Lock;
+import dev.hopmail.core.lock.Target;
+import dev.hopmail.core.parcel.ParcelFrame;
+import dev.hopmail.core.roster.RosterAnswer;
+import dev.hopmail.core.roster.RosterFrame;
+import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.SupervisorRequest;
+import dev.hopmail.sim.cluster.CommandDisk;
+import dev.hopmail.sim.cluster.SimHost;
+import dev.hopmail.sim.world.Network;
+import dev.hopmail.sim.world.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No device acts again for work that a restore brings back, and no other is held up. */
+class RestoredCommandsTest {
+    private static final Target BREAKER = Target.oneDevice("host-1", "breaker-7");
+    private static final Target HOST = Target.wholeHost("host-1");
+
+    private final Substations grid = new Substations(1, 2);
+    private int senders;
+
+    private static Effect trip(String connector) {
+        return Effect.of(connector, "breaker-7", "trip");
+    }
+
+    private static void stepTap(Turn turn) {
+        turn.effect(Effect.of(GATEWAY, "tap", "raise"));
+    }
+
+    /** Under a new name each time, since a restore fences senders. */
+    private void order(Consumer<Turn> turn) {
+        grid.await(grid.client.sender("ops/" + ++senders).send(CREW, grid.script(turn)));
+        grid.runSeconds(3);
+    }
+
+    private void tripAgain() {
+        order(turn -> turn.effect(trip(GATEWAY)));
+    }
+
+    private void restore(Backup backup) {
+        grid.outcomes.clear();
+        backup.restore();
+        settle();
+    }
+
+    private void settle() {
+        grid.runSeconds(8);
+        // The client hears of the new era only when it next dials.
+        grid.await(grid.client.topology());
+    }
+
+    /** Takes a backup, trips the breaker, and gives the backup. */
+    private Backup loseATrip() {
+        Backup backup = new Backup(grid.cluster);
+        int before = grid.operated.size();
+        tripAgain();
+        assertThat(grid.operated).hasSize(before + 1);
+        return backup;
+    }
+
+    private RosterAnswer.Locks listing() {
+        return (RosterAnswer.Locks) grid.await(grid.client.call(ClusterMap.ROSTER, new RosterRequest.ListLocks("")));
+    }
+
+    private List<Target> locked() {
+        return listing().locks().stream().map(Lock::target).toList();
+    }
+
+    private void unlock(Target target, boolean writeOff) {
+        grid.await(grid.client.call(ClusterMap.ROSTER, new RosterRequest.Unlock(target, writeOff)));
+    }
+
+    private void resolveAsActed() {
+        grid.inspect().effects().forEach(effect -> grid.await(grid.client.resolve(CREW, effect.id(), true)));
+        grid.runSeconds(3);
+    }
+
+    private CommandDisk disk() {
+        return grid.cluster.host("host-1").commands();
+    }
+
+    private void restartHost(Runnable whileDown) {
+        grid.kill("host-1");
+        whileDown.run();
+        grid.restart("host-1");
+        grid.runSeconds(5);
+    }
+
+    private void skipHours(int hours) {
+        grid.cluster.machines().forEach(machine -> machine.skewClock(machine.skewMicros() + hours * 3_600_000_000L));
+        grid.cluster.hosts().forEach(SimHost::allClocksWereSet);
+        grid.runSeconds(5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {GATEWAY, UNIT})
+    void aTimerThatFiresAgainSendsNothingAndItsOutcomeNamesTheLostCommand(String connector) {
+        grid.on("timer", turn -> turn.effect(trip(connector)));
+        order(turn -> turn.setTimer("later", Duration.ofSeconds(10)));
+        Backup backup = new Backup(grid.cluster);
+        grid.runSeconds(12);
+        restore(backup);
+
+        assertThat(grid.attempts).hasSize(1);
+        assertThat(grid.outcomes).singleElement().satisfies(outcome -> {
+            assertThat(outcome.status()).isEqualTo(Status.UNKNOWN);
+            assertThat(outcome.detail()).contains("breaker-7 of host-1", "String \"trip\" by crew");
+        });
+        assertThat(listing().locks()).singleElement().satisfies(lock -> {
+            assertThat(lock.lost())
+                    .extracting(CommandNote::id)
+                    .containsExactly(grid.attempts.getFirst().id());
+            assertThat(lock.withheld())
+                    .extracting(CommandNote::id)
+                    .containsExactly(grid.outcomes.iterator().next().id());
+        });
+    }
+
+    @Test
+    void oldMailSendsNothingHoweverLateItIsHandledAndUnlockingLetsNewWorkGo() {
+        grid.await(grid.client.pause(CREW));
+        tripAgain();
+        Backup backup = new Backup(grid.cluster);
+        grid.await(grid.client.resume(CREW));
+        grid.runSeconds(3);
+        restore(backup);
+        assertThatThrownBy(() -> unlock(BREAKER, false)).hasMessageContaining("1 command was lost, and 0 withheld");
+        skipHours(24 * 90);
+        restartHost(() -> {});
+        grid.await(grid.client.resume(CREW));
+        grid.runSeconds(10);
+        assertThat(grid.operated).hasSize(1);
+        assertThat(grid.statuses()).containsExactly(Status.UNKNOWN);
+
+        resolveAsActed();
+        unlock(BREAKER, false);
+        assertThat(grid.await(grid.client.audit()))
+                .extracting(AuditEntry::action)
+                .contains("unlock");
+        tripAgain();
+        assertThat(grid.operated).hasSize(2);
+    }
+
+    @Test
+    void readsAndOtherDevicesGoOnAtOnceAlsoOneThatWasCommandedBeforeTheBackup() {
+        order(RestoredCommandsTest::stepTap);
+        restore(loseATrip());
+        order(turn -> {
+            turn.read(DeviceRead.of(GATEWAY, "breaker-7"));
+            stepTap(turn);
+        });
+        assertThat(locked()).containsExactly(BREAKER);
+        assertThat(grid.readings).allMatch(DeviceReading::answered).hasSize(1);
+        assertThat(grid.operated).containsExactly("raise@host-1", "trip@host-1", "raise@host-1");
+        assertThat(grid.attempts.getLast().era())
+                .isGreaterThan(grid.attempts.getFirst().era());
+    }
+
+    /** The next step follows the outcome at once, on a timer, or on state and new mail. */
+    @ParameterizedTest
+    @ValueSource(strings = {"outcome", "timer", "state"})
+    void norDoesTheStepAfterACommandThatIsSaidToHaveActed(String link) {
+        grid.on("timer", RestoredCommandsTest::stepTap);
+        grid.on("breaker-7", turn -> {
+            if (grid.statuses().getLast() == Status.CONFIRMED && link.equals("outcome")) {
+                stepTap(turn);
+            } else if (grid.statuses().getLast() == Status.CONFIRMED && link.equals("timer")) {
+                turn.setTimer("next", Duration.ofSeconds(1));
+            }
+        });
+        Consumer<Turn> heartbeat = link.equals("state") ? RestoredCommandsTest::stepTap : _ -> {};
+        grid.failure = AttemptException.uncertain("no answer");
+        order(turn -> turn.effect(trip(UNIT)));
+        grid.failure = null;
+        Backup backup = new Backup(grid.cluster);
+        resolveAsActed();
+        order(heartbeat);
+        restore(backup);
+        skipHours(8);
+        resolveAsActed();
+        order(heartbeat);
+
+        assertThat(grid.operated).containsExactly("raise@host-1");
+        assertThat(grid.statuses()).containsExactly(Status.CONFIRMED, Status.UNKNOWN);
+    }
+
+    @Test
+    void norTheFirstMessageOfAnAgentThatWasStillAtItsHome() {
+        Network.Tap stuck = (_, _, frame, _) -> !(frame instanceof ParcelFrame.Piece);
+        grid.cluster.network().tap(stuck);
+        var _ = grid.client.create(
+                "early", "Crew", "host-1", Payload.of(grid.script(turn -> turn.effect(trip(GATEWAY)))));
+        grid.runSeconds(1);
+        Backup backup = new Backup(grid.cluster);
+        grid.cluster.network().untap(stuck);
+        grid.runSeconds(10);
+        restore(backup);
+
+        assertThat(grid.operated).hasSize(1);
+        assertThat(grid.statuses()).containsExactly(Status.UNKNOWN);
+    }
+
+    @Test
+    void aCommandThatWasUnderWayAtTheCutLocksNothingAndIsRepeatedOnlyUnderItsId() {
+        grid.answerNanos = 10 * World.SECOND;
+        order(turn -> turn.effect(trip(GATEWAY)));
+        Backup backup = new Backup(grid.cluster);
+        grid.answerNanos = World.MILLI;
+        grid.runSeconds(10);
+        restore(backup);
+
+        assertThat(locked()).isEmpty();
+        assertThat(grid.attempts)
+                .extracting(Connector.Command::id)
+                .hasSize(2)
+                .containsOnly(grid.attempts.getFirst().id());
+        assertThat(grid.statuses()).containsExactly(Status.CONFIRMED);
+    }
+
+    @Test
+    void itsRetryDoesNotPassForTheRepeatOfALostCommand() {
+        grid.answerNanos = 5 * World.SECOND;
+        tripAgain();
+        grid.answerNanos = World.MILLI;
+        Backup backup = new Backup(grid.cluster);
+        grid.runSeconds(5);
+        tripAgain();
+        restore(backup);
+
+        assertThat(grid.operated).hasSize(2);
+        assertThat(grid.statuses()).containsExactly(Status.UNKNOWN);
+        assertThatThrownBy(() -> unlock(BREAKER, false)).hasMessageContaining("1 command was lost, and 0 withheld");
+    }
+
+    @Test
+    void aCommandWaitsForItsLineSoThatAPowerCutCannotHideIt() {
+        Backup backup = new Backup(grid.cluster);
+        disk().syncWithin(2 * World.SECOND);
+        grid.run(turn -> turn.effect(trip(GATEWAY)));
+        grid.world.runUntil(() -> !grid.operated.isEmpty(), 5 * World.SECOND);
+        grid.cluster.host("host-1").machine().cutPower();
+        restore(backup);
+        grid.restart("host-1");
+        grid.runSeconds(5);
+        assertThat(locked()).containsExactly(BREAKER);
+    }
+
+    @Test
+    void aHostThatWasOffThroughoutLocksItsDevicesWhenItReturns() {
+        Backup backup = loseATrip();
+        grid.kill("host-1");
+        restore(backup);
+        assertThat(listing()).isEqualTo(new RosterAnswer.Locks(List.of(), 0, List.of("host-1")));
+        restore(new Backup(grid.cluster));
+        grid.restart("host-1");
+        grid.runSeconds(5);
+        assertThat(locked()).containsExactly(BREAKER);
+        assertThat(listing().unreported()).isEmpty();
+    }
+
+    @Test
+    void aSecondRestoreOfTheSameBackupLocksAgainWithWhatBothFuturesSent() {
+        Backup backup = loseATrip();
+        restore(backup);
+        unlock(Target.ALL, true);
+        order(RestoredCommandsTest::stepTap);
+        restore(backup);
+        assertThat(locked()).containsExactly(BREAKER, Target.oneDevice("host-1", "tap"));
+    }
+
+    @Test
+    void aBackupOfTheNewEraKeepsItsLocksAndItsUnlockings() {
+        Backup first = loseATrip();
+        order(RestoredCommandsTest::stepTap);
+        restore(first);
+        unlock(BREAKER, true);
+        restore(new Backup(grid.cluster));
+        assertThat(listing().locks()).singleElement().satisfies(lock -> {
+            assertThat(lock.target().device()).isEqualTo("tap");
+            assertThat(lock.lostCount()).isOne();
+        });
+    }
+
+    @Test
+    void manyLaterCommandsDoNotHideALostOneAndMoreThanSixteenAreNotCounted() {
+        Backup backup = new Backup(grid.cluster);
+        for (int i = 0; i < 2 * Lock.NOTES; i++) {
+            grid.run(turn -> turn.effect(trip(GATEWAY)));
+        }
+        grid.runSeconds(5);
+        restore(backup);
+        for (int i = 0; i < Lock.NOTES; i++) {
+            tripAgain();
+            resolveAsActed();
+        }
+        assertThatThrownBy(() -> unlock(BREAKER, false))
+                .hasMessageContaining("at least 16 commands were lost, and 16 withheld");
+    }
+
+    @Test
+    void aHostThatLostItsDiskSendsCommandsAndARestoreThenLocksAllItsDevices() {
+        Backup backup = loseATrip();
+        restartHost(grid.cluster.host("host-1")::loseDisk);
+        grid.await(grid.client.move(CREW, "host-1"));
+        order(RestoredCommandsTest::stepTap);
+        assertThat(grid.operated).hasSize(2);
+        restore(backup);
+        assertThat(locked()).containsExactly(HOST);
+
+        unlock(Target.oneDevice("host-1", "tap"), true);
+        tripAgain();
+        order(RestoredCommandsTest::stepTap);
+        assertThat(grid.operated).containsExactly("trip@host-1", "raise@host-1", "raise@host-1");
+    }
+
+    @Test
+    void butNotIfItLostItBeforeTheBackupOrAfterItsReport() {
+        restartHost(grid.cluster.host("host-1")::loseDisk);
+        restore(new Backup(grid.cluster));
+        restartHost(grid.cluster.host("host-1")::loseDisk);
+        grid.await(grid.client.move(CREW, "host-1"));
+        tripAgain();
+        assertThat(locked()).isEmpty();
+        assertThat(grid.operated).hasSize(1);
+    }
+
+    @Test
+    void soDoesOneWithAReadOnlyDisk() {
+        disk().readOnly(true);
+        restore(loseATrip());
+        assertThat(locked()).containsExactly(HOST);
+    }
+
+    /** Its disk then looks whole. The roster knows better: in the backup, or before the restore. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void evenIfARebootMendsTheDisk(boolean beforeTheRestore) {
+        Backup early = new Backup(grid.cluster);
+        disk().readOnly(true);
+        order(RestoredCommandsTest::stepTap);
+        Backup late = loseATrip();
+        grid.kill("host-1");
+        disk().readOnly(false);
+        if (beforeTheRestore) {
+            grid.restart("host-1");
+            grid.runSeconds(5);
+        }
+        restore(beforeTheRestore ? early : late);
+        grid.restart("host-1");
+        grid.runSeconds(5);
+        assertThat(locked()).containsExactly(HOST);
+    }
+
+    @Test
+    void aDiskThatHangsHoldsNoCommandForLongAndCatchesUp() {
+        Backup backup = new Backup(grid.cluster);
+        disk().syncWithin(100 * World.SECOND);
+        tripAgain();
+        grid.runSeconds(4);
+        assertThat(grid.operated).hasSize(1);
+        disk().syncWithin(World.MILLI);
+        grid.runSeconds(110);
+        restore(backup);
+        assertThat(locked()).containsExactly(BREAKER);
+    }
+
+    @Test
+    void aSharedConnectorIsLockedWholeOnEveryHostUntilItIsUnlocked() {
+        grid.shared = true;
+        grid.cluster.hosts().forEach(host -> host.machine().kill());
+        grid.cluster.hosts().forEach(host -> grid.restart(host.machine().name()));
+        grid.runSeconds(5);
+        restore(loseATrip());
+        grid.await(grid.client.move(CREW, "host-4"));
+        order(RestoredCommandsTest::stepTap);
+        assertThat(grid.operated).hasSize(1);
+        assertThatThrownBy(() -> unlock(Target.shared(GATEWAY), false)).hasMessageContaining("--write-off");
+
+        unlock(Target.shared(GATEWAY), true);
+        tripAgain();
+        assertThat(grid.operated).containsExactly("trip@host-1", "trip@host-4");
+    }
+
+    @Test
+    void aSalvageLocksEverything() {
+        Backup.salvage(grid.cluster);
+        settle();
+        tripAgain();
+        assertThat(grid.attempts).isEmpty();
+        assertThat(locked()).hasSize(6).allMatch(target -> target.device().isEmpty());
+    }
+
+    @Test
+    void aHostThatIsAddedAfterARestoreIsNotLocked() {
+        restore(new Backup(grid.cluster));
+        ClusterMap.Host added = new ClusterMap.Host(
+                "host-9",
+                "north",
+                "host-9",
+                grid.cluster.founding().host("host-1").depot(),
+                false);
+        grid.await(grid.client.call(ClusterMap.ROSTER, new RosterRequest.AddHosts(List.of(added), false)));
+        grid.cluster.startAdded(added);
+        grid.runSeconds(5);
+        grid.await(grid.client.move(CREW, "host-9"));
+        tripAgain();
+        assertThat(grid.operated).containsExactly("trip@host-9");
+    }
+
+    private Network.Tap withoutRoster() {
+        return (_, _, frame, _) ->
+                !(frame instanceof RosterFrame.Relay relay && relay.request() instanceof SupervisorRequest.CheckLocks);
+    }
+
+    @Test
+    void aHostSendsNothingBeforeTheRosterHasItsReportAndNeedsNoRosterAfterwards() {
+        Backup backup = loseATrip();
+        Network.Tap silence = withoutRoster();
+        grid.cluster.network().tap(silence);
+        restore(backup);
+        tripAgain();
+        order(RestoredCommandsTest::stepTap);
+        assertThat(grid.operated).hasSize(1);
+        grid.cluster.network().untap(silence);
+        grid.runSeconds(20);
+        assertThat(grid.operated).containsExactly("trip@host-1", "raise@host-1");
+
+        grid.cluster.network().tap(silence);
+        restartHost(() -> {});
+        grid.await(grid.client.move(CREW, "host-1"));
+        order(RestoredCommandsTest::stepTap);
+        assertThat(grid.operated).hasSize(3);
+    }
+
+    @Test
+    void aCommandThatWasCountedAsWithheldStaysSoThoughItsHostHeardOnlyAfterTheUnlocking() {
+        restore(loseATrip());
+        Network.Tap deaf = (_, to, frame, _) -> !(to.name().equals("host-1") && frame instanceof CallFrame.Return);
+        grid.cluster.network().tap(deaf);
+        tripAgain();
+        unlock(BREAKER, false);
+        grid.cluster.network().untap(deaf);
+        grid.runSeconds(30);
+        assertThat(grid.operated).hasSize(1);
+        assertThat(grid.statuses()).containsExactly(Status.UNKNOWN);
+    }
+
+    @Test
+    void commandsShareSyncsAndTheRecordIsBounded() {
+        long before = disk().writes();
+        disk().syncWithin(20 * World.MILLI);
+        for (int round = 0; round < 200; round++) {
+            grid.run(turn -> {
+                for (int device = 0; device < 50; device++) {
+                    turn.effect(Effect.of(GATEWAY, "coil-" + device, "set"));
+                }
+            });
+            grid.runSeconds(0.1);
+        }
+        assertThat(grid.operated).hasSize(10_000);
+        assertThat(disk().writes() - before).isLessThan(1_000);
+        assertThat(disk().lines()).isLessThan(6_000);
+    }
+}
