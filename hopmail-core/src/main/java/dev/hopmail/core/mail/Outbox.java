@@ -197,7 +197,8 @@ public final class Outbox {
         return (Map<String, ReceiverQueue>) agent.store.slab.get(agent.queues);
     }
 
-    private Collection<ReceiverQueue> existingQueues() {
+    /** Unlike {@link #queues} it changes nothing, and so leaves out the letters that are only listed. */
+public Collection<ReceiverQueue> existingQueues() {
         if (agent.queues == Slab.NONE) {
             return List.of();
         }

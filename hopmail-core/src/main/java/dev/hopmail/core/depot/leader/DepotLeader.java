@@ -268,7 +268,7 @@ public final class DepotLeader implements DepotEvents {
                 }
             }
             case ParcelFrame.Piece piece -> takePiece(group, piece);
-            case RouteFrame.Saved saved -> outboxes.savedAlone(saved);
+            case RouteFrame.Saved saved -> outboxes.lone().saved(saved);
             case RouteFrame.Room room -> outboxes.room(room);
             case RouteFrame.AskHost ask -> openAttempts.passOn(ask);
             case RouteFrame.HostAnswer(String host, HostFrame.AttemptsEnded answer) ->
@@ -308,7 +308,7 @@ public final class DepotLeader implements DepotEvents {
         if (agent != null) {
             ensureReport(agent, envelope.missed());
             deliverInPlace(agent, envelope);
-        } else if (envelope.kind() != EnvelopeBytes.Kind.SAVED || !outboxes.savedAlone(envelope)) {
+        } else if (envelope.kind() != EnvelopeBytes.Kind.SAVED || !outboxes.lone().saved(envelope)) {
             router.route(envelope.decode());
         }
     }
@@ -526,9 +526,13 @@ public final class DepotLeader implements DepotEvents {
         return status(alerts);
     }
 
-    /** Walks every agent, and checks that reviewing it does nothing. */
+    /** Walks every agent, and checks the leader's invariants. */
     public void audit() {
-        state.agents().forEach(reviews::audit);
+        hosts.audit();
+for (Resident agent : state.agents()) {
+outboxes.audit(agent);
+reviews.audit(agent);
+}
     }
 
     /** All agents that may have an alert. */
@@ -733,7 +737,7 @@ public final class DepotLeader implements DepotEvents {
 
     @Override
     public void sentAlone(Resident sender, StoredEntry letter) {
-        outboxes.sentAlone(sender, letter, entryNanos);
+        outboxes.lone().send(sender, letter, entryNanos);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader;
 
+import dev.hopmail.core.depot.leader.mail.LoneLetters;
 import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.EnvelopePool;
 import dev.hopmail.core.depot.leader.host.PooledEnvelope;
@@ -126,7 +127,7 @@ public final class Intake {
                 lookahead.hint(envelope.peer().hash());
             }
             case SAVED -> {
-                if (!OutboxSender.wentAlone(envelope.round())) {
+                if (!LoneLetters.wentAlone(envelope.round())) {
                     visit(envelope, Lookahead.OUTBOX);
                 }
                 lookahead.hint(envelope.peer().hash());

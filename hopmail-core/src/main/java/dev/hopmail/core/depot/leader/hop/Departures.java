@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.hop;
 
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.HopFailure;
 import dev.hopmail.client.AgentInfo;
@@ -204,7 +205,8 @@ public final class Departures implements Reviewer {
     }
 
     private void fail(Resident agent, String hostName, String obstacle) {
-        context.count(Counter.HOPS_FAILED);
+        Invariant.check(!AgentSession.of(agent).leaving, "a hop that is on its way is not failed");
+context.count(Counter.HOPS_FAILED);
         AgentSession.of(agent).leaving = true;
         context.propose(new DepotRecord.FailHop(agent.name, agent.incarnation, new HopFailure(hostName, obstacle)));
     }
@@ -277,8 +279,8 @@ public final class Departures implements Reviewer {
 
     private void depart(Resident agent, ClusterMap.Host host, Arrival.Cause cause, boolean evensOut) {
         AgentSession stay = AgentSession.of(agent);
-        stay.leaving = true;
-        delayOf(agent).over();
+        Invariant.check(!stay.leaving, "an agent has one departure on its way at a time");
+stay.leaving = true; delayOf(agent).over();
         if (cause == Arrival.Cause.HOPPED) {
             context.observer()
                     .hopReached(

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.host;
 
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.depot.state.CompactRecords;
 import dev.hopmail.core.depot.state.DepotRecord;
@@ -221,6 +222,16 @@ public final class EarlyDelivery {
     private void markProposed(PooledEnvelope mail) {
         mail.proposed = true;
         dueAt[mail.slot] = NEVER;
+    }
+
+    void audit(Resident agent) {
+        int listed = 0;
+        for (PooledEnvelope mail = first(AgentSession.of(agent)); mail != null; mail = after(mail)) {
+            Invariant.check(mail.attachment == agent.attachment, "handed mail is for the current attachment");
+            Invariant.check(mail.proposed || dueAt[mail.slot] > ticks, "handed mail is saved if no turn comes");
+            listed++;
+        }
+        Invariant.check(listed == AgentSession.of(agent).handed, "a session counts its handed mail");
     }
 
     public void tick(boolean overloaded) {

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.host;
 
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
@@ -69,16 +70,16 @@ public final class HostSessions {
     }
 
     public void seat(Resident agent) {
-        HostSession session = session(agent.host);
-        session.agents.add(agent);
+        Invariant.check(AgentSession.of(agent).host == null, "an agent is seated on one host at a time");
+HostSession session = session(agent.host); session.agents.add(agent);
         AgentSession.of(agent).host = session;
         parking.seated(agent, session);
     }
 
     public void unseat(Resident agent) {
         AgentSession stay = AgentSession.of(agent);
-        if (stay.host != null) {
-            stay.host.agents.remove(agent);
+        Invariant.check(!stay.loaded && stay.handed == 0, "an agent leaves its host only once its copy is fenced");
+if (stay.host != null) { stay.host.agents.remove(agent);
             stay.host = null;
             stay.parked = false;
             stay.withheld = false;
@@ -200,7 +201,8 @@ public final class HostSessions {
 
     private void loaded(Resident agent) {
         AgentSession stay = AgentSession.of(agent);
-        stay.loaded = true;
+        Invariant.check(agent.attachment != 0, "only an attachment is loaded");
+stay.loaded = true;
 
         // Word of any backlog goes first, or the host would run the mail without it.
         onLoaded.accept(agent);
@@ -258,6 +260,26 @@ public final class HostSessions {
                 }
             });
         }
+    }
+
+    /** Checks the sessions' bookkeeping, by a pass over every agent. */
+    public void audit() {
+        int seated = 0;
+        for (HostSession session : sessions.values()) {
+            long deliveredBytes = 0;
+            for (Resident agent : session.agents) {
+                AgentSession stay = AgentSession.of(agent);
+                Invariant.check(stay.host == session && agent.host.equals(session.host), "an agent is seated on its own host");
+                Invariant.check(!stay.loaded || (agent.attachment != 0 && !agent.health.isPaused()), "a loaded agent may run");
+                Invariant.check(stay.loaded || (stay.delivered == 0 && stay.handed == 0 && stay.previews.isEmpty()), "only a loaded agent has mail at its host");
+                Invariant.atMost("entries at a host", stay.delivered, agent.mailbox().size());
+                earlyDelivery.audit(agent);
+                deliveredBytes += stay.deliveredBytes;
+                seated++;
+            }
+            Invariant.check(deliveredBytes == session.window.bytes, "a host's window counts its agents' mail");
+        }
+        Invariant.check(seated == state.agents().stream().filter(agent -> !agent.ended).count(), "every living agent is seated");
     }
 
     /** The agent that a host may speak for under that attachment. */

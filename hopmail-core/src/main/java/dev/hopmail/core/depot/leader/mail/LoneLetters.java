@@ -1,117 +1,164 @@
 package dev.hopmail.core.depot.leader.mail;
 
 import dev.hopmail.core.depot.leader.host.AgentSession;
-import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
-import org.agrona.collections.Long2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
-
+import dev.hopmail.core.depot.state.CompactRecords;
+import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.route.EnvelopeBytes;
+import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.route.Hints;
+import dev.hopmail.core.mail.Lanes;
+import dev.hopmail.core.store.Name;
+import java.util.Objects;
+import dev.hopmail.core.route.Place;
+import dev.hopmail.core.mail.ReceiverQueue;
+import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.route.RouteFrame;
+import dev.hopmail.core.mail.StoredEntry;
 /**
- * The letters that were lately sent while alone in their queues, which nearly all are. Each stands for a {@link Transmission}
- * in its first round. That round is its number here, and its answer echoes it, so no one need look for its sender. Whatever
- * else happens to it, it first becomes a transmission.
+ * The fast path, for a letter that is alone in its queue, as nearly all are. It is sent, and settled by its answer, with no
+ * queue and no {@link Transmission}. Whatever else happens to it, it first becomes a transmission.
  */
-final class LoneLetters {
-    /** One letter. It holds no references, since storing one into a long-lived object costs a memory fence. */
-    static final class Sent {
-        long round;
-        long attachment;
-        long seq;
-        long sentAt;
-        /** The round of its sender's previous one. */
-        long earlier;
-        /** Its channel's number. */
-        int channel;
-        /** What that channel is charged for it here. 0 once it is answered or a transmission has taken it over. */
-        int charge;
-        // Its receiver's place.
-        int depot;
-        long incarnation;
-        /** The key of its receiver's hint if an answer should renew that, and otherwise 0. */
-        long hintKey;
+public final class LoneLetters {
+    // After that a lone letter becomes a transmission, in time for the backstop to ask after it.
+    private static final long LONE_NANOS = 400_000_000;
+    private static final long ALERT_LONE_NANOS = 100_000_000;
 
-        boolean saved;
+    /** What this needs of {@link OutboxSender}. */
+    interface Queues {
+        /** Gives the queue a transmission, unless it has one. */
+        void track(Resident sender, ReceiverQueue queue);
 
-        boolean unanswered() {
-            return charge != 0;
+        /** The lone letter that it took over has been saved. */
+        void savedFirst(Transmission transmission);
+
+        void creditReturned(Channel channel);
+    }
+
+    private final GroupContext<DepotRecord> context;
+    private final DepotState state;
+    private final Router router;
+    private final Channels channels;
+    private final Waitlists waitlists;
+    private final Queues queues;
+    private final LoneRounds lone;
+    private final Name receiverName = new Name();
+
+    LoneLetters(GroupContext<DepotRecord> context, DepotState state, Router router, Channels channels, Waitlists waitlists, Queues queues) {
+        this.context = context;
+        this.state = state;
+        this.router = router;
+        this.channels = channels;
+        this.waitlists = waitlists;
+        this.queues = queues;
+        this.lone = new LoneRounds(context.env().random());
+    }
+
+/** A letter has been sent to a receiver for whom no other waits. */
+    public void send(Resident sender, StoredEntry letter, long now) {
+        if (!transmit(sender, letter.peer(receiverName), letter, now)) {
+            queues.track(sender, Objects.requireNonNull(sender.outbox().queueWith(letter.seq())));
         }
     }
 
-    /** Above all rounds that transmissions start. */
-    private static final long LEAST_ROUND = 1L << 32;
-
-    /** By their rounds here, the transmissions that await the answer to a letter that they have taken over. */
-    final Long2ObjectHashMap<Transmission> takenOver = new Long2ObjectHashMap<>();
-
-    private Sent[] ring = {new Sent()};
-    private long oldest;
-    private long next;
-
-    LoneLetters(RandomGenerator random) {
-        // Random, so that an answer meant for another leader matches nothing here.
-        next = (random.nextLong() >>> 3) + LEAST_ROUND;
-        oldest = next;
-    }
-
-    static boolean isRound(long round) {
-        return round >= LEAST_ROUND;
-    }
-
-    /** The caller fills in the rest. */
-    Sent add(AgentSession sender, long seq) {
-        if (next - oldest == ring.length) {
-            grow();
+    /** False if it must wait, or has anything else unusual about it. */
+    private boolean transmit(Resident sender, Name receiver, StoredEntry letter, long now) {
+        if (letter.bytes() >= Channels.BULK_BYTES || sender.outbox().size() > OutboxSender.FEW_LETTERS || waitlists.bars(receiver)) {
+            return false;
         }
-        Sent sent = at(next);
-        sent.round = next++;
-        sent.seq = seq;
-        sent.saved = false;
-        sent.earlier = sender.lastLoneRound;
-        sender.lastLoneRound = sent.round;
-        return sent;
-    }
-
-    private void grow() {
-        Sent[] larger = new Sent[2 * ring.length];
-        for (long round = oldest; round < oldest + larger.length; round++) {
-            larger[(int) round & (larger.length - 1)] = round < next ? at(round) : new Sent();
+        long hintKey = Hints.key(receiver);
+        Place place = router.bestPlace(receiver, hintKey, Place.UNKNOWN);
+        int group = place.incarnation() == 0 ? context.topology().homeOf(receiver.toString()) : place.depot();
+        Channel channel = channels.to(group, false);
+        if (group == context.group() || !channel.hasCredit() || channel.waiting.size() > 0) {
+            return false;
         }
-        ring = larger;
+        LoneRounds.Sent sent = lone.add(AgentSession.of(sender), letter.seq());
+        sent.attachment = sender.attachment;
+        sent.sentAt = now;
+        sent.depot = place.depot();
+        sent.incarnation = place.incarnation();
+        sent.hintKey = router.hints().isRenewed(hintKey) ? 0 : hintKey;
+        sent.channel = channel.number;
+        sent.charge = (int) Transmission.cost(letter.bytes());
+        channel.charge(sent.charge);
+        router.sendMail(group, receiver, place, sender, letter, Lanes.NONE, Lanes.UNVOUCHED, sent.round);
+        return true;
     }
 
-    private Sent at(long round) {
-        return ring[(int) round & (ring.length - 1)];
+    /** Whether mail of that round was sent as a lone letter. */
+    public static boolean wentAlone(long round) {
+        return LoneRounds.isRound(round);
     }
 
-    @Nullable
-    Sent inRound(long round) {
-        return round >= oldest && round < next ? at(round) : null;
-    }
-
-    /** That sender's letter with that number. */
-    @Nullable
-    Sent find(AgentSession sender, long seq) {
-        Sent sent = inRound(sender.lastLoneRound);
-        while (sent != null && sent.seq > seq) {
-            sent = inRound(sent.earlier);
+    /** Takes an acknowledgment if it is for a lone letter, which needs no look at its sender. */
+    public boolean saved(EnvelopeBytes answer) {
+        LoneRounds.Sent sent = lone.inRound(answer.round());
+        if (sent == null || !sent.unanswered() || sent.seq != answer.seq()) {
+            return false;
         }
-        return sent != null && sent.seq == seq ? sent : null;
+        router.learn(answer);
+        settle(sent, context.env().nanos());
+        return true;
     }
 
-    void forEachUnanswered(Consumer<Sent> action) {
-        for (long round = oldest; round < next; round++) {
-            if (at(round).unanswered()) {
-                action.accept(at(round));
-            }
+    public void saved(RouteFrame.Saved saved) {
+        long now = context.env().nanos();
+        for (int i = 0; i < saved.rounds().size(); i++) {
+            long round = saved.rounds().get(i);
+            LoneRounds.Sent sent = lone.inRound(round);
+            Transmission transmission = lone.takenOver.get(round);
+            if (sent != null && sent.unanswered()) {
+                if (sent.hintKey != 0) {
+                    router.hints().learn(sent.hintKey, sent.depot, sent.incarnation);
+                }
+                settle(sent, now);
+            } else if (transmission != null) {
+                queues.savedFirst(transmission);
+}
         }
     }
 
-    /** Forgets those sent before that time, and shows each that is still unanswered first. */
-    void expire(long before, Consumer<Sent> unanswered) {
-        for (; oldest < next && at(oldest).sentAt - before < 0; oldest++) {
-            if (at(oldest).unanswered()) {
-                unanswered.accept(at(oldest));
-            }
+    private void settle(LoneRounds.Sent sent, long now) {
+        sent.saved = true;
+        CompactRecords.writeSettle(context.proposeInPlace(false), sent.attachment, sent.seq);
+        Channel channel = returnCredit(sent);
+        channel.answeredAfter(now - sent.sentAt);
+        queues.creditReturned(channel);
+    }
+
+    private Channel returnCredit(LoneRounds.Sent sent) {
+        Channel channel = channels.get(sent.channel);
+        channel.charge(-sent.charge);
+        sent.charge = 0;
+        return channel;
+    }
+
+    /** Gives an unanswered lone letter a transmission, unless it has been recalled. */
+    private void track(LoneRounds.Sent sent) {
+        Resident sender = state.attached(sent.attachment);
+        ReceiverQueue queue = sender == null ? null : sender.outbox().queueWith(sent.seq);
+        if (sender != null && queue != null) {
+            queues.track(sender, queue);
         }
+        returnCredit(sent);
+    }
+
+    
+    /** Gives a new transmission its queue's first letter, if that went alone. */
+    void handOver(Transmission transmission) {
+        LoneRounds.Sent sent = lone.find(AgentSession.of(transmission.sender), transmission.queue.seq(0));
+        if (sent != null) {
+            transmission.takeOver(lone, sent, channels.get(sent.channel));
+        }
+    }
+
+    void handOverAll() {
+        lone.forEachUnanswered(this::track);
+    }
+
+    /** {@code alert} shortens the wait, while losses are likely. */
+    void tick(long now, boolean alert) {
+        lone.expire(now - (alert ? ALERT_LONE_NANOS : LONE_NANOS), this::track);
     }
 }

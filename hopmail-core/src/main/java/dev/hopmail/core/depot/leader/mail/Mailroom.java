@@ -56,7 +56,7 @@ public final class Mailroom {
      * repeat has overtaken it after all, that commit fences its turn.
      */
     public static boolean isFirstCopy(EnvelopeBytes mail) {
-        return LoneLetters.isRound(mail.round()) && mail.legs() == 1;
+        return LoneRounds.isRound(mail.round()) && mail.legs() == 1;
     }
 
     /** The turn on mail that was handed over has committed, and so saved it. */

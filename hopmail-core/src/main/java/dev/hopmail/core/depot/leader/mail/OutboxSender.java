@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.mail;
 
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.api.Limits;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.DepotStatus;
@@ -34,20 +35,15 @@ import org.agrona.collections.Int2ObjectHashMap;
  */
 public final class OutboxSender {
     private static final int WINDOW_LETTERS = 512;
-    private static final int FEW_LETTERS = 16;
-    private static final int BULK_BYTES = 16 << 10;
+    static final int FEW_LETTERS = 16;
     /** What one queue may send in its turn, while others wait for the channel. */
     private static final int TURN_BYTES = 32 << 10;
     // A killed leader is usually replaced sooner.
     private static final long OUTAGE_NANOS = 300_000_000;
     private static final long ALERT_NANOS = 1_000_000_000;
     private static final int ALERTS = 20;
-    // After that a lone letter becomes a transmission, in time for the backstop to ask after it.
-    private static final long LONE_NANOS = 400_000_000;
-    private static final long ALERT_LONE_NANOS = 100_000_000;
-
-    private final GroupContext<DepotRecord> context;
-    private final DepotState state;
+    
+private final GroupContext<DepotRecord> context;
     private final Router router;
     private final LoneLetters lone;
     private final Name receiverName = new Name();
@@ -56,13 +52,10 @@ public final class OutboxSender {
     private final SenderShares shares;
     private final TimerPasses timerPasses;
     private final Rings rings;
-    private final Int2ObjectHashMap<Channel> channelsByKey = new Int2ObjectHashMap<>();
-    private final List<Channel> channels = new ArrayList<>();
-    private int rounds;
+    private final Channels channels;
+private int rounds;
 
     public OutboxSender(GroupContext<DepotRecord> context, DepotState state, Router router) {
-        this.state = state;
-        this.lone = new LoneLetters(context.env().random());
         this.context = context;
         this.router = router;
         this.waitlists = new Waitlists(context.env(), new Parked());
@@ -70,6 +63,8 @@ public final class OutboxSender {
         this.timerPasses = new TimerPasses(context.env(), waitlists);
         this.rings = new Rings(context, router);
         this.backstop = new Backstop(context, router);
+this.channels = new Channels(context);
+this.lone = new LoneLetters(context, state, router, channels, waitlists, new Queued());
     }
 
     /** Takes over an outbox, after a landing or a change of leader. */
@@ -93,100 +88,11 @@ public final class OutboxSender {
         }
     }
 
-    /** A letter has been sent to a receiver for whom no other waits. */
-    public void sentAlone(Resident sender, StoredEntry letter, long now) {
-        if (!transmitAlone(sender, letter.peer(receiverName), letter, now)) {
-            changed(sender, Objects.requireNonNull(sender.outbox().queueWith(letter.seq())));
-        }
-    }
+    public LoneLetters lone() {
+return lone;
+}
 
-    /** False if it must wait, or has anything else unusual about it. */
-    private boolean transmitAlone(Resident sender, Name receiver, StoredEntry letter, long now) {
-        if (letter.bytes() >= BULK_BYTES || sender.outbox().size() > FEW_LETTERS || waitlists.bars(receiver)) {
-            return false;
-        }
-        long hintKey = Hints.key(receiver);
-        Place place = router.bestPlace(receiver, hintKey, Place.UNKNOWN);
-        int group = place.incarnation() == 0 ? context.topology().homeOf(receiver.toString()) : place.depot();
-        Channel channel = channel(group, false);
-        if (group == context.group() || !channel.hasCredit() || channel.waiting.size() > 0) {
-            return false;
-        }
-        LoneLetters.Sent sent = lone.add(AgentSession.of(sender), letter.seq());
-        sent.attachment = sender.attachment;
-        sent.sentAt = now;
-        sent.depot = place.depot();
-        sent.incarnation = place.incarnation();
-        sent.hintKey = router.hints().isRenewed(hintKey) ? 0 : hintKey;
-        sent.channel = channel.number;
-        sent.charge = (int) Transmission.cost(letter.bytes());
-        channel.charge(sent.charge);
-        router.sendMail(group, receiver, place, sender, letter, Lanes.NONE, Lanes.UNVOUCHED, sent.round);
-        return true;
-    }
-
-    /** Whether mail of that round was sent as a lone letter. */
-    public static boolean wentAlone(long round) {
-        return LoneLetters.isRound(round);
-    }
-
-    /** Takes an acknowledgment if it is for a lone letter, which needs no look at its sender. */
-    public boolean savedAlone(EnvelopeBytes answer) {
-        LoneLetters.Sent sent = lone.inRound(answer.round());
-        if (sent == null || !sent.unanswered() || sent.seq != answer.seq()) {
-            return false;
-        }
-        router.learn(answer);
-        settleAlone(sent, context.env().nanos());
-        return true;
-    }
-
-    public void savedAlone(RouteFrame.Saved saved) {
-        long now = context.env().nanos();
-        for (int i = 0; i < saved.rounds().size(); i++) {
-            long round = saved.rounds().get(i);
-            LoneLetters.Sent sent = lone.inRound(round);
-            Transmission transmission = lone.takenOver.get(round);
-            if (sent != null && sent.unanswered()) {
-                if (sent.hintKey != 0) {
-                    router.hints().learn(sent.hintKey, sent.depot, sent.incarnation);
-                }
-                settleAlone(sent, now);
-            } else if (transmission != null) {
-                long seq = transmission.loneSeq;
-                Channel channel = Objects.requireNonNull(transmission.channel);
-                saved(transmission, answer(transmission, seq), seq);
-                serve(channel);
-            }
-        }
-    }
-
-    private void settleAlone(LoneLetters.Sent sent, long now) {
-        sent.saved = true;
-        CompactRecords.writeSettle(context.proposeInPlace(false), sent.attachment, sent.seq);
-        Channel channel = returnCredit(sent);
-        channel.answeredAfter(now - sent.sentAt);
-        serve(channel);
-    }
-
-    private Channel returnCredit(LoneLetters.Sent sent) {
-        Channel channel = channels.get(sent.channel);
-        channel.charge(-sent.charge);
-        sent.charge = 0;
-        return channel;
-    }
-
-    /** Gives an unanswered lone letter a transmission, unless it has been recalled. */
-    private void track(LoneLetters.Sent sent) {
-        Resident sender = state.attached(sent.attachment);
-        ReceiverQueue queue = sender == null ? null : sender.outbox().queueWith(sent.seq);
-        if (sender != null && queue != null) {
-            tracked(sender, queue);
-        }
-        returnCredit(sent);
-    }
-
-    /** The transmission of a queue that is not empty. */
+/** The transmission of a queue that is not empty. */
     private Transmission tracked(Resident sender, ReceiverQueue queue) {
         if (Transmission.of(queue) == null) {
             changed(sender, queue);
@@ -203,12 +109,9 @@ public final class OutboxSender {
         if (transmission == null) {
             transmission = new Transmission(sender, queue, ++rounds);
             queue.tracker = transmission;
-            LoneLetters.Sent sent = lone.find(AgentSession.of(sender), queue.seq(0));
-            if (sent != null) {
-                transmission.takeOver(lone, sent, channels.get(sent.channel));
-            }
-        }
-        if (transmission.backlogged || queue.backlogged()) {
+            lone.handOver(transmission);
+}
+if (transmission.backlogged || queue.backlogged()) {
             transmission.backlogged = queue.backlogged();
             Stall.of(sender).noteBacklog(queue);
             rings.watch(sender);
@@ -293,20 +196,9 @@ public final class OutboxSender {
                 ? context.topology().homeOf(receiver)
                 : transmission.place.depot();
         // Small letters behind a large one are as slow as it is.
-        boolean bulk = transmission.queue.bytes(next) >= BULK_BYTES
+        boolean bulk = transmission.queue.bytes(next) >= Channels.BULK_BYTES
                 || (transmission.unansweredLetters > 0 && Objects.requireNonNull(transmission.channel).bulk);
-        return channel(group, bulk);
-    }
-
-    private Channel channel(int group, boolean bulk) {
-        int key = 2 * group + (bulk ? 1 : 0);
-        Channel channel = channelsByKey.get(key);
-        if (channel == null) {
-            channel = new Channel(channels.size(), group, bulk, context);
-            channelsByKey.put(key, channel);
-            channels.add(channel);
-        }
-        return channel;
+        return channels.to(group, bulk);
     }
 
     private void transmit(Transmission transmission, Channel channel, int from) {
@@ -321,7 +213,7 @@ public final class OutboxSender {
         long most = channel.waiting.size() == 0 ? Long.MAX_VALUE : transmission.unansweredBytes + TURN_BYTES;
         for (int index = from; index < queue.size() && transmission.unansweredLetters < WINDOW_LETTERS; index++) {
             boolean creates = queue.spawn(index) != null;
-            if (index > from && (creates || (queue.bytes(index) >= BULK_BYTES && !channel.bulk))) {
+            if (index > from && (creates || (queue.bytes(index) >= Channels.BULK_BYTES && !channel.bulk))) {
                 break;
             }
             transmission.sentSeq = queue.seq(index);
@@ -544,8 +436,8 @@ public final class OutboxSender {
     public void channelEnded(int group) {
         long now = context.env().nanos();
         backstop.leaderChanged(now);
-        lone.forEachUnanswered(this::track);
-        for (Channel channel : List.copyOf(channels)) {
+        lone.handOverAll();
+        for (Channel channel : List.copyOf(channels.all())) {
             if (channel.group == group) {
                 channel.review(context, now);
                 List<Transmission> lost = new ArrayList<>();
@@ -562,16 +454,31 @@ public final class OutboxSender {
 
     public void tick() {
         long now = context.env().nanos();
-        lone.expire(now - (backstop.alert(now) ? ALERT_LONE_NANOS : LONE_NANOS), this::track);
-        for (int i = 0; i < channels.size(); i++) {
+        lone.tick(now, backstop.alert(now));
+        for (int i = 0; i < channels.all().size(); i++) {
             channels.get(i).review(context, now);
             serve(channels.get(i));
         }
-        backstop.tick(channels, now, transmission -> proceed(transmission, false));
+        backstop.tick(channels.all(), now, transmission -> proceed(transmission, false));
         waitlists.tick(now);
         shares.tick();
         timerPasses.tick(now);
         rings.tick(now);
+    }
+
+    /** Checks that no letter has been forgotten, which would leave it in its outbox for ever. */
+    public void audit(Resident sender) {
+        for (ReceiverQueue queue : sender.outbox().existingQueues()) {
+            Transmission transmission = Transmission.of(queue);
+            if (transmission != null) {
+                Invariant.check(transmission.acknowledgedSeq <= transmission.sentSeq, "only mail that was sent is acknowledged");
+                Invariant.check(
+                        transmission.list != null
+                                || transmission.disputedSeq != 0
+                                || queue.indexAfter(transmission.acknowledgedSeq) == queue.size(),
+                        "unacknowledged mail waits on a list, or for a record");
+            }
+        }
     }
 
     /** Visits the senders whose mail has for some time found no agent of its receiver's name. */
@@ -582,7 +489,7 @@ public final class OutboxSender {
     /** Says what is being held back, and why. */
     public void addAlerts(List<DepotStatus.Alert> alerts) {
         long now = context.env().nanos();
-        for (Channel channel : channels) {
+        for (Channel channel : channels.all()) {
             if (channel.busyNanos(now) > ALERT_NANOS && channel.waiting.size() > 0) {
                 alerts.add(new DepotStatus.Alert(
                         "mail-held",
@@ -596,6 +503,26 @@ public final class OutboxSender {
                     "senders-held",
                     "group-" + context.group(),
                     shares.sendersHeld() + " agents' timers wait, because too much of their mail cannot be sent yet"));
+        }
+    }
+
+    private final class Queued implements LoneLetters.Queues {
+        @Override
+        public void track(Resident sender, ReceiverQueue queue) {
+            var _ = tracked(sender, queue);
+        }
+
+        @Override
+        public void savedFirst(Transmission transmission) {
+            long seq = transmission.loneSeq;
+            Channel channel = Objects.requireNonNull(transmission.channel);
+            saved(transmission, answer(transmission, seq), seq);
+            serve(channel);
+        }
+
+        @Override
+        public void creditReturned(Channel channel) {
+            serve(channel);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.mail;
 
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.Outbox;
@@ -32,7 +33,7 @@ public final class Transmission implements ReceiverQueue.Tracker {
     /** Rises whenever it goes back, so that it does so once for each loss and not once for each letter. */
     long round;
     // While its first letter is unanswered and went alone, under a round of its own.
-    private @Nullable LoneLetters lone;
+    private @Nullable LoneRounds lone;
     private long loneRound;
     long loneSeq;
 
@@ -100,7 +101,7 @@ public final class Transmission implements ReceiverQueue.Tracker {
     }
 
     /** Carries on from where the first letter of its queue got by itself. */
-    void takeOver(LoneLetters from, LoneLetters.Sent sent, Channel used) {
+    void takeOver(LoneRounds from, LoneRounds.Sent sent, Channel used) {
         place = new Place(sent.depot, sent.incarnation);
         highestSentSeq = sent.seq;
         if (sent.saved) {
@@ -139,6 +140,9 @@ public final class Transmission implements ReceiverQueue.Tracker {
     void charge(int letters, long bytes) {
         unansweredLetters += letters;
         unansweredBytes += bytes;
+Invariant.check(
+unansweredLetters >= 0 && (unansweredLetters == 0) == (unansweredBytes == 0),
+"exactly the unanswered letters hold credit");
         if (channel != null) {
             channel.charge(bytes);
         }

@@ -1,0 +1,39 @@
+package dev.hopmail.core.depot.leader.mail;
+
+import java.util.ArrayList;
+import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.group.GroupContext;
+import org.agrona.collections.Int2ObjectHashMap;
+import java.util.List;
+/** A leader's channels: for each group, one for small letters and one for large. */
+final class Channels {
+    static final int BULK_BYTES = 16 << 10;
+
+    private final GroupContext<DepotRecord> context;
+    private final Int2ObjectHashMap<Channel> byKey = new Int2ObjectHashMap<>();
+    private final List<Channel> byNumber = new ArrayList<>();
+
+    Channels(GroupContext<DepotRecord> context) {
+        this.context = context;
+    }
+
+    Channel to(int group, boolean bulk) {
+        int key = 2 * group + (bulk ? 1 : 0);
+        Channel channel = byKey.get(key);
+        if (channel == null) {
+            channel = new Channel(byNumber.size(), group, bulk, context);
+            byKey.put(key, channel);
+            byNumber.add(channel);
+        }
+        return channel;
+    }
+
+    Channel get(int number) {
+        return byNumber.get(number);
+    }
+
+    /** By number. It grows as mail is sent. */
+    List<Channel> all() {
+        return byNumber;
+    }
+}
