@@ -28,6 +28,21 @@ final class Attempt {
     /** The depot that a hint names, or else the agent's home. The request must be a {@code ToAgent}. */
     record Near(String agent) implements Target {}
 
+    /** What a call is waiting for. */
+    sealed interface Phase {}
+
+    /** Its time to be sent. If it {@code probes}, it will only be asked after. */
+    record BackingOff(boolean probes) implements Phase {}
+
+    /** Room in that window. */
+    record Queued(Window window) implements Phase {}
+
+    /** The answer to a whole copy, which holds room in the window unless it weighs nothing. */
+    record Sent(Lines.Line line, @Nullable Window window) implements Phase {}
+
+    /** The answer to a probe, which asks after it: for a post, without the payload. */
+    record Probing(Lines.Line line) implements Phase {}
+
     final Target target;
     final CompletableFuture<Answer> answer = new CompletableFuture<>();
 
@@ -64,9 +79,6 @@ final class Attempt {
     /** How often it has been asked after, or has waited out a refusal. */
     int waits;
 
-    /** Its next transmission only asks after it: with a negated id, and for a post without the payload. */
-    boolean asking;
-
     /** Copies that could take effect and have not been answered. */
     int copies;
 
@@ -83,18 +95,48 @@ final class Attempt {
     /** The group that it last went to. */
     int group = Integer.MIN_VALUE;
 
-    Lines.@Nullable Line line;
+    private Phase phase = new BackingOff(false);
 
-    /** Where it holds room, or waits for it if {@code queued}. */
-    @Nullable
-    Window window;
-
-    boolean queued;
-
-    Attempt(Target target, Request request, long timeoutNanos) {
+Attempt(Target target, Request request, long timeoutNanos) {
         this.target = target;
         this.request = request;
         this.timeoutNanos = timeoutNanos;
+    }
+
+    Phase phase() {
+        return phase;
+    }
+
+    /** Gives up the room that it held, if any. */
+    void enter(Phase next) {
+        if (phase instanceof Sent sent && sent.window() != null) {
+            sent.window().release(weight());
+        }
+        phase = next;
+    }
+
+    /** The line on which it awaits an answer, if it does. */
+    Lines.@Nullable Line line() {
+        return switch (phase) {
+            case Sent sent -> sent.line();
+            case Probing probing -> probing.line();
+            case BackingOff _, Queued _ -> null;
+        };
+    }
+
+    /** Where it holds room or waits for it, if anywhere. */
+    @Nullable
+    Window window() {
+        return switch (phase) {
+            case Sent sent -> sent.window();
+            case Queued queued -> queued.window();
+            case BackingOff _, Probing _ -> null;
+        };
+    }
+
+    /** Whether it is only being asked after, until a member wants it whole. */
+    boolean probes() {
+        return phase instanceof Probing || (phase instanceof BackingOff(boolean probes) && probes);
     }
 
     Attempt outlasting(Problem problem, long nanos) {

@@ -111,8 +111,9 @@ final class Calls {
             return call.answer;
         }
         pending.put(call.id, call);
-        call.asking = call.request instanceof AgentRequest.ToAgent(String agent, long _, AgentRequest.Post _)
+        boolean offersFirst = call.request instanceof AgentRequest.ToAgent(String agent, long _, AgentRequest.Post _)
                 && held.isFull(agent);
+        call.enter(new Attempt.BackingOff(offersFirst));
         transmit(call, env.nanos());
         return call.answer;
     }
@@ -128,9 +129,7 @@ final class Calls {
     }
 
     void cancel(Attempt call) {
-        pending.remove(call.id);
-        held.forget(call);
-        leaveWindow(call);
+        pending.remove(call.id); held.forget(call); call.enter(new Attempt.BackingOff(false));
     }
 
     /** Asks a supervisor for the map. */
@@ -142,7 +141,7 @@ final class Calls {
                                 known == null ? -1 : known.map().version())))
                 .thenApply(answer -> {
                     if (answer instanceof ServerAnswer.CurrentMap) {
-                        repeatNow(call -> call.line == null);
+                        repeatNow(call -> call.line() == null);
                     }
                     return knownTopology();
                 });
@@ -184,42 +183,41 @@ final class Calls {
     private @Nullable Attempt wantedSuccessor(Attempt call) {
         Attempt next = held.takeSuccessor(call);
         if (next != null) {
-            next.asking = false;
+            next.enter(new Attempt.BackingOff(false));
         }
         return next;
     }
 
     /** Says whether a copy went that can take effect. */
     private boolean send(Attempt call, boolean itsTurn, long now) {
-        held.forget(call);
-        leaveWindow(call);
-        Place hint = hint(call);
+        boolean probes = call.probes();
+held.forget(call);
+call.enter(new Attempt.BackingOff(probes));
+Place hint = hint(call);
         Lines.Line line = hint != null ? lines.leader(hint.depot()) : lineTo(call.target);
         if (line == null
                 || (call.misses >= 6 && !(call.target instanceof Attempt.AnySteward))
                 || now - refreshedAt > MAP_NANOS) {
             refresh(now);
         }
-        call.line = null;
         if (line == null) {
             retryAt(call, now + backstop.patienceNanos(call));
             return false;
         }
         call.group = line.group;
-        boolean copy = !(call.asking && call.op() instanceof AgentRequest.Post);
-        if (!call.asking
-                && call.weight() > 0
-                && !windows.computeIfAbsent(line.group, _ -> new Window(now)).admit(call, itsTurn)) {
-            // A call that leaves any later might be applied with nobody left to hear of it.
+        boolean copy = !(probes && call.op() instanceof AgentRequest.Post);
+        Window window = probes || call.weight() == 0 ? null : windows.computeIfAbsent(line.group, _ -> new Window(now));
+        if (window != null && !window.admit(call, itsTurn)) {
+// A call that leaves any later might be applied with nobody left to hear of it.
             retryAt(call, now + (call.timeoutNanos - (now - call.startedAt)) / 2);
             return false;
         }
-        call.line = line;
+        call.enter(probes ? new Attempt.Probing(line) : new Attempt.Sent(line, window));
         call.sentAt = now;
         call.askedSerial = ++transmissions;
-        call.sentSerial = call.asking ? call.sentSerial : call.askedSerial;
+        call.sentSerial = probes ? call.sentSerial : call.askedSerial;
         call.copies += copy ? 1 : 0;
-        Frame frame = new CallFrame.Call(call.asking ? -call.id : call.id, request(call, hint), onBehalfOf);
+        Frame frame = new CallFrame.Call(probes ? -call.id : call.id, request(call, hint), onBehalfOf);
         retryAt(call, lines.send(line, frame, now) + backstop.patienceNanos(call));
         return copy;
     }
@@ -231,7 +229,7 @@ final class Calls {
         return new AgentRequest.ToAgent(
                 agent,
                 hint == null ? 0 : hint.incarnation(),
-                call.asking && op instanceof AgentRequest.Post post
+                call.probes() && op instanceof AgentRequest.Post post
                         ? new AgentRequest.Offer(post.sender(), post.epoch(), post.number())
                         : op);
     }
@@ -252,12 +250,6 @@ final class Calls {
             case Attempt.HomeOf of -> home(of.agent());
             case Attempt.Near near -> home(near.agent());
         };
-    }
-
-    private static void leaveWindow(Attempt call) {
-        if (call.window != null) {
-            call.window.release(call);
-        }
     }
 
     private void sendQueued(@Nullable Window window, long now) {
@@ -285,18 +277,16 @@ final class Calls {
 
     /** Takes a call off its line, to be asked after. */
     private void pause(Attempt call, long until) {
-        call.line = null;
-        call.asking = true;
-        leaveWindow(call);
+        call.enter(new Attempt.BackingOff(true));
         retryAt(call, until);
     }
 
     private void repeatNow(Predicate<Attempt> which) {
         for (Attempt call : pending.values().stream()
-                .filter(call -> !call.queued)
+                .filter(call -> !(call.phase() instanceof Attempt.Queued))
                 .filter(which)
                 .toList()) {
-            call.asking |= call.line != null;
+            call.enter(new Attempt.BackingOff(call.probes() || call.line() != null));
             transmit(call, env.nanos());
         }
     }
@@ -324,8 +314,8 @@ final class Calls {
     }
 
     private void retry(Attempt call, long now) {
-        Lines.Line line = call.line;
-        if (call.queued) {
+        Lines.Line line = call.line();
+        if (call.phase() instanceof Attempt.Queued) {
             String why = "too many of this client's calls wait for the cluster";
             refuse(call, Problem.OVERLOADED, why);
         } else if (line != null && !line.busy(now) && lines.unanswered(line, call.sentAt, now)) {
@@ -341,7 +331,7 @@ final class Calls {
         } else if (line != null && !line.busy(now) && backstop.mayAskAfter(call, line, now)) {
             call.misses++;
             call.waits++;
-            call.asking = true;
+            call.enter(new Attempt.BackingOff(true));
             transmit(call, now);
         } else if (line == null && ((call.waits == 0 && call.misses <= 2) || backstop.spend(now))) {
             transmit(call, now);
@@ -368,7 +358,7 @@ final class Calls {
         if (call == null || line == null) {
             return;
         }
-        Window window = call.window;
+        Window window = call.window();
         boolean toOffer = id < 0 && call.op() instanceof AgentRequest.Post;
         call.copies -= toOffer ? 0 : 1;
         if (frame instanceof CallFrame.Return answer) {
@@ -377,14 +367,14 @@ final class Calls {
             answered(call, answer, toOffer, now);
             if (newLeader) {
                 repeatNow(other -> other.group == line.group
-                        && !line.equals(other.line)
+                        && !line.equals(other.line())
                         && !other.equals(call)
                         && !(other.target instanceof Attempt.OneMember));
             }
-        } else if (frame instanceof CallFrame.NotLeader other && line.equals(call.line)) {
+        } else if (frame instanceof CallFrame.NotLeader other && line.equals(call.line())) {
             lines.redirect(line, other.leader());
             if (++call.misses <= 2 && !other.leader().isEmpty()) {
-                send(call, !call.queued && window != null, now);
+                send(call, window != null, now);
             } else {
                 pause(call, now + PAUSE_NANOS * Math.min(call.misses, 4));
             }
@@ -398,7 +388,7 @@ final class Calls {
         } else if (call.target instanceof Attempt.HomeOf(String agent)) {
             hints.learn(agent, answer.depot(), answer.incarnation());
         }
-        if (toOffer && !call.asking) {
+        if (toOffer && !call.probes()) {
             // The payload has gone since, and will have an answer of its own.
             return;
         }
@@ -423,7 +413,7 @@ final class Calls {
     private void wanted(Attempt call, long now) {
         setFull(call, false);
         backstop.refund();
-        call.asking = false;
+        call.enter(new Attempt.BackingOff(false));
         call.misses = 0;
         transmit(call, now);
     }
@@ -436,8 +426,7 @@ final class Calls {
 
     private void succeed(Attempt call, Answer answer, long now) {
         backstop.answeredIn(now - call.sentAt);
-        if (call.window != null && !call.queued && answer instanceof AgentAnswer.Posted) {
-            call.window.saved(call, now);
+        if (call.phase() instanceof Attempt.Sent sent && sent.window() != null && answer instanceof AgentAnswer.Posted) { sent.window().saved(call, now);
         }
         cancel(call);
         if (answer instanceof ServerAnswer.CurrentMap(ClusterMap map)) {
@@ -458,7 +447,7 @@ final class Calls {
             } else if (epoch != open.after()) {
                 call.request =
                         new AgentRequest.ToAgent(agent, 0, new AgentRequest.Open(open.sender(), open.token(), epoch));
-                call.asking = false;
+                call.enter(new Attempt.BackingOff(false));
                 transmit(call, now);
             }
         }
@@ -518,7 +507,7 @@ final class Calls {
         Lines.Line line = lines.closed(link);
         if (line != null) {
             for (Attempt call : pending.values()) {
-                if (line.equals(call.line)) {
+                if (line.equals(call.line())) {
                     pause(call, env.nanos() + PAUSE_NANOS * Math.min(++call.misses, 5));
                 }
             }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.client;
 
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.flow.LoadWindow;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -29,15 +30,13 @@ final class Window {
 
     /** Gives the call room, or queues it behind those that wait already. */
     boolean admit(Attempt call, boolean itsTurn) {
-        call.window = this;
-        call.queued = !itsTurn && (bytes >= limit.size() || !waiting.isEmpty());
-        if (call.queued) {
-            waiting.computeIfAbsent(call.sender(), _ -> new ArrayDeque<>()).add(call);
+        boolean queued = !itsTurn && (bytes >= limit.size() || !waiting.isEmpty());
+        if (queued) { call.enter(new Attempt.Queued(this)); waiting.computeIfAbsent(call.sender(), _ -> new ArrayDeque<>()).add(call);
         } else {
             bytes += call.weight();
             limit.used(bytes);
         }
-        return !call.queued;
+        return !queued;
     }
 
     /** A post that holds room here has been saved. */
@@ -47,12 +46,9 @@ final class Window {
         limit.review(now, LEAST_BYTES, MOST_BYTES);
     }
 
-    void release(Attempt call) {
-        if (!call.queued) {
-            bytes -= call.weight();
-        }
-        call.window = null;
-        call.queued = false;
+    void release(int weight) {
+        bytes -= weight;
+        Invariant.check(bytes >= 0, "a call gives back only the room that it took");
     }
 
     /** The next call that there is room for. */
@@ -62,7 +58,7 @@ final class Window {
         while (!waiting.isEmpty()) {
             Map.Entry<String, ArrayDeque<Attempt>> sender = waiting.firstEntry();
             Attempt call = sender.getValue().element();
-            boolean waits = call.queued && call.window == this;
+            boolean waits = call.phase() instanceof Attempt.Queued(Window window) && window == this;
             if (waits && bytes >= limit.size()) {
                 return null;
             }
@@ -73,7 +69,7 @@ final class Window {
                 waiting.putLast(sender.getKey(), sender.getValue());
             }
             if (waits) {
-                release(call);
+                call.enter(new Attempt.BackingOff(false));
                 return call;
             }
         }

@@ -34,7 +34,7 @@ class WindowTest {
         now += NANOS_PER_POST;
         Attempt saved = atDepot.remove();
         window.saved(saved, now);
-        window.release(saved);
+        window.release(saved.weight());
         for (Attempt next = window.next(); next != null; next = window.next()) {
             send(next, true);
         }
