@@ -19,8 +19,7 @@ public abstract class AgentHeader extends MailHeader {
 
     public Health health = Health.FINE;
     /** From its own request for a hop until it next has a host of its choice. */
-    @Nullable
-    HopRequest hopRequest;
+    public @Nullable HopRequest hopRequest;
     /** Until that turn commits, or another is put off. */
     @Nullable
     PutOff putOff;

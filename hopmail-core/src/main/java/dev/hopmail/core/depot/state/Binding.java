@@ -29,7 +29,7 @@ public final class Binding {
     }
 
     /** Whether it is on that host by choice. A displaced agent's hop to its own host is a real one. */
-    static boolean isSettledAt(Resident agent, String host) {
+    public static boolean isSettledAt(Resident agent, String host) {
         return host.equals(agent.host) && host.equals(chosenHost(agent));
     }
 
@@ -46,7 +46,7 @@ public final class Binding {
         return FORGOTTEN;
     }
 
-    static boolean isChoice(AgentInfo.Hop hop) {
+    public static boolean isChoice(AgentInfo.Hop hop) {
         return hop.cause() == Arrival.Cause.CREATED || hop.cause() == Arrival.Cause.HOPPED;
     }
 

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.core.uplink.Input;
 import java.util.List;
 
@@ -9,14 +10,14 @@ final class BlameRules {
 
     /** Before its copy is fenced, and before it is given a new arrival. */
     static void hostLost(Rules rules, Resident agent, long hostAheadMicros) {
-        if (rules.format < 4) {
+        if (rules.follows(OldRule.EVERY_DEATH_COUNTS)) {
             agent.health = agent.health.afterHostLossCountingAnyInput();
             return;
         }
         Suspicion suspicion = agent.attachment == 0 ? null : Suspicion.of(agent, rules.micros, hostAheadMicros);
         if (suspicion != null) {
             Health after =
-                    rules.format < 5 ? agent.health.afterHostLossCountingAnyInput() : agent.health.afterHostLoss();
+                    rules.follows(OldRule.STRIKES_ACROSS_INPUTS) ? agent.health.afterHostLossCountingAnyInput() : agent.health.afterHostLoss();
             agent.health = after.suspecting(suspicion);
         }
     }
@@ -44,12 +45,12 @@ final class BlameRules {
 
     /** A turn has passed, of an agent that has failed or lost a host. */
     static void turnPassed(Rules rules, Resident agent, Input input) {
-        List<Input> suspects = rules.format < 5
+        List<Input> suspects = rules.follows(OldRule.STRIKES_ACROSS_INPUTS)
                 ? List.of()
                 : agent.health.suspects().stream()
                         .filter(other -> !other.equals(input) && agent.has(other))
                         .toList();
-        if (rules.format < 4) {
+        if (rules.follows(OldRule.EVERY_DEATH_COUNTS)) {
             boolean idle = agent.mailbox().size() == 0
                     && (input.kind() == Input.Kind.TIMER || agent.memory().timerCount() == 0);
             agent.health = agent.health.afterTurn(input, input.kind() == Input.Kind.ENTRY || idle);
@@ -67,7 +68,7 @@ final class BlameRules {
         if (failed != null && !agent.has(failed)) {
             agent.health = agent.health.withoutFailure();
         }
-        if (rules.format >= 5 && !agent.health.fine()) {
+        if (!rules.follows(OldRule.STRIKES_ACROSS_INPUTS) && !agent.health.fine()) {
             agent.health = agent.health.withSuspects(suspects);
         }
     }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.Failure;
@@ -56,7 +57,7 @@ public final class ClientRules {
         if (open.after() != epoch && open.after() != AgentRequest.Open.ANY) {
             return new AgentAnswer.Held(epoch);
         }
-        if (agent.ended && lane != null && rules.format >= 4) {
+        if (agent.ended && lane != null && !rules.follows(OldRule.ENDED_AGENT_OPENS_NO_LANE)) {
             // Nothing more can be saved, so there is nobody to fence, and a repeat can still learn what was.
             return new AgentAnswer.Opened(lane.epoch(), lane.last());
         }
@@ -65,7 +66,7 @@ public final class ClientRules {
         }
         if (lane == null) {
             if (agent.outside.size() >= Limits.OUTSIDE_LANES
-                    && (rules.format < 3 || sendersUnder(agent, caller).size() >= Limits.RESERVED_LANES)) {
+                    && (rules.follows(OldRule.NO_RESERVED_LANES) || sendersUnder(agent, caller).size() >= Limits.RESERVED_LANES)) {
                 return new ServerAnswer.Refused(
                         Problem.OVERLOADED,
                         agent.name + " has its limit of " + Limits.OUTSIDE_LANES
@@ -102,7 +103,7 @@ public final class ClientRules {
         if (lane == null || lane.epoch() != post.epoch()) {
             return fenced(post.sender());
         }
-        long digest = rules.format < 5 ? Digests.ofSpelling(post.payload(), rules.format) : post.digest();
+        long digest = rules.follows(OldRule.DIGESTS_OF_SPELLING) ? Digests.ofSpelling(post.payload(), rules.format) : post.digest();
         if (post.number() <= lane.last()) {
             OutsideLane.Slot slot = lane.slot(post.number());
             return slot == null ? tooOld(post.number()) : repeat(lane, slot, post);
@@ -117,7 +118,7 @@ public final class ClientRules {
             return full(agent);
         }
         long entry = agent.mailbox().nextNumber();
-        lane.append(entry, digest, rules.format >= 5);
+        lane.append(entry, digest, !rules.follows(OldRule.DIGESTS_OF_SPELLING));
         rules.save(
                 agent, new Entry.Letter("@" + post.sender(), entry, rules.micros, post.payload(), post.traceparent()));
         return new AgentAnswer.Posted(false);
@@ -147,22 +148,20 @@ public final class ClientRules {
                 return new ServerAnswer.Refused(
                         Problem.CONFLICT, "an earlier copy of this order was refused; look again");
             }
-            if (rules.format >= 4) {
-                if (command.after() != agent.ordersJudged) {
+            if (!rules.follows(OldRule.ORDERS_UNCOUNTED)) { if (command.after() != agent.ordersJudged) {
                     return outOfTurn(agent, command);
                 }
                 agent.ordersJudged++;
             }
             if (doneAlready(agent, command)) {
-                if (rules.format >= 4) {
-                    agent.noteOrder(command.token());
+                if (!rules.follows(OldRule.ORDERS_UNCOUNTED)) { agent.noteOrder(command.token());
                 }
                 return DONE;
             }
             String detail = detail(agent, command);
             String obstacle = obey(agent, command, operator);
             if (obstacle != null) {
-                if (rules.format >= 3) {
+                if (!rules.follows(OldRule.REFUSALS_FORGOTTEN)) {
                     // Or a late copy could be obeyed after its caller was told that it was refused.
                     agent.noteOrder(~command.token());
                 }
@@ -220,7 +219,7 @@ public final class ClientRules {
         if (failure == null) {
             return command.argument();
         }
-        if (rules.format < 3) {
+        if (rules.follows(OldRule.SKIPS_UNNAMED)) {
             return Objects.requireNonNull(agent.health.failed()).describe();
         }
         Payload content = failure.content();
@@ -234,8 +233,8 @@ public final class ClientRules {
             return agent.name + " is not paused on a failure, so there is nothing to skip";
         }
         Input input = Objects.requireNonNull(agent.health.failed());
-        if (rules.format < 3) {
-            // Older logs' skips name nothing, and kept nothing.
+        if (rules.follows(OldRule.SKIPS_UNNAMED)) {
+            
             Entry entry = agent.consume(input);
             if (entry != null) {
                 agent.reached(entry.sender(), entry.seq(), OutsideLane.Stage.HANDLED, null);
@@ -285,8 +284,7 @@ public final class ClientRules {
                     return agent.name + " is not paused, so there is nothing to retry";
                 }
                 agent.health = Skips.current(agent) == null ? agent.health.resumed() : agent.health.retried();
-                if (rules.format >= 4) {
-                    agent.health = agent.health.awaiting(agent.health.failed());
+                if (!rules.follows(OldRule.RETRIES_UNAWAITED)) { agent.health = agent.health.awaiting(agent.health.failed());
                 }
                 agent.retryOvertaken = false;
                 rules.reattach(agent);
@@ -313,7 +311,7 @@ public final class ClientRules {
                             + (receiver.isEmpty() ? "" : " for " + receiver);
                 }
                 boolean discard = command.verb() == AgentRequest.Verb.DISCARD;
-                if (rules.format >= 4 && agent.outbox().awaitsRecall(receiver, order -> order.discard() != discard)) {
+                if (!rules.follows(OldRule.RECALLS_UNGUARDED) && agent.outbox().awaitsRecall(receiver, order -> order.discard() != discard)) {
                     return "an earlier recall is still " + (discard ? "returning" : "dropping")
                             + " some of this mail; repeat that recall to wait for its end, and then give this one";
                 }
@@ -323,7 +321,7 @@ public final class ClientRules {
                 if (!agent.health.isPaused()) {
                     return agent.name + " is running; pause it first, and look at what would be dropped";
                 }
-                agent.mailbox().purge(rules.format < 4);
+                agent.mailbox().purge(rules.follows(OldRule.PURGE_DROPS_RETURNS));
                 agent.firstWaits = false;
                 agent.outside.values().forEach(OutsideLane::skipAllWaiting);
             }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.api.AttemptException.Reach;
 import dev.hopmail.api.DeviceReading;
 import dev.hopmail.api.Outcome;
@@ -23,13 +24,13 @@ final class EffectRules {
         Effects.Pending effect = open(agent, release.effect());
         if (agent != null && effect != null && !effect.released()) {
             Effects.Attempts attempts =
-                    rules.format < 3 ? effect.attempts() : effect.attempts().next();
-            if (rules.format >= 4) {
+                    rules.follows(OldRule.ATTEMPTS_UNCOUNTED) ? effect.attempts() : effect.attempts().next();
+            if (!rules.follows(OldRule.ATTEMPTS_WITHOUT_HOLDERS)) {
                 attempts = attempts.with(attempts.holders().givenTo(new Holders.Holder(agent.host, release.boot())));
             }
             Effects.Pending released = effect.with(true, attempts);
             agent.effects.replace(released);
-            if (rules.format >= 4) {
+            if (!rules.follows(OldRule.ATTEMPTS_WITHOUT_HOLDERS)) {
                 agent.effects.noteRelease(agent.incarnation);
             }
             rules.events.released(agent, released);
@@ -88,7 +89,7 @@ final class EffectRules {
 
     /** An earlier attempt may be running at the gateway, or held up on its way, and need not meet the same refusal. */
     private void refused(Resident agent, Effects.Pending effect, String detail) {
-        if (rules.format >= 4 && effect.uncertain()) {
+        if (!rules.follows(OldRule.ATTEMPTS_WITHOUT_HOLDERS) && effect.uncertain()) {
             abandon(agent, effect, Status.REFUSED, "a retry was refused, but an earlier attempt may act: " + detail);
         } else {
             finish(agent, effect, Status.REFUSED, detail);

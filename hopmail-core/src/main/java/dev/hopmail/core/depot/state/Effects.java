@@ -201,7 +201,7 @@ public final class Effects {
     }
 
     /** Gives a time to those of an older format that wait behind another, which marks them as never tried. */
-    void dateUntried(long micros) {
+    public void dateUntried(long micros) {
         // They are the oldest, and most agents have none.
         byNumber.values().stream()
                 .takeWhile(effect -> effect.act().predatesBinding())

@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.depot.state.compat.Format3HopRules;
+import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.core.uplink.Input;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +11,7 @@ final class HopRequestRules {
 
     /** Makes that the host that it waits to go to. */
     static void want(Rules rules, Resident agent, String host) {
-        if (rules.format >= 4 && agent.wantedHost.isEmpty()) {
+        if (!rules.follows(OldRule.NO_GOAL) && agent.wantedHost.isEmpty()) {
             agent.effectsBeforeHop = agent.effects.recorded();
         }
         agent.wantedHost = host;
@@ -17,7 +19,7 @@ final class HopRequestRules {
 
     /** It was a turn of its own that asked. */
     static void asked(Rules rules, Resident agent, Input.Kind by) {
-        if (rules.format >= 4) {
+        if (!rules.follows(OldRule.NO_GOAL)) {
             agent.hopRequest = new HopRequest(agent.wantedHost, by, rules.micros, false, false);
         } else {
             Format3HopRules.asked(rules, agent, by);
@@ -26,7 +28,7 @@ final class HopRequestRules {
 
     /** Obeys an operator's move, or says why it cannot. */
     static @Nullable String move(Rules rules, Resident agent, String host) {
-        if (rules.format >= 4 && Binding.ownHopWaits(agent)) {
+        if (!rules.follows(OldRule.NO_GOAL) && Binding.ownHopWaits(agent)) {
             return host.equals(agent.wantedHost)
                     ? null
                     : agent.name + " has asked to hop to " + agent.wantedHost
@@ -39,10 +41,10 @@ final class HopRequestRules {
         }
         agent.wantedHost = "";
         boolean adopts = !host.equals(Binding.chosenHost(agent));
-        if (rules.format >= 3 && (adopts || (rules.format >= 4 && agent.hopRequest != null))) {
+        if (!rules.follows(OldRule.EFFECTS_UNBOUND) && (adopts || (!rules.follows(OldRule.NO_GOAL) && agent.hopRequest != null))) {
             // Its copy binds effects to another host, and must bind them to this one from now on.
             agent.chosenHost = host;
-            agent.hopRequest = rules.format >= 4 ? null : agent.hopRequest;
+            agent.hopRequest = rules.follows(OldRule.NO_GOAL) ? agent.hopRequest : null;
             rules.reattach(agent);
         }
         ended(rules, agent, false);

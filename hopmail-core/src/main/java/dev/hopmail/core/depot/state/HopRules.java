@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.depot.state.compat.OldRule;
+import dev.hopmail.core.depot.state.compat.UnboundAgents;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Location;
@@ -63,9 +65,9 @@ final class HopRules {
         rules.events.departed(agent, from, depart, parcel);
     }
 
-    /** Only now is it known whether the agent ran on the host that it hopped to. Before format 4 the leader guessed. */
+    /** Only now is it known whether the agent ran on the host that it hopped to.  */
     private boolean diverts(Resident agent, DepotRecord.Depart depart) {
-        return rules.format >= 4
+        return !rules.follows(OldRule.DIVERSIONS_GUESSED)
                 && depart.cause() != Arrival.Cause.HOPPED
                 && !depart.evensOut()
                 && !agent.staying
@@ -75,7 +77,7 @@ final class HopRules {
 
     /** Turns that were in flight when the hop was decided may have recorded effects that it would strand. */
     private boolean mayHop(Resident agent, String host) {
-        if (rules.format < 3) {
+        if (rules.follows(OldRule.EFFECTS_UNBOUND)) {
             return agent.wantedHost.equals(host);
         }
         return agent.wantedHost.equals(host) ? !Binding.holdsHop(agent, host) : Binding.callsBackTo(agent, host);
@@ -87,7 +89,7 @@ final class HopRules {
     }
 
     private void beginIncarnation(Resident agent, DepotRecord.Depart depart) {
-        if (rules.format >= 3) {
+        if (!rules.follows(OldRule.EFFECTS_UNBOUND)) {
             String chosen = agent.wantedHost.equals(depart.host()) ? depart.host() : Binding.chosenHost(agent);
             agent.chosenHost = depart.cause() == Arrival.Cause.HOPPED ? "" : chosen;
         }
@@ -144,8 +146,8 @@ final class HopRules {
         if (agent != null) {
             agent.effects.retime(Objects.requireNonNullElse(receive.piece().sent(), SteadyTime.NONE), rules.steady);
             if (cargo instanceof Newborn) {
-                agent.firstWaits = rules.format >= 4 && agent.mailbox().size() > 0;
-                agent.firstTracked = rules.format >= 5;
+                agent.firstWaits = !rules.follows(OldRule.CREATIONS_UNMARKED) && agent.mailbox().size() > 0;
+                agent.firstTracked = !rules.follows(OldRule.FIRSTS_UNTRACKED);
                 rules.placed(agent);
             }
             rules.events.landed(agent);

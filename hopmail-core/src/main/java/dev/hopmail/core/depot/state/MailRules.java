@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.api.Undeliverable;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Outbox;
@@ -134,9 +135,9 @@ final class MailRules {
         rules.endIfDrained(sender);
     }
 
-    /** The mail after {@code through} is for whoever has the name, or will. Before format 3 it was given back too. */
+    /** The mail after {@code through} is for whoever has the name, or will.  */
     private void failCreation(Resident sender, ReceiverQueue queue, long seq, long through, String reason) {
-        giveBack(sender, queue, seq, rules.format < 3 ? Long.MAX_VALUE : through, reason);
+        giveBack(sender, queue, seq, rules.follows(OldRule.FAILED_CREATION_RETURNS_ALL) ? Long.MAX_VALUE : through, reason);
     }
 
     /** The plain mail that committed with a creation was sent before the home found that nobody has the name. */
@@ -159,7 +160,7 @@ final class MailRules {
 
     private void giveBack(Resident sender, ReceiverQueue queue, long seq, long through, String reason) {
         // Read first, since an outbox that empties forgets its orders.
-        Recall order = rules.format >= 4 ? sender.outbox().recallOf(queue, seq) : null;
+        Recall order = rules.follows(OldRule.RECALLS_UNGUARDED) ? null : sender.outbox().recallOf(queue, seq);
         for (Outbox.Outgoing outgoing : sender.outbox().recall(queue, seq, through)) {
             Entry.Letter letter = outgoing.letter();
             if (order != null && letter.seq() <= order.through()) {

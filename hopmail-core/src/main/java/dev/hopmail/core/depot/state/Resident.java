@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.depot.state.compat.UntrackedFirsts;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Outcome;
@@ -60,7 +61,7 @@ public final class Resident extends AgentHeader {
     /** How many effects it had recorded when it began to wait for that hop. */
     long effectsBeforeHop;
     /** Empty while the trail shows it. Read it through {@link Binding#chosenHost}. */
-    String chosenHost;
+    public String chosenHost;
     /** Whether it has asked to be parked, and not moved, when its host crashes or drains. */
     public boolean staying;
     /** While a drain has it parked, the version of a map that shows that drain. Otherwise 0. */

@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.depot.state.compat.OldRule;
+import dev.hopmail.core.depot.state.compat.UnboundAgents;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.SteadyTime;
 import dev.hopmail.core.mail.EncodedContent;
@@ -11,7 +13,7 @@ public final class Rules {
     final RestoreRules restores = new RestoreRules(this);
     public DepotEvents events = DepotEvents.NONE;
     /** The proposing leader's clock, for the record being applied. */
-    long micros;
+    public long micros;
 
     /** That of the record's log entry. */
     public int format;
@@ -35,14 +37,18 @@ public final class Rules {
         }
     }
 
-    /** Format 1 kept no part of a mailbox in reserve. */
-    boolean fullFor(Resident agent, String sender) {
-        return format == 1 ? agent.mailbox().full() : agent.fullFor(sender);
+    /** Whether the record being applied is of a format with that rule. */
+    public boolean follows(OldRule rule) {
+        return rule.holdsIn(format);
     }
 
-    /** Past half, mail from the district waits its turn with other depots'. Before format 3 it could take all the room. */
+    boolean fullFor(Resident agent, String sender) {
+        return follows(OldRule.NO_MAILBOX_RESERVE) ? agent.mailbox().full() : agent.fullFor(sender);
+    }
+
+    /** Past half, mail from the district waits its turn with other depots'.  */
     boolean takesLocalMail(Resident agent, String sender) {
-        return format < 3 ? !fullFor(agent, sender) : !agent.mailbox().halfFull();
+        return follows(OldRule.LOCAL_MAIL_FILLS_MAILBOX) ? !fullFor(agent, sender) : !agent.mailbox().halfFull();
     }
 
     /** Whether anyone wants the events that cost something to describe. */
@@ -72,9 +78,9 @@ public final class Rules {
     }
 
     /** Fences whatever copy a host has. */
-    void detach(Resident agent) {
+    public void detach(Resident agent) {
         if (agent.attachment != 0) {
-            if (format >= 4) {
+            if (!follows(OldRule.EVERY_DEATH_COUNTS)) {
                 BlameRules.turnStopped(state, agent);
             }
             events.detaching(agent);

@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.depot.state.compat.Format3HopRules;
+import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.Undeliverable;
@@ -58,7 +60,7 @@ final class TurnRules {
             rules.reattach(agent);
             return;
         }
-        if (rules.format >= 3 && breaksLimit(agent, turn)) {
+        if (!rules.follows(OldRule.TURNS_UNCHECKED) && breaksLimit(agent, turn)) {
             return;
         }
         if (waitsForHop(agent, turn)) {
@@ -79,7 +81,7 @@ final class TurnRules {
         boolean fromOutside = consumed != null && consumed.fromOutside();
         if (fromOutside) {
             agent.reached(key.toString(), turn.seq, OutsideLane.Stage.HANDLED, reply);
-            if (reply != null && rules.format >= 4) {
+            if (reply != null && !rules.follows(OldRule.REPLIES_UNBOUNDED)) {
                 KeptReplies.trim(agent, turn.seq);
             }
         }
@@ -110,7 +112,7 @@ final class TurnRules {
     }
 
     private boolean waitsForHop(Resident agent, ParsedRecord turn) {
-        if (rules.format >= 4) {
+        if (!rules.follows(OldRule.NO_GOAL)) {
             return PutOffRules.putsOff(rules, agent, turn);
         }
         return agent.hopRequest != null
@@ -139,7 +141,7 @@ final class TurnRules {
                 case OTHER -> {
                     Action decoded = window.decode(action);
                     reply = perform(agent, decoded, reply);
-                    if (rules.format >= 4 && decoded instanceof Action.Send send && send.spawn() != null) {
+                    if (!rules.follows(OldRule.CREATIONS_UNMARKED) && decoded instanceof Action.Send send && send.spawn() != null) {
                         created = created.isEmpty() ? new HashSet<>() : created;
                         created.add(send.receiver());
                     }
@@ -171,7 +173,7 @@ final class TurnRules {
                 return answer.payload();
             }
             case Action.Send send
-            when rules.format >= 3 && rules.format < 5 && cannotBeFirst(agent, send) -> {
+            when rules.follows(OldRule.NO_CREATION_BEHIND_BACKLOG) && cannotBeFirst(agent, send) -> {
                 Undeliverable refusal = new Undeliverable(
                         send.receiver(), send.payload(), "too much of its creator's mail waits for that name");
                 rules.save(agent, new Entry.Returned(agent.mailbox().nextNumber(), refusal));
@@ -185,7 +187,7 @@ final class TurnRules {
             case Action.Hop hop -> HopRequestRules.want(rules, agent, hop.host());
             case Action.Act act ->
                 agent.effects.record(
-                        rules.format >= 4 ? act : Format3HopRules.bind(agent, act), rules.format >= 4, rules.steady);
+                        rules.follows(OldRule.NO_GOAL) ? Format3HopRules.bind(agent, act) : act, !rules.follows(OldRule.NO_GOAL), rules.steady);
             case Action.Stay stay -> Binding.stay(agent, stay.staying());
             case Action.Retire _ -> agent.retire();
             case Action.Put _, Action.Patch _, Action.Remove _, Action.SetTimer _, Action.CancelTimer _ ->
@@ -195,7 +197,7 @@ final class TurnRules {
         return reply;
     }
 
-    /** Formats 3 and 4 refused a creation behind a backlog. */
+    
     private static boolean cannotBeFirst(Resident agent, Action.Send send) {
         ReceiverQueue queue = send.spawn() == null ? null : agent.outbox().queueFor(send.receiver());
         return queue != null && queue.backlogged();
@@ -260,7 +262,7 @@ final class TurnRules {
 
     /** A creation may be all that can empty its queue. What one agent may hold still bounds them. */
     private boolean isCapped(Action.Send send) {
-        return send.spawn() == null || rules.format < 5;
+        return send.spawn() == null || rules.follows(OldRule.CREATIONS_CAPPED);
     }
 
     /** Whether unsaved mail would be saved now, and nothing from its sender waits ahead of it. */

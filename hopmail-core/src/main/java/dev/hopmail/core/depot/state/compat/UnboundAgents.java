@@ -1,13 +1,16 @@
-package dev.hopmail.core.depot.state;
+package dev.hopmail.core.depot.state.compat;
 
+import dev.hopmail.core.depot.state.Binding;
+import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.depot.state.Rules;
 import dev.hopmail.client.AgentInfo;
 
 /** Settles what formats 1 and 2 left open, before such an agent next runs or moves. They bound effects to no host. */
-final class UnboundAgents {
+public final class UnboundAgents {
     private UnboundAgents() {}
 
-    static void review(Rules rules, Resident agent) {
-        if (rules.format < 4) {
+    public static void review(Rules rules, Resident agent) {
+        if (rules.follows(OldRule.NO_GOAL)) {
             return;
         }
         // It has worked the devices of the host that a crash or a drain picked, so nobody knows which it means.

@@ -1,5 +1,9 @@
-package dev.hopmail.core.depot.state;
+package dev.hopmail.core.depot.state.compat;
 
+import dev.hopmail.core.depot.state.Binding;
+import dev.hopmail.core.depot.state.HopRequest;
+import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.depot.state.Rules;
 import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Actions;
@@ -8,19 +12,19 @@ import java.util.List;
 import java.util.Objects;
 
 /** How log entries of format 3 treat a turn behind a request for a hop. They must replay as they ran, so this is frozen. */
-final class Format3HopRules {
+public final class Format3HopRules {
     private Format3HopRules() {}
 
     /** A turn has asked for a hop. */
-    static void asked(Rules rules, Resident agent, Input.Kind by) {
-        if (rules.format == 3 && !Binding.isSettledAt(agent, agent.wantedHost)) {
+    public static void asked(Rules rules, Resident agent, Input.Kind by) {
+        if (rules.follows(OldRule.HOP_REQUESTS_DEFER) && !Binding.isSettledAt(agent, agent.wantedHost)) {
             boolean failed = agent.hopRequest != null && agent.hopRequest.failed();
             agent.hopRequest = new HopRequest(agent.wantedHost, by, rules.micros, failed, false);
         }
     }
 
     /** Before a turn behind a request commits. Says whether it must run again after the hop, and if so fences its copy. */
-    static boolean defers(Rules rules, Resident agent, Input input, Actions actions) {
+    public static boolean defers(Rules rules, Resident agent, Input input, Actions actions) {
         HopRequest request = Objects.requireNonNull(agent.hopRequest);
         List<Action> list = actions.list();
         if (!list.isEmpty() && list.getLast() instanceof Action.Hop hop && Binding.isSettledAt(agent, hop.host())) {
@@ -56,7 +60,7 @@ final class Format3HopRules {
     }
 
     /** The effect as it is to be recorded. */
-    static Action.Act bind(Resident agent, Action.Act act) {
+    public static Action.Act bind(Resident agent, Action.Act act) {
         return act.hostImplied() && agent.hopRequest != null && agent.hopRequest.failed()
                 ? act.boundTo(Binding.UNDECIDED)
                 : act;

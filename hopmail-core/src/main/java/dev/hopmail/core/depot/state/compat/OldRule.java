@@ -1,0 +1,94 @@
+package dev.hopmail.core.depot.state.compat;
+
+/** Each way in which log entries of an earlier format are applied otherwise than today's, with the formats that have it. */
+public enum OldRule {
+    /** No part of a mailbox was kept for those whom its agent waits for. */
+    NO_MAILBOX_RESERVE(1, 1),
+
+    /** Mail from the district could take all the room in a mailbox. */
+    LOCAL_MAIL_FILLS_MAILBOX(1, 2),
+
+    /** A turn was not checked against its agent's limits as it committed. */
+    TURNS_UNCHECKED(1, 2),
+
+    /** No host was chosen for effects, so none held a hop or called an agent back. */
+    EFFECTS_UNBOUND(1, 2),
+
+    /** Attempts at an effect had no numbers. */
+    ATTEMPTS_UNCOUNTED(1, 2),
+
+    /** A failed creation took all the mail behind it back too. */
+    FAILED_CREATION_RETURNS_ALL(1, 2),
+
+    /** No lanes were kept for each client beyond an agent's limit. */
+    NO_RESERVED_LANES(1, 2),
+
+    /** A refused order was not remembered. */
+    REFUSALS_FORGOTTEN(1, 2),
+
+    /** A skip named nothing, and kept nothing. */
+    SKIPS_UNNAMED(1, 2),
+
+    /** A request for a hop was kept as {@link Format3HopRules} has it. */
+    HOP_REQUESTS_DEFER(3, 3),
+
+    /** A command was not bound to the host that its agent had asked for, and no turn was put off. */
+    NO_GOAL(1, 3),
+
+    /** The leader guessed whether an agent had run on the host that it hopped to. */
+    DIVERSIONS_GUESSED(1, 3),
+
+    /** It was not kept who had an attempt, and a retry's refusal settled an earlier one. */
+    ATTEMPTS_WITHOUT_HOLDERS(1, 3),
+
+    /** An order named no count, and one that had been done already was not remembered. */
+    ORDERS_UNCOUNTED(1, 3),
+
+    /** A retry did not wait for its turn. */
+    RETRIES_UNAWAITED(1, 3),
+
+    /** One recall could replace another, and a refusal returned mail that was to be discarded. */
+    RECALLS_UNGUARDED(1, 3),
+
+    /** A purge dropped returned mail too. */
+    PURGE_DROPS_RETURNS(1, 3),
+
+    /** An agent that had ended refused to reopen a lane. */
+    ENDED_AGENT_OPENS_NO_LANE(1, 3),
+
+    /** The replies that lanes remember had no bound in bytes. */
+    REPLIES_UNBOUNDED(1, 3),
+
+    /** A creation did not note where its turn's mail ended, nor a new agent that its message waited. */
+    CREATIONS_UNMARKED(1, 3),
+
+    /** A host's death counted against each of its agents, whatever that had to run. */
+    EVERY_DEATH_COUNTS(1, 3),
+
+    /** A creation behind a backlog of its creator's mail came back at once. */
+    NO_CREATION_BEHIND_BACKLOG(3, 4),
+
+    /** A creation counted against its queue's cap. */
+    CREATIONS_CAPPED(1, 4),
+
+    /** A new agent could not be told from one of {@link UntrackedFirsts}. */
+    FIRSTS_UNTRACKED(1, 4),
+
+    /** Deaths during different inputs added up. */
+    STRIKES_ACROSS_INPUTS(1, 4),
+
+    /** A lane remembered a digest of a message's spelling, which the depot made. */
+    DIGESTS_OF_SPELLING(1, 4);
+
+    private final int first;
+    private final int last;
+
+    OldRule(int first, int last) {
+        this.first = first;
+        this.last = last;
+    }
+
+    public boolean holdsIn(int format) {
+        return format <= last && format >= first;
+    }
+}
