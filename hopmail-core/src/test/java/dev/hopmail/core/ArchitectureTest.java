@@ -53,7 +53,11 @@ final class ArchitectureTest {
     @Test
     void theLeadersPackagesFormNoCycle() {
         // The old formats' rules are a part of the state's.
-slices().matching("..depot.(**)").should().beFreeOfCycles().ignoreDependency(resideInAnyPackage("..depot.state"), resideInAnyPackage("..depot.state.compat")).check(CORE);
+        slices().matching("..depot.(**)")
+                .should()
+                .beFreeOfCycles()
+                .ignoreDependency(resideInAnyPackage("..depot.state"), resideInAnyPackage("..depot.state.compat"))
+                .check(CORE);
     }
 
     @Test

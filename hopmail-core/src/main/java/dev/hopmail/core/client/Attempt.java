@@ -97,7 +97,7 @@ final class Attempt {
 
     private Phase phase = new BackingOff(false);
 
-Attempt(Target target, Request request, long timeoutNanos) {
+    Attempt(Target target, Request request, long timeoutNanos) {
         this.target = target;
         this.request = request;
         this.timeoutNanos = timeoutNanos;

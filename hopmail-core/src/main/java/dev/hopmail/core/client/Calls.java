@@ -129,7 +129,9 @@ final class Calls {
     }
 
     void cancel(Attempt call) {
-        pending.remove(call.id); held.forget(call); call.enter(new Attempt.BackingOff(false));
+        pending.remove(call.id);
+        held.forget(call);
+        call.enter(new Attempt.BackingOff(false));
     }
 
     /** Asks a supervisor for the map. */
@@ -191,9 +193,9 @@ final class Calls {
     /** Says whether a copy went that can take effect. */
     private boolean send(Attempt call, boolean itsTurn, long now) {
         boolean probes = call.probes();
-held.forget(call);
-call.enter(new Attempt.BackingOff(probes));
-Place hint = hint(call);
+        held.forget(call);
+        call.enter(new Attempt.BackingOff(probes));
+        Place hint = hint(call);
         Lines.Line line = hint != null ? lines.leader(hint.depot()) : lineTo(call.target);
         if (line == null
                 || (call.misses >= 6 && !(call.target instanceof Attempt.AnySteward))
@@ -208,7 +210,7 @@ Place hint = hint(call);
         boolean copy = !(probes && call.op() instanceof AgentRequest.Post);
         Window window = probes || call.weight() == 0 ? null : windows.computeIfAbsent(line.group, _ -> new Window(now));
         if (window != null && !window.admit(call, itsTurn)) {
-// A call that leaves any later might be applied with nobody left to hear of it.
+            // A call that leaves any later might be applied with nobody left to hear of it.
             retryAt(call, now + (call.timeoutNanos - (now - call.startedAt)) / 2);
             return false;
         }
@@ -426,7 +428,10 @@ Place hint = hint(call);
 
     private void succeed(Attempt call, Answer answer, long now) {
         backstop.answeredIn(now - call.sentAt);
-        if (call.phase() instanceof Attempt.Sent sent && sent.window() != null && answer instanceof AgentAnswer.Posted) { sent.window().saved(call, now);
+        if (call.phase() instanceof Attempt.Sent sent
+                && sent.window() != null
+                && answer instanceof AgentAnswer.Posted) {
+            sent.window().saved(call, now);
         }
         cancel(call);
         if (answer instanceof ServerAnswer.CurrentMap(ClusterMap map)) {

@@ -1,7 +1,7 @@
 package dev.hopmail.core.client;
 
-import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.flow.LoadWindow;
+import dev.hopmail.core.node.Invariant;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -31,7 +31,9 @@ final class Window {
     /** Gives the call room, or queues it behind those that wait already. */
     boolean admit(Attempt call, boolean itsTurn) {
         boolean queued = !itsTurn && (bytes >= limit.size() || !waiting.isEmpty());
-        if (queued) { call.enter(new Attempt.Queued(this)); waiting.computeIfAbsent(call.sender(), _ -> new ArrayDeque<>()).add(call);
+        if (queued) {
+            call.enter(new Attempt.Queued(this));
+            waiting.computeIfAbsent(call.sender(), _ -> new ArrayDeque<>()).add(call);
         } else {
             bytes += call.weight();
             limit.used(bytes);

@@ -198,7 +198,7 @@ public final class Outbox {
     }
 
     /** Unlike {@link #queues} it changes nothing, and so leaves out the letters that are only listed. */
-public Collection<ReceiverQueue> existingQueues() {
+    public Collection<ReceiverQueue> existingQueues() {
         if (agent.queues == Slab.NONE) {
             return List.of();
         }

@@ -308,7 +308,8 @@ public final class DepotLeader implements DepotEvents {
         if (agent != null) {
             ensureReport(agent, envelope.missed());
             deliverInPlace(agent, envelope);
-        } else if (envelope.kind() != EnvelopeBytes.Kind.SAVED || !outboxes.lone().saved(envelope)) {
+        } else if (envelope.kind() != EnvelopeBytes.Kind.SAVED
+                || !outboxes.lone().saved(envelope)) {
             router.route(envelope.decode());
         }
     }
@@ -529,10 +530,10 @@ public final class DepotLeader implements DepotEvents {
     /** Walks every agent, and checks the leader's invariants. */
     public void audit() {
         hosts.audit();
-for (Resident agent : state.agents()) {
-outboxes.audit(agent);
-reviews.audit(agent);
-}
+        for (Resident agent : state.agents()) {
+            outboxes.audit(agent);
+            reviews.audit(agent);
+        }
     }
 
     /** All agents that may have an alert. */

@@ -1,12 +1,11 @@
 package dev.hopmail.core.depot.leader;
 
-import dev.hopmail.core.depot.leader.mail.LoneLetters;
 import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.EnvelopePool;
 import dev.hopmail.core.depot.leader.host.PooledEnvelope;
 import dev.hopmail.core.depot.leader.host.Uplinks;
+import dev.hopmail.core.depot.leader.mail.LoneLetters;
 import dev.hopmail.core.depot.leader.mail.Mailroom;
-import dev.hopmail.core.depot.leader.mail.OutboxSender;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Lookahead;
 import dev.hopmail.core.depot.state.Resident;

@@ -16,8 +16,9 @@ final class BlameRules {
         }
         Suspicion suspicion = agent.attachment == 0 ? null : Suspicion.of(agent, rules.micros, hostAheadMicros);
         if (suspicion != null) {
-            Health after =
-                    rules.follows(OldRule.STRIKES_ACROSS_INPUTS) ? agent.health.afterHostLossCountingAnyInput() : agent.health.afterHostLoss();
+            Health after = rules.follows(OldRule.STRIKES_ACROSS_INPUTS)
+                    ? agent.health.afterHostLossCountingAnyInput()
+                    : agent.health.afterHostLoss();
             agent.health = after.suspecting(suspicion);
         }
     }

@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.state;
 
-import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.Failure;
@@ -10,6 +9,7 @@ import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.core.mail.Digests;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.OutsideLane;
@@ -66,7 +66,8 @@ public final class ClientRules {
         }
         if (lane == null) {
             if (agent.outside.size() >= Limits.OUTSIDE_LANES
-                    && (rules.follows(OldRule.NO_RESERVED_LANES) || sendersUnder(agent, caller).size() >= Limits.RESERVED_LANES)) {
+                    && (rules.follows(OldRule.NO_RESERVED_LANES)
+                            || sendersUnder(agent, caller).size() >= Limits.RESERVED_LANES)) {
                 return new ServerAnswer.Refused(
                         Problem.OVERLOADED,
                         agent.name + " has its limit of " + Limits.OUTSIDE_LANES
@@ -103,7 +104,9 @@ public final class ClientRules {
         if (lane == null || lane.epoch() != post.epoch()) {
             return fenced(post.sender());
         }
-        long digest = rules.follows(OldRule.DIGESTS_OF_SPELLING) ? Digests.ofSpelling(post.payload(), rules.format) : post.digest();
+        long digest = rules.follows(OldRule.DIGESTS_OF_SPELLING)
+                ? Digests.ofSpelling(post.payload(), rules.format)
+                : post.digest();
         if (post.number() <= lane.last()) {
             OutsideLane.Slot slot = lane.slot(post.number());
             return slot == null ? tooOld(post.number()) : repeat(lane, slot, post);
@@ -148,13 +151,15 @@ public final class ClientRules {
                 return new ServerAnswer.Refused(
                         Problem.CONFLICT, "an earlier copy of this order was refused; look again");
             }
-            if (!rules.follows(OldRule.ORDERS_UNCOUNTED)) { if (command.after() != agent.ordersJudged) {
+            if (!rules.follows(OldRule.ORDERS_UNCOUNTED)) {
+                if (command.after() != agent.ordersJudged) {
                     return outOfTurn(agent, command);
                 }
                 agent.ordersJudged++;
             }
             if (doneAlready(agent, command)) {
-                if (!rules.follows(OldRule.ORDERS_UNCOUNTED)) { agent.noteOrder(command.token());
+                if (!rules.follows(OldRule.ORDERS_UNCOUNTED)) {
+                    agent.noteOrder(command.token());
                 }
                 return DONE;
             }
@@ -234,7 +239,7 @@ public final class ClientRules {
         }
         Input input = Objects.requireNonNull(agent.health.failed());
         if (rules.follows(OldRule.SKIPS_UNNAMED)) {
-            
+
             Entry entry = agent.consume(input);
             if (entry != null) {
                 agent.reached(entry.sender(), entry.seq(), OutsideLane.Stage.HANDLED, null);
@@ -284,7 +289,8 @@ public final class ClientRules {
                     return agent.name + " is not paused, so there is nothing to retry";
                 }
                 agent.health = Skips.current(agent) == null ? agent.health.resumed() : agent.health.retried();
-                if (!rules.follows(OldRule.RETRIES_UNAWAITED)) { agent.health = agent.health.awaiting(agent.health.failed());
+                if (!rules.follows(OldRule.RETRIES_UNAWAITED)) {
+                    agent.health = agent.health.awaiting(agent.health.failed());
                 }
                 agent.retryOvertaken = false;
                 rules.reattach(agent);
@@ -311,7 +317,8 @@ public final class ClientRules {
                             + (receiver.isEmpty() ? "" : " for " + receiver);
                 }
                 boolean discard = command.verb() == AgentRequest.Verb.DISCARD;
-                if (!rules.follows(OldRule.RECALLS_UNGUARDED) && agent.outbox().awaitsRecall(receiver, order -> order.discard() != discard)) {
+                if (!rules.follows(OldRule.RECALLS_UNGUARDED)
+                        && agent.outbox().awaitsRecall(receiver, order -> order.discard() != discard)) {
                     return "an earlier recall is still " + (discard ? "returning" : "dropping")
                             + " some of this mail; repeat that recall to wait for its end, and then give this one";
                 }

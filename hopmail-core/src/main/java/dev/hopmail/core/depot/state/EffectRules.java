@@ -1,12 +1,12 @@
 package dev.hopmail.core.depot.state;
 
-import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.api.AttemptException.Reach;
 import dev.hopmail.api.DeviceReading;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Outcome.Status;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.call.AgentRequest;
+import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.uplink.HostFrame;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +23,9 @@ final class EffectRules {
         Resident agent = rules.state.edit(release.agent(), release.incarnation());
         Effects.Pending effect = open(agent, release.effect());
         if (agent != null && effect != null && !effect.released()) {
-            Effects.Attempts attempts =
-                    rules.follows(OldRule.ATTEMPTS_UNCOUNTED) ? effect.attempts() : effect.attempts().next();
+            Effects.Attempts attempts = rules.follows(OldRule.ATTEMPTS_UNCOUNTED)
+                    ? effect.attempts()
+                    : effect.attempts().next();
             if (!rules.follows(OldRule.ATTEMPTS_WITHOUT_HOLDERS)) {
                 attempts = attempts.with(attempts.holders().givenTo(new Holders.Holder(agent.host, release.boot())));
             }

@@ -41,7 +41,8 @@ final class HopRequestRules {
         }
         agent.wantedHost = "";
         boolean adopts = !host.equals(Binding.chosenHost(agent));
-        if (!rules.follows(OldRule.EFFECTS_UNBOUND) && (adopts || (!rules.follows(OldRule.NO_GOAL) && agent.hopRequest != null))) {
+        if (!rules.follows(OldRule.EFFECTS_UNBOUND)
+                && (adopts || (!rules.follows(OldRule.NO_GOAL) && agent.hopRequest != null))) {
             // Its copy binds effects to another host, and must bind them to this one from now on.
             agent.chosenHost = host;
             agent.hopRequest = rules.follows(OldRule.NO_GOAL) ? agent.hopRequest : null;

@@ -1,10 +1,10 @@
 package dev.hopmail.core.depot.state;
 
-import dev.hopmail.core.depot.state.compat.OldRule;
-import dev.hopmail.core.depot.state.compat.UnboundAgents;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Location;
+import dev.hopmail.core.depot.state.compat.OldRule;
+import dev.hopmail.core.depot.state.compat.UnboundAgents;
 import dev.hopmail.core.group.SteadyTime;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.parcel.Cargo;
@@ -146,7 +146,8 @@ final class HopRules {
         if (agent != null) {
             agent.effects.retime(Objects.requireNonNullElse(receive.piece().sent(), SteadyTime.NONE), rules.steady);
             if (cargo instanceof Newborn) {
-                agent.firstWaits = !rules.follows(OldRule.CREATIONS_UNMARKED) && agent.mailbox().size() > 0;
+                agent.firstWaits = !rules.follows(OldRule.CREATIONS_UNMARKED)
+                        && agent.mailbox().size() > 0;
                 agent.firstTracked = !rules.follows(OldRule.FIRSTS_UNTRACKED);
                 rules.placed(agent);
             }

@@ -1,7 +1,7 @@
 package dev.hopmail.core.depot.state;
 
-import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.api.Undeliverable;
+import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.Recall;
@@ -137,7 +137,12 @@ final class MailRules {
 
     /** The mail after {@code through} is for whoever has the name, or will.  */
     private void failCreation(Resident sender, ReceiverQueue queue, long seq, long through, String reason) {
-        giveBack(sender, queue, seq, rules.follows(OldRule.FAILED_CREATION_RETURNS_ALL) ? Long.MAX_VALUE : through, reason);
+        giveBack(
+                sender,
+                queue,
+                seq,
+                rules.follows(OldRule.FAILED_CREATION_RETURNS_ALL) ? Long.MAX_VALUE : through,
+                reason);
     }
 
     /** The plain mail that committed with a creation was sent before the home found that nobody has the name. */
@@ -160,7 +165,9 @@ final class MailRules {
 
     private void giveBack(Resident sender, ReceiverQueue queue, long seq, long through, String reason) {
         // Read first, since an outbox that empties forgets its orders.
-        Recall order = rules.follows(OldRule.RECALLS_UNGUARDED) ? null : sender.outbox().recallOf(queue, seq);
+        Recall order = rules.follows(OldRule.RECALLS_UNGUARDED)
+                ? null
+                : sender.outbox().recallOf(queue, seq);
         for (Outbox.Outgoing outgoing : sender.outbox().recall(queue, seq, through)) {
             Entry.Letter letter = outgoing.letter();
             if (order != null && letter.seq() <= order.through()) {

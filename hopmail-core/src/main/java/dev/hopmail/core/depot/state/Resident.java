@@ -1,12 +1,12 @@
 package dev.hopmail.core.depot.state;
 
-import dev.hopmail.core.depot.state.compat.UntrackedFirsts;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.call.AgentRequest;
+import dev.hopmail.core.depot.state.compat.UntrackedFirsts;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.MailStore;
 import dev.hopmail.core.mail.Mailbox;

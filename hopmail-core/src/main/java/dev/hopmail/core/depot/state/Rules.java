@@ -48,7 +48,9 @@ public final class Rules {
 
     /** Past half, mail from the district waits its turn with other depots'.  */
     boolean takesLocalMail(Resident agent, String sender) {
-        return follows(OldRule.LOCAL_MAIL_FILLS_MAILBOX) ? !fullFor(agent, sender) : !agent.mailbox().halfFull();
+        return follows(OldRule.LOCAL_MAIL_FILLS_MAILBOX)
+                ? !fullFor(agent, sender)
+                : !agent.mailbox().halfFull();
     }
 
     /** Whether anyone wants the events that cost something to describe. */

@@ -1,10 +1,10 @@
 package dev.hopmail.core.depot.state;
 
-import dev.hopmail.core.depot.state.compat.Format3HopRules;
-import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.Undeliverable;
+import dev.hopmail.core.depot.state.compat.Format3HopRules;
+import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Content;
 import dev.hopmail.core.mail.EncodedContent;
@@ -141,7 +141,9 @@ final class TurnRules {
                 case OTHER -> {
                     Action decoded = window.decode(action);
                     reply = perform(agent, decoded, reply);
-                    if (!rules.follows(OldRule.CREATIONS_UNMARKED) && decoded instanceof Action.Send send && send.spawn() != null) {
+                    if (!rules.follows(OldRule.CREATIONS_UNMARKED)
+                            && decoded instanceof Action.Send send
+                            && send.spawn() != null) {
                         created = created.isEmpty() ? new HashSet<>() : created;
                         created.add(send.receiver());
                     }
@@ -187,7 +189,9 @@ final class TurnRules {
             case Action.Hop hop -> HopRequestRules.want(rules, agent, hop.host());
             case Action.Act act ->
                 agent.effects.record(
-                        rules.follows(OldRule.NO_GOAL) ? Format3HopRules.bind(agent, act) : act, !rules.follows(OldRule.NO_GOAL), rules.steady);
+                        rules.follows(OldRule.NO_GOAL) ? Format3HopRules.bind(agent, act) : act,
+                        !rules.follows(OldRule.NO_GOAL),
+                        rules.steady);
             case Action.Stay stay -> Binding.stay(agent, stay.staying());
             case Action.Retire _ -> agent.retire();
             case Action.Put _, Action.Patch _, Action.Remove _, Action.SetTimer _, Action.CancelTimer _ ->
@@ -197,7 +201,6 @@ final class TurnRules {
         return reply;
     }
 
-    
     private static boolean cannotBeFirst(Resident agent, Action.Send send) {
         ReceiverQueue queue = send.spawn() == null ? null : agent.outbox().queueFor(send.receiver());
         return queue != null && queue.backlogged();

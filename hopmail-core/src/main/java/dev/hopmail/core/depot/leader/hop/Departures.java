@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.leader.hop;
 
-import dev.hopmail.core.node.Invariant;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.HopFailure;
 import dev.hopmail.client.AgentInfo;
@@ -16,6 +15,7 @@ import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.parcel.Shipper;
 import dev.hopmail.core.roster.MapCheck;
@@ -206,7 +206,7 @@ public final class Departures implements Reviewer {
 
     private void fail(Resident agent, String hostName, String obstacle) {
         Invariant.check(!AgentSession.of(agent).leaving, "a hop that is on its way is not failed");
-context.count(Counter.HOPS_FAILED);
+        context.count(Counter.HOPS_FAILED);
         AgentSession.of(agent).leaving = true;
         context.propose(new DepotRecord.FailHop(agent.name, agent.incarnation, new HopFailure(hostName, obstacle)));
     }
@@ -280,7 +280,8 @@ context.count(Counter.HOPS_FAILED);
     private void depart(Resident agent, ClusterMap.Host host, Arrival.Cause cause, boolean evensOut) {
         AgentSession stay = AgentSession.of(agent);
         Invariant.check(!stay.leaving, "an agent has one departure on its way at a time");
-stay.leaving = true; delayOf(agent).over();
+        stay.leaving = true;
+        delayOf(agent).over();
         if (cause == Arrival.Cause.HOPPED) {
             context.observer()
                     .hopReached(

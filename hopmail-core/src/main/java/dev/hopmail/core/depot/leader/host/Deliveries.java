@@ -84,8 +84,8 @@ public final class Deliveries {
     static void consumed(HostSession host, Resident agent, StoredEntry entry) {
         AgentSession stay = AgentSession.of(agent);
         stay.delivered--;
-stay.deliveredBytes -= bytes(entry);
-host.window.bytes -= bytes(entry);
+        stay.deliveredBytes -= bytes(entry);
+        host.window.bytes -= bytes(entry);
         // In this order, or a few agents with steady large mail would keep all the room.
         feedHungry(host);
         feed(host, agent);

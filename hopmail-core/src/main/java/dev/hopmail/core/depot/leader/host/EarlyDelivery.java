@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.leader.host;
 
-import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.depot.state.CompactRecords;
 import dev.hopmail.core.depot.state.DepotRecord;
@@ -9,6 +8,7 @@ import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Lanes;
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.EnvelopeBytes;
 import dev.hopmail.core.store.Name;

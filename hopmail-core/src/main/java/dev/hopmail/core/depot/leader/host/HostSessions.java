@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.leader.host;
 
-import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
@@ -8,6 +7,7 @@ import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.FrameDraft;
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
@@ -71,7 +71,8 @@ public final class HostSessions {
 
     public void seat(Resident agent) {
         Invariant.check(AgentSession.of(agent).host == null, "an agent is seated on one host at a time");
-HostSession session = session(agent.host); session.agents.add(agent);
+        HostSession session = session(agent.host);
+        session.agents.add(agent);
         AgentSession.of(agent).host = session;
         parking.seated(agent, session);
     }
@@ -79,7 +80,8 @@ HostSession session = session(agent.host); session.agents.add(agent);
     public void unseat(Resident agent) {
         AgentSession stay = AgentSession.of(agent);
         Invariant.check(!stay.loaded && stay.handed == 0, "an agent leaves its host only once its copy is fenced");
-if (stay.host != null) { stay.host.agents.remove(agent);
+        if (stay.host != null) {
+            stay.host.agents.remove(agent);
             stay.host = null;
             stay.parked = false;
             stay.withheld = false;
@@ -202,7 +204,7 @@ if (stay.host != null) { stay.host.agents.remove(agent);
     private void loaded(Resident agent) {
         AgentSession stay = AgentSession.of(agent);
         Invariant.check(agent.attachment != 0, "only an attachment is loaded");
-stay.loaded = true;
+        stay.loaded = true;
 
         // Word of any backlog goes first, or the host would run the mail without it.
         onLoaded.accept(agent);
@@ -269,17 +271,24 @@ stay.loaded = true;
             long deliveredBytes = 0;
             for (Resident agent : session.agents) {
                 AgentSession stay = AgentSession.of(agent);
-                Invariant.check(stay.host == session && agent.host.equals(session.host), "an agent is seated on its own host");
-                Invariant.check(!stay.loaded || (agent.attachment != 0 && !agent.health.isPaused()), "a loaded agent may run");
-                Invariant.check(stay.loaded || (stay.delivered == 0 && stay.handed == 0 && stay.previews.isEmpty()), "only a loaded agent has mail at its host");
-                Invariant.atMost("entries at a host", stay.delivered, agent.mailbox().size());
+                Invariant.check(
+                        stay.host == session && agent.host.equals(session.host), "an agent is seated on its own host");
+                Invariant.check(
+                        !stay.loaded || (agent.attachment != 0 && !agent.health.isPaused()), "a loaded agent may run");
+                Invariant.check(
+                        stay.loaded || (stay.delivered == 0 && stay.handed == 0 && stay.previews.isEmpty()),
+                        "only a loaded agent has mail at its host");
+                Invariant.atMost(
+                        "entries at a host", stay.delivered, agent.mailbox().size());
                 earlyDelivery.audit(agent);
                 deliveredBytes += stay.deliveredBytes;
                 seated++;
             }
             Invariant.check(deliveredBytes == session.window.bytes, "a host's window counts its agents' mail");
         }
-        Invariant.check(seated == state.agents().stream().filter(agent -> !agent.ended).count(), "every living agent is seated");
+        Invariant.check(
+                seated == state.agents().stream().filter(agent -> !agent.ended).count(),
+                "every living agent is seated");
     }
 
     /** The agent that a host may speak for under that attachment. */

@@ -1,10 +1,11 @@
 package dev.hopmail.core.depot.leader.mail;
 
-import java.util.ArrayList;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.group.GroupContext;
-import org.agrona.collections.Int2ObjectHashMap;
+import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+
 /** A leader's channels: for each group, one for small letters and one for large. */
 final class Channels {
     static final int BULK_BYTES = 16 << 10;

@@ -4,17 +4,18 @@ import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.state.CompactRecords;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
-import dev.hopmail.core.route.EnvelopeBytes;
+import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
-import dev.hopmail.core.route.Hints;
 import dev.hopmail.core.mail.Lanes;
+import dev.hopmail.core.mail.ReceiverQueue;
+import dev.hopmail.core.mail.StoredEntry;
+import dev.hopmail.core.route.EnvelopeBytes;
+import dev.hopmail.core.route.Hints;
+import dev.hopmail.core.route.Place;
+import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.store.Name;
 import java.util.Objects;
-import dev.hopmail.core.route.Place;
-import dev.hopmail.core.mail.ReceiverQueue;
-import dev.hopmail.core.depot.state.Resident;
-import dev.hopmail.core.route.RouteFrame;
-import dev.hopmail.core.mail.StoredEntry;
+
 /**
  * The fast path, for a letter that is alone in its queue, as nearly all are. It is sent, and settled by its answer, with no
  * queue and no {@link Transmission}. Whatever else happens to it, it first becomes a transmission.
@@ -44,7 +45,13 @@ public final class LoneLetters {
     private final LoneRounds lone;
     private final Name receiverName = new Name();
 
-    LoneLetters(GroupContext<DepotRecord> context, DepotState state, Router router, Channels channels, Waitlists waitlists, Queues queues) {
+    LoneLetters(
+            GroupContext<DepotRecord> context,
+            DepotState state,
+            Router router,
+            Channels channels,
+            Waitlists waitlists,
+            Queues queues) {
         this.context = context;
         this.state = state;
         this.router = router;
@@ -54,7 +61,7 @@ public final class LoneLetters {
         this.lone = new LoneRounds(context.env().random());
     }
 
-/** A letter has been sent to a receiver for whom no other waits. */
+    /** A letter has been sent to a receiver for whom no other waits. */
     public void send(Resident sender, StoredEntry letter, long now) {
         if (!transmit(sender, letter.peer(receiverName), letter, now)) {
             queues.track(sender, Objects.requireNonNull(sender.outbox().queueWith(letter.seq())));
@@ -63,7 +70,9 @@ public final class LoneLetters {
 
     /** False if it must wait, or has anything else unusual about it. */
     private boolean transmit(Resident sender, Name receiver, StoredEntry letter, long now) {
-        if (letter.bytes() >= Channels.BULK_BYTES || sender.outbox().size() > OutboxSender.FEW_LETTERS || waitlists.bars(receiver)) {
+        if (letter.bytes() >= Channels.BULK_BYTES
+                || sender.outbox().size() > OutboxSender.FEW_LETTERS
+                || waitlists.bars(receiver)) {
             return false;
         }
         long hintKey = Hints.key(receiver);
@@ -115,7 +124,7 @@ public final class LoneLetters {
                 settle(sent, now);
             } else if (transmission != null) {
                 queues.savedFirst(transmission);
-}
+            }
         }
     }
 
@@ -144,7 +153,6 @@ public final class LoneLetters {
         returnCredit(sent);
     }
 
-    
     /** Gives a new transmission its queue's first letter, if that went alone. */
     void handOver(Transmission transmission) {
         LoneRounds.Sent sent = lone.find(AgentSession.of(transmission.sender), transmission.queue.seq(0));

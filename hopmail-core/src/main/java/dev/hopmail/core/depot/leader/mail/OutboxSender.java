@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.leader.mail;
 
-import dev.hopmail.core.node.Invariant;
 import dev.hopmail.api.Limits;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.DepotStatus;
@@ -12,14 +11,11 @@ import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
-import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.mail.StoredEntry;
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
-import dev.hopmail.core.route.EnvelopeBytes;
-import dev.hopmail.core.route.Hints;
-import dev.hopmail.core.route.Place;
 import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.DepotFrame;
@@ -27,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Sends outboxes' mail as credit allows. Mail that cannot go rests in its outbox, on a list, at no cost. A letter is
@@ -42,8 +37,8 @@ public final class OutboxSender {
     private static final long OUTAGE_NANOS = 300_000_000;
     private static final long ALERT_NANOS = 1_000_000_000;
     private static final int ALERTS = 20;
-    
-private final GroupContext<DepotRecord> context;
+
+    private final GroupContext<DepotRecord> context;
     private final Router router;
     private final LoneLetters lone;
     private final Name receiverName = new Name();
@@ -53,7 +48,7 @@ private final GroupContext<DepotRecord> context;
     private final TimerPasses timerPasses;
     private final Rings rings;
     private final Channels channels;
-private int rounds;
+    private int rounds;
 
     public OutboxSender(GroupContext<DepotRecord> context, DepotState state, Router router) {
         this.context = context;
@@ -63,8 +58,8 @@ private int rounds;
         this.timerPasses = new TimerPasses(context.env(), waitlists);
         this.rings = new Rings(context, router);
         this.backstop = new Backstop(context, router);
-this.channels = new Channels(context);
-this.lone = new LoneLetters(context, state, router, channels, waitlists, new Queued());
+        this.channels = new Channels(context);
+        this.lone = new LoneLetters(context, state, router, channels, waitlists, new Queued());
     }
 
     /** Takes over an outbox, after a landing or a change of leader. */
@@ -89,10 +84,10 @@ this.lone = new LoneLetters(context, state, router, channels, waitlists, new Que
     }
 
     public LoneLetters lone() {
-return lone;
-}
+        return lone;
+    }
 
-/** The transmission of a queue that is not empty. */
+    /** The transmission of a queue that is not empty. */
     private Transmission tracked(Resident sender, ReceiverQueue queue) {
         if (Transmission.of(queue) == null) {
             changed(sender, queue);
@@ -110,8 +105,8 @@ return lone;
             transmission = new Transmission(sender, queue, ++rounds);
             queue.tracker = transmission;
             lone.handOver(transmission);
-}
-if (transmission.backlogged || queue.backlogged()) {
+        }
+        if (transmission.backlogged || queue.backlogged()) {
             transmission.backlogged = queue.backlogged();
             Stall.of(sender).noteBacklog(queue);
             rings.watch(sender);
@@ -471,7 +466,9 @@ if (transmission.backlogged || queue.backlogged()) {
         for (ReceiverQueue queue : sender.outbox().existingQueues()) {
             Transmission transmission = Transmission.of(queue);
             if (transmission != null) {
-                Invariant.check(transmission.acknowledgedSeq <= transmission.sentSeq, "only mail that was sent is acknowledged");
+                Invariant.check(
+                        transmission.acknowledgedSeq <= transmission.sentSeq,
+                        "only mail that was sent is acknowledged");
                 Invariant.check(
                         transmission.list != null
                                 || transmission.disputedSeq != 0

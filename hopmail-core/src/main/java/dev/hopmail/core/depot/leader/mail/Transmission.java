@@ -1,10 +1,10 @@
 package dev.hopmail.core.depot.leader.mail;
 
-import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.ReceiverQueue;
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Place;
 import org.jspecify.annotations.Nullable;
@@ -140,9 +140,9 @@ public final class Transmission implements ReceiverQueue.Tracker {
     void charge(int letters, long bytes) {
         unansweredLetters += letters;
         unansweredBytes += bytes;
-Invariant.check(
-unansweredLetters >= 0 && (unansweredLetters == 0) == (unansweredBytes == 0),
-"exactly the unanswered letters hold credit");
+        Invariant.check(
+                unansweredLetters >= 0 && (unansweredLetters == 0) == (unansweredBytes == 0),
+                "exactly the unanswered letters hold credit");
         if (channel != null) {
             channel.charge(bytes);
         }

@@ -1,9 +1,9 @@
 package dev.hopmail.core.depot.state.compat;
 
+import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.depot.state.Rules;
-import dev.hopmail.client.AgentInfo;
 
 /** Settles what formats 1 and 2 left open, before such an agent next runs or moves. They bound effects to no host. */
 public final class UnboundAgents {
