@@ -194,6 +194,11 @@ class Site:
         print(f"hopmail restore exited with {done.returncode}: {(done.stdout + done.stderr).strip()}", flush=True)
         return done
 
+    def unlock_all(self):
+        """Waits until the cluster is healthy, and unlocks the devices that each host reports meanwhile."""
+        until(lambda: self.trial.cli("unlock", "--all", "--write-off", check=False) and self.status()[0] == 0, 90, 0.5)
+        self.await_healthy()
+
     def note(self, agent, text):
         return self.trial.send(agent, "Note", json.dumps({"text": text}))
 

@@ -1,5 +1,6 @@
 package dev.hopmail.verify;
 
+import dev.hopmail.verify.load.Drill;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Layout;
@@ -38,7 +39,8 @@ public record Verification(long seed, Duration duration, int rate, boolean overl
     private static final List<Integer> REGION_HOSTS = List.of(2, 2, 2);
 
     /**
-     * Makes a cluster of real processes in an empty folder, and deals it each of those faults at least once.
+     * Makes a cluster of real processes in an empty folder, and deals it each of those faults at least once. Then it
+     * backs that up under load, and restores it elsewhere.
      *
      * @param districtSize 0 for the default
      */
@@ -54,15 +56,21 @@ public record Verification(long seed, Duration duration, int rate, boolean overl
                     folder.credentials(ClusterFolder.ADMIN),
                     folder.issue(new Identity(Identity.Role.SEND, "sender")),
                     folder.issue(new Identity(Identity.Role.READ, "reader")));
+            Drill drill = new Drill(folder, recorder);
+            Evidence evidence;
             try (LocalCluster cluster = LocalCluster.of(folder).testing().build()) {
                 cluster.start();
                 try (ClientNode client = cluster.connect();
                         Load load = new Load(target, devices, recorder, seed, overload)) {
                     WitnessJar.deploy(client, 0);
                     Nemesis nemesis = new Nemesis(cluster, client, recorder, seed);
-                    return load.run(rate, () -> nemesis.run(faults, duration));
+                    evidence = load.run(rate, () -> {
+                        nemesis.run(faults, duration);
+                        drill.backUp(client);
+                    });
                 }
             }
+            return drill.hasBackup() ? evidence.with(drill.restore(evidence.histories().keySet())) : evidence;
         }
     }
 

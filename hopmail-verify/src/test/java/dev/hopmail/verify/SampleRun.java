@@ -1,5 +1,6 @@
 package dev.hopmail.verify;
 
+import org.jspecify.annotations.Nullable;
 import dev.hopmail.client.Receipt.Status;
 import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Errand.Task;
@@ -164,6 +165,9 @@ final class SampleRun {
         return new Act(Verb.COMPARE, "", result, 0, 0);
     }
 
+    /** By default it was backed up at its end. */
+    Evidence.@Nullable Restored restored;
+
     Evidence evidence() {
         return new Evidence(
                 sends,
@@ -177,7 +181,8 @@ final class SampleRun {
                 calm,
                 goodput,
                 flows,
-                List.of());
+                List.of(),
+                restored != null ? restored : new Evidence.Restored(Long.MAX_VALUE, histories, histories));
     }
 
     Errand send(Via via, String agent, Status status, Task... tasks) {

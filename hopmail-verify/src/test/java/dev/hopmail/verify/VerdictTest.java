@@ -26,6 +26,7 @@ import static dev.hopmail.verify.evidence.Evidence.Reaction.ACTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
+import java.util.TreeMap;
 import dev.hopmail.client.Receipt.Status;
 import dev.hopmail.verify.SampleRun.Asked;
 import dev.hopmail.verify.agent.Errand;
@@ -90,9 +91,29 @@ class VerdictTest {
     void anEmptyRecordChecksNothing() {
         Evidence empty = new Evidence(
                 List.of(), List.of(), List.of(), List.of(), Map.of(), Map.of(), List.of(), List.of(), List.of(),
-                List.of(), List.of(), List.of());
+                List.of(), List.of(), List.of(), null);
         assertThat(with(Result.UNCHECKED, empty))
-                .containsExactlyElementsOf(EnumSet.complementOf(EnumSet.of(FLOOD, GOODPUT)));
+                .containsExactlyElementsOf(EnumSet.complementOf(EnumSet.of(FLOOD, GOODPUT, Promise.RESTORE)));
+    }
+
+    @TestFactory
+    List<DynamicTest> aRestoreThatIsNotWholeIsNoticed() {
+        return List.of(
+                breaks(Promise.RESTORE, "turns that were read before the backup are gone",
+                        run -> run.restored = new Evidence.Restored(Long.MAX_VALUE, Map.of(), run.histories)),
+                breaks(Promise.RESTORE, "the agents do not go on from the cut",
+                        run -> run.restored = new Evidence.Restored(Long.MAX_VALUE, run.histories, Map.of())),
+                breaks(Promise.RESTORE, "acknowledged mail is applied only in the old cluster", run -> {
+                    Map<String, List<Step>> before = new TreeMap<>();
+                    run.histories.forEach((agent, steps) -> before.put(agent, List.copyOf(steps)));
+                    run.apply("a", run.saved());
+                    run.restored = new Evidence.Restored(Long.MAX_VALUE, before, before);
+                }),
+                breaks(Promise.RESTORE, "the cut has a turn that was never taken", run -> {
+                    SampleRun other = new SampleRun();
+                    other.apply("a", other.saved());
+                    run.restored = new Evidence.Restored(0, other.histories, other.histories);
+                }));
     }
 
     @Test

@@ -143,12 +143,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
     private void restore(RestoreClient client, Site site, Remains remains, Credentials credentials, Runnable lastCheck)
             throws IOException {
-        long micros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
-        Plan plan = new Plan(
-                remains,
-                site,
-                new Plan.Order(credentials.identity().name(), micros, new SecureRandom(), this::layout),
-                output::progress);
+        Plan plan = client.plan(remains, site, this::layout, output::progress);
         if (salvage) {
             new SalvageConsent(output, plan.losses()).obtain(acceptLoss);
         }

@@ -1,5 +1,10 @@
 package dev.hopmail.runtime.restore;
 
+import java.security.SecureRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import dev.hopmail.core.restore.Remains;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
@@ -44,6 +49,12 @@ public final class RestoreClient implements Connection, AutoCloseable {
     public Site site(@Nullable ClusterMap filed) {
         ClusterMap heard = await(client.topology()).map();
         return new Site(this, filed == null || Collections.disjoint(filed.servers(), heard.servers()) ? heard : filed);
+    }
+
+    /** As {@link Plan}, on this machine's clock and in this client's name. */
+    public Plan plan(Remains remains, Site site, UnaryOperator<ClusterMap> layout, Consumer<String> progress) {
+        long micros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+        return new Plan(remains, site, new Plan.Order(credentials.identity().name(), micros, new SecureRandom(), layout), progress);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.hopmail.verify.check;
 
+import dev.hopmail.verify.evidence.Evidence;
 import dev.hopmail.verify.evidence.Evidence.Guard;
 import dev.hopmail.verify.evidence.Evidence.Trial;
 import java.util.function.BiConsumer;
@@ -32,6 +33,7 @@ public enum Promise {
     NAMES("Names are used once", GuardChecks::names),
     ROLES("Roles and sender names", GuardChecks::roles),
     RECOVERY("Faults cost only time", TurnChecks::recovery),
+    RESTORE("A backup restores whole, elsewhere", RestoreChecks::check),
     FLOOD("A flood loses nothing", OverloadChecks::flood),
     GOODPUT("Goodput returns", OverloadChecks::goodput);
 
@@ -45,7 +47,12 @@ public enum Promise {
         this.check = check;
     }
 
-    boolean needsOverload() {
-        return this == FLOOD || this == GOODPUT;
+    /** Only some runs have overload, or a restore. */
+    boolean appliesTo(Evidence evidence) {
+        return switch (this) {
+            case FLOOD, GOODPUT -> !evidence.flows().isEmpty();
+            case RESTORE -> evidence.restored() != null;
+            default -> true;
+        };
     }
 }

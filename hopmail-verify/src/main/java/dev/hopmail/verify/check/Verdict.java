@@ -30,11 +30,11 @@ public final class Verdict {
         this.promise = promise;
     }
 
-    /** One verdict for each promise, in their order. Those about overload are left out of a run without it. */
+    /** One verdict for each promise, in their order. Those about overload or a restore are left out of a run without one. */
     public static List<Verdict> of(Evidence evidence) {
         Ledger ledger = new Ledger(evidence);
         List<Verdict> verdicts = Arrays.stream(Promise.values())
-                .filter(promise -> !promise.needsOverload() || !evidence.flows().isEmpty())
+                .filter(promise -> promise.appliesTo(evidence))
                 .map(Verdict::new)
                 .toList();
         verdicts.forEach(verdict -> verdict.promise.check.accept(ledger, verdict));

@@ -1,5 +1,6 @@
 package dev.hopmail.verify.evidence;
 
+import org.jspecify.annotations.Nullable;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Flood;
@@ -18,6 +19,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param calm when every server answered promptly, and no group had an election
  * @param goodput measured only in a run with overload, as are {@code flows}
  * @param faults what was done to the cluster, for people to read
+ * @param restored null unless the run was backed up and restored
  */
 public record Evidence(
         List<Send> sends,
@@ -31,7 +33,21 @@ public record Evidence(
         List<Span> calm,
         List<Goodput> goodput,
         List<Flow> flows,
-        List<String> faults) {
+        List<String> faults,
+        @Nullable Restored restored) {
+    /**
+     * The histories in a cluster that was restored from a backup of the run.
+     *
+     * @param began when the backup did
+     * @param atCut read before any host ran there
+     * @param afterwards read once each agent had worked off its mailbox
+     */
+    public record Restored(long began, Map<String, List<Step>> atCut, Map<String, List<Step>> afterwards) {}
+
+    public Evidence with(Restored drill) {
+        return new Evidence(sends, sightings, operations, guards, histories, endings, moves, wrongClocks, calm, goodput, flows, faults, drill);
+    }
+
     public enum Via {
         /** The Java client's {@code Sender}. */
         SENDER,

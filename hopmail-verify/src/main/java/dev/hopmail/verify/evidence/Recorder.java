@@ -168,6 +168,6 @@ public final class Recorder {
                 List.copyOf(calm.values()),
                 List.copyOf(goodput),
                 flows,
-                List.copyOf(faults));
+                List.copyOf(faults), null);
     }
 }

@@ -1,5 +1,6 @@
 package dev.hopmail.verify.load;
 
+import java.util.Collection;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
 import dev.hopmail.client.Client;
@@ -135,16 +136,20 @@ final class Ending {
 
     /** An agent that cannot be read has none, so all its mail counts as lost. */
     Map<String, List<Step>> histories() {
+        return histories(client, watcher, script.lasting);
+    }
+
+    static Map<String, List<Step>> histories(Client client, Watcher watcher, Collection<String> agents) {
         Map<String, List<Step>> histories = new ConcurrentHashMap<>();
         try (Crew crew = new Crew()) {
-            for (String agent : script.lasting) {
-                crew.once(() -> histories.put(agent, history(agent)));
+            for (String agent : agents) {
+                crew.once(() -> histories.put(agent, history(client, watcher, agent)));
             }
         }
         return new TreeMap<>(histories);
     }
 
-    private List<Step> history(String agent) {
+    private static List<Step> history(Client client, Watcher watcher, String agent) {
         AgentState state = watcher.state(new JavaDoor(client), agent, false);
         return IntStream.range(
                         0,
