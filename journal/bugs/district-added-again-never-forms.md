@@ -15,3 +15,5 @@ One narrow case [was fixed later](district-founded-from-lost-log.md).
 **Test.** `DistrictAddedAgainTest`, whose three cases failed first, and `FileStorageTest` for the note.
 
 **Cost.** No change of format. Speed was not measured.
+
+**Since 0.5.0** [a restore makes a new cluster](../restore.md), which replaces this fix. The case is checked by `DistrictAddedAgainTest`.

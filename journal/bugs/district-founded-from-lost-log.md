@@ -15,3 +15,5 @@ A simpler rule, that every member refuses such a log, would have stalled the res
 **Test.** `DistrictAddedAgainTest`. Five of its new cases failed first. `aBackupOfTheFirstIsRestoredThoughASpareKnowsOfTheSecond` guards against that simpler rule.
 
 **Cost.** One entry in the map for each such district, and a number in each poll, vote request and log status. No stored record changes. Speed was not measured.
+
+**Since 0.5.0** [a restore makes a new cluster](../restore.md), which replaces this fix. The case is checked by `DistrictAddedAgainTest`.

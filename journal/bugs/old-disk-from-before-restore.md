@@ -11,3 +11,5 @@
 **Test.** `LostFutureTest`, with logs and snapshots of several lengths, and `FileStorageTest.aShorterLogTakesThePlaceOfADiscardedOneForGood`.
 
 **Cost.** A hold takes one more round of votes. Terms take 8 bytes after `--exact` too. Like the stamp, it needs a clock that is later than at any earlier restore.
+
+**Since 0.5.0** [a restore makes a new cluster](../restore.md), which replaces this fix. The case is checked by `LostFutureTest`.

@@ -11,3 +11,5 @@
 **Test.** `RestoreTest.serversAddedSinceTheCopyDeleteAndOverwriteNothing`.
 
 **Cost.** A removed server keeps its data, since the roster no longer answers it.
+
+**Since 0.5.0** [a restore makes a new cluster](../restore.md), which replaces this fix. The case is checked by `RestoreTest`.

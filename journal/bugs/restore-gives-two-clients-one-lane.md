@@ -13,3 +13,5 @@ I first took every epoch from the clock, which made each outside message longer 
 **Test.** `RestoreTest.noLaneOfTheLostFutureOrOfTheCopyIsOpenAfterwards` and `norIsOneToAnAgentThatIsCreatedAgain`.
 
 **Cost.** After a restore, clients open their lanes again, and each outside message has seven more bytes.
+
+**Since 0.5.0** [a restore makes a new cluster](../restore.md), which replaces this fix. The case is checked by `RestoreTest`.

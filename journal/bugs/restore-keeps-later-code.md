@@ -11,3 +11,5 @@
 **Test.** `RestoreTest.aSpareWithALaterMapComesRoundAndNoBundlesNumberIsUsedAgain`.
 
 **Cost.** Bundles' versions have 10 digits afterwards.
+
+**Since 0.5.0** [a restore makes a new cluster](../restore.md), which replaces this fix. The case is checked by `RestoreTest`.

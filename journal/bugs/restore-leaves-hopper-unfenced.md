@@ -11,3 +11,5 @@
 **Test.** `RestoreTest.norIsOneToAnAgentThatWasInAParcel`.
 
 **Cost.** After `--accept-loss`, an agent from a depot that did not go back may fence its senders once.
+
+**Since 0.5.0** [a restore makes a new cluster](../restore.md), which replaces this fix. The case is checked by `RestoreTest`.

@@ -11,3 +11,5 @@
 **Test.** `EarlierReleasesBackupTest`.
 
 **Cost.** One file beside the data folder. At first it also [held a second upgrade](second-upgrade-is-held.md).
+
+**Since 0.5.0** [a restore makes a new cluster](../restore.md), which replaces this fix. The case is checked by its script.

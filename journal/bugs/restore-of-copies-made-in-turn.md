@@ -13,3 +13,5 @@ Copies between which only mail has passed [were caught later](uneven-copies-lose
 **Test.** `RestoreTest`, `FileStorageTest.aCopyIsMarkedUntilItsGroupVouchesForItAndTheFolderItselfNeverIs`, and `ProcessesTest.aBackupIsRestoredAsTheManualSays`. Every other old disk of the simulator is a marked copy, and a hold fails a seed for want of progress.
 
 **Cost.** A restore needs a command, and so does copying most of a group's folders at once. Afterwards terms and attachments take 8 bytes on the wire; not measured. Each start makes three more syncs.
+
+**Since 0.5.0** [a restore makes a new cluster](../restore.md), which replaces this fix. The case is checked by `SalvageTest`.

@@ -11,3 +11,5 @@
 **Test.** `RestoreTest.copiesFromBeforeAndAfterAHopAreRefused`, whose folders each hold two moments.
 
 **Cost.** None more.
+
+**Since 0.5.0** [a restore makes a new cluster](../restore.md), which replaces this fix. The case is checked by `SalvageTest`.

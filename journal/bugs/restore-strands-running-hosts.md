@@ -11,3 +11,5 @@
 **Test.** `RestoreTest.aRestoredClusterIsHeldUntilTheStepAndItsRunningHostsThenServe` and `aHostDropsACopyOfAnAgentThatRanAsManyTurnsInTheLostFuture`.
 
 **Cost.** None beyond the step's.
+
+**Since 0.5.0** [a restore makes a new cluster](../restore.md), which replaces this fix. The case is checked by `RestoreTest`.

@@ -11,3 +11,5 @@
 **Test.** `RestoreTest.aSpareWithALaterMapComesRoundAndNoBundlesNumberIsUsedAgain`.
 
 **Cost.** The map's version has 16 digits afterwards.
+
+**Since 0.5.0** [a restore makes a new cluster](../restore.md), which replaces this fix. The case is checked by `RestoreTest`.

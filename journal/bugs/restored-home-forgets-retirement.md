@@ -11,3 +11,5 @@
 **Test.** `RestoredHomeTest.aCopyFromBeforeABurialIsRefused`, which failed first.
 
 **Cost.** See the twin.
+
+**Since 0.5.0** [a restore makes a new cluster](../restore.md), which replaces this fix. The case is checked by `SalvageTest`.

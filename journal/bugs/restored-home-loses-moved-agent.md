@@ -14,3 +14,5 @@ Both rules were [changed later](home-that-went-back-spoils-later-backups.md).
 **Test.** `RestoredHomeTest`, whose two cases failed first.
 
 **Cost.** One small record for each retirement, and one item in a depot's snapshot. `--accept-loss` refuses more. Speed was not measured.
+
+**Since 0.5.0** [a restore makes a new cluster](../restore.md), which replaces this fix. The case is checked by `SalvageTest`.

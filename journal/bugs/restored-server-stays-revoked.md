@@ -11,3 +11,5 @@
 **Test.** `RevokedServersTest`.
 
 **Cost.** One more line in the file.
+
+**Since 0.5.0** [a restore makes a new cluster](../restore.md), which replaces this fix. The case is checked by `RestoreTest`.

@@ -11,3 +11,5 @@
 **Test.** `RevokedServersTest.aServerKeepsNoneBesideItsCredentials`.
 
 **Cost.** A server with an old disk accepts a revoked one until it has the newer map, as it did if its gateway was unused.
+
+**Since 0.5.0** [a restore makes a new cluster](../restore.md), which replaces this fix. The case is checked by `RestoreTest`.

@@ -15,3 +15,5 @@ Going back is itself a restore, but 0.3.0 has served from it by then, and a hold
 
 **Cost.** A backup that 0.3.0 made after going back, and that is restored before the second upgrade, is known only by its `copied` file, as before a first upgrade.
 A new machine on which this release has only restored such a backup has no terms, so after going back there it is still held at the next upgrade, and needs `hopmail restored --exact`. So is one that went back on an older backup, as a model found when it tested this fix: its terms are still lower, and that is just what a restored backup looks like.
+
+**Since 0.5.0** [a restore makes a new cluster](../restore.md), which replaces this fix. The case is checked by its script.

@@ -11,3 +11,5 @@
 **Test.** `DistrictAddedAgainTest.theFirstsLogDoesNotLetTheSecondMoveBeforeItHasFormed`, which fails with the rule removed.
 
 **Cost.** None is known. Speed was not measured.
+
+**Since 0.5.0** [a restore makes a new cluster](../restore.md), which replaces this fix. The case is checked by its script.

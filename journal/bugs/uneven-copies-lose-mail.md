@@ -11,3 +11,5 @@
 **Test.** `UnevenCopiesTest`: copies of one moment pass whatever was under way, and copies that are milliseconds apart are refused or right.
 
 **Cost.** Up to one small frame to each other group and one small record for each entry, and no commit or packet of their own. In one simulated rescue that was 7% more frames. Its p99 over eight starting times was 143 to 195 ms, against 151 to 191. Not measured on real processes. `EvacuationTest` first failed at 201 ms against its 200, and passed once answers to clients and to parcels went without a position. That did not lower its count of frames, so its limit lies within its noise.
+
+**Since 0.5.0** [a restore makes a new cluster](../restore.md), which replaces this fix. The case is checked by `SalvageTest`.

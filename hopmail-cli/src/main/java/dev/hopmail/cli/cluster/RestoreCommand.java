@@ -1,5 +1,6 @@
 package dev.hopmail.cli.cluster;
 
+import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.cli.Connection;
 import dev.hopmail.cli.Output;
 import dev.hopmail.client.HopmailException;
@@ -129,7 +130,7 @@ public final class RestoreCommand implements Callable<Integer> {
                 var _ = Verifier.verify(backup);
                 restore(client, site, Remains.of(backup), credentials, () -> {});
             }
-        } catch (BackupException e) {
+        } catch (BackupException | MalformedException e) {
             throw new IOException("cannot restore " + source + ": " + e.getMessage(), e);
         }
         return 0;

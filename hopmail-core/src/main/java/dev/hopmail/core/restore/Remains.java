@@ -64,7 +64,10 @@ public final class Remains {
     public static Remains salvaged(
             Collection<? extends LogCopy> copies, @Nullable ClusterMap seen, @Nullable Backup backup) {
         Remains remains = new Remains(Restore.Source.SALVAGE, backup, copies, seen);
-        if (backup != null && seen != null && backup.manifest().era() == seen.era()) {
+        if (backup != null && seen != null && backup.manifest().era() > seen.era()) {
+            // Servers that have lost their disks begin again in the era of their cluster files.
+            remains.logs.clear();
+        } else if (backup != null && seen != null && backup.manifest().era() == seen.era()) {
             remains.parts
                     .values()
                     .forEach(part -> remains.logs.computeIfPresent(

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.HashMap;
 import java.util.concurrent.CompletableFuture;
 
 /** The servers that a restore goes to: those of the newest map that any of them has. */
@@ -27,7 +27,7 @@ public final class Site {
 
     private final Connection connection;
     private final Set<ClusterMap.Server> asked = new HashSet<>();
-    private final Map<String, RosterAnswer.Standing> answers = new TreeMap<>();
+    private final Map<ClusterMap.Server, RosterAnswer.Standing> answers = new HashMap<>();
     private ClusterMap map;
 
     /** Asks the servers of that map, and those that they know of. */
@@ -39,17 +39,17 @@ public final class Site {
 
     private void ask() {
         while (!asked.containsAll(map.servers())) {
-            Map<String, CompletableFuture<Answer>> calls = new LinkedHashMap<>();
+            Map<ClusterMap.Server, CompletableFuture<Answer>> calls = new LinkedHashMap<>();
             for (ClusterMap.Server server : map.servers()) {
                 if (asked.add(server)) {
-                    calls.put(server.name(), connection.call(server, Link.SUPERVISOR, new StagingRequest.Survey()));
+                    calls.put(server, connection.call(server, Link.SUPERVISOR, new StagingRequest.Survey()));
                 }
             }
             calls.forEach(this::hear);
         }
     }
 
-    private void hear(String server, CompletableFuture<Answer> call) {
+    private void hear(ClusterMap.Server server, CompletableFuture<Answer> call) {
         try {
             RosterAnswer.Standing standing = (RosterAnswer.Standing) connection.await(call);
             answers.put(server, standing);
@@ -76,21 +76,21 @@ public final class Site {
     /** The servers of {@link #map} that have answered. */
     public List<ClusterMap.Server> running() {
         return map.servers().stream()
-                .filter(server -> answers.containsKey(server.name()))
+                .filter(answers::containsKey)
                 .toList();
     }
 
     /** The names of its other servers. */
     public List<String> silent() {
         return map.servers().stream()
-                .map(ClusterMap.Server::name)
                 .filter(server -> !answers.containsKey(server))
+                .map(ClusterMap.Server::name)
                 .toList();
     }
 
     /** The map that a running server has. */
     ClusterMap mapOf(ClusterMap.Server server) {
-        return Objects.requireNonNull(answers.get(server.name())).map();
+        return Objects.requireNonNull(answers.get(server)).map();
     }
 
     /** The highest that any server, or any host that dialled one, is in or has been asked to stage. */

@@ -59,7 +59,8 @@ final class SnapshotFiles {
 
     Set<Integer> groups() throws IOException {
         Set<Integer> groups = new TreeSet<>();
-        for (Path file : Disk.list(folder)) {
+        // Some ways of copying leave an empty folder out.
+        for (Path file : Files.exists(folder) ? Disk.list(folder) : List.<Path>of()) {
             Matcher name = NAME.matcher(file.getFileName().toString());
             if (name.matches()) {
                 groups.add(Integer.parseInt(name.group(1)));

@@ -241,6 +241,21 @@ class RestoreTest {
     }
 
     @Test
+    void soDoHostsAndTheirAgentsGoElsewhere() {
+        Backup backup = backUpAndGoOn();
+        for (String host : List.of("host-1", "host-2")) {
+            Identity stolen = new Identity(Identity.Role.HOST, host);
+            rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.Revoke(ClusterMap.revocationOf(stolen))));
+        }
+        rig.runSeconds(1);
+
+        assertThat(backup.restore().map().removedHosts()).containsExactly("host-1", "host-2");
+
+        assertServesNewMail("copied");
+        assertThat(rig.hostOf("a")).isNotIn("host-1", "host-2");
+    }
+
+    @Test
     void agentsInParcelsLandOnceWithTheirMailAndFencedLanes() {
         Lane copied = rig.await(rig.client.openLane("ops/copied", "a"));
         Runnable release = rig.drop(frame -> frame instanceof ParcelFrame.Piece);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.client.Sender;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.codec.Out;
@@ -162,6 +163,18 @@ class SalvageTest {
         ask("b", "write");
         assertThat(rig.awaitDiary("a", 2)).containsExactly("first", "letter");
         assertThat(rig.diary("b")).containsExactly("kept", "write");
+    }
+
+    @Test
+    void groupsThatEmptyServersHaveFoundedDoNotOutrankABackupOfALaterEra() {
+        new Backup(rig.cluster).restore();
+        Backup later = new Backup(rig.cluster);
+        rig.cluster.machines().forEach(SimMachine::kill);
+        servers.forEach(server -> server.swapFolder(server.folder().empty()));
+        servers.forEach(server -> rig.cluster.restart(server.machine()));
+        rig.runSeconds(5);
+
+        assertThat(later.salvage().agents()).isEqualTo(2);
     }
 
     @Test
