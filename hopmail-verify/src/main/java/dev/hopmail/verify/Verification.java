@@ -1,6 +1,5 @@
 package dev.hopmail.verify;
 
-import dev.hopmail.verify.load.Drill;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Layout;
@@ -17,6 +16,7 @@ import dev.hopmail.verify.fault.Nemesis;
 import dev.hopmail.verify.fault.WitnessJar;
 import dev.hopmail.verify.load.Crew;
 import dev.hopmail.verify.load.Devices;
+import dev.hopmail.verify.load.Drill;
 import dev.hopmail.verify.load.Load;
 import dev.hopmail.verify.load.Target;
 import java.io.IOException;
@@ -70,7 +70,9 @@ public record Verification(long seed, Duration duration, int rate, boolean overl
                     });
                 }
             }
-            return drill.hasBackup() ? evidence.with(drill.restore(evidence.histories().keySet())) : evidence;
+            return drill.hasBackup()
+                    ? evidence.with(drill.restore(evidence.histories().keySet()))
+                    : evidence;
         }
     }
 

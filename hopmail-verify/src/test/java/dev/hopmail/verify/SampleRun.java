@@ -1,6 +1,5 @@
 package dev.hopmail.verify;
 
-import org.jspecify.annotations.Nullable;
 import dev.hopmail.client.Receipt.Status;
 import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Errand.Task;
@@ -30,6 +29,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A small, faultless record that bears on every promise, for tests to add to and spoil. */
 final class SampleRun {

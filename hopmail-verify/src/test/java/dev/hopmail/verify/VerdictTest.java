@@ -26,7 +26,6 @@ import static dev.hopmail.verify.evidence.Evidence.Reaction.ACTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
-import java.util.TreeMap;
 import dev.hopmail.client.Receipt.Status;
 import dev.hopmail.verify.SampleRun.Asked;
 import dev.hopmail.verify.agent.Errand;
@@ -57,6 +56,7 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
@@ -99,9 +99,13 @@ class VerdictTest {
     @TestFactory
     List<DynamicTest> aRestoreThatIsNotWholeIsNoticed() {
         return List.of(
-                breaks(Promise.RESTORE, "turns that were read before the backup are gone",
+                breaks(
+                        Promise.RESTORE,
+                        "turns that were read before the backup are gone",
                         run -> run.restored = new Evidence.Restored(Long.MAX_VALUE, Map.of(), run.histories)),
-                breaks(Promise.RESTORE, "the agents do not go on from the cut",
+                breaks(
+                        Promise.RESTORE,
+                        "the agents do not go on from the cut",
                         run -> run.restored = new Evidence.Restored(Long.MAX_VALUE, run.histories, Map.of())),
                 breaks(Promise.RESTORE, "acknowledged mail is applied only in the old cluster", run -> {
                     Map<String, List<Step>> before = new TreeMap<>();

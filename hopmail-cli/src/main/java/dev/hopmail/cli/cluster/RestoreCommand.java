@@ -1,6 +1,5 @@
 package dev.hopmail.cli.cluster;
 
-import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.cli.Connection;
 import dev.hopmail.cli.Output;
 import dev.hopmail.client.HopmailException;
@@ -11,6 +10,7 @@ import dev.hopmail.core.backup.Catalog;
 import dev.hopmail.core.backup.Verifier;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.restore.Losses;
 import dev.hopmail.core.restore.Plan;
@@ -27,12 +27,10 @@ import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

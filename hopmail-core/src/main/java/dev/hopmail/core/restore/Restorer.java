@@ -7,6 +7,8 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.group.GroupState;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.roster.StagingRequest;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +19,9 @@ import java.util.function.Consumer;
  * From then on every server has its folder, and hears of the era from the others.
  */
 public final class Restorer {
+    private static final int PIECE_BYTES = 256 << 10;
+    private static final int WINDOW_PIECES = 12;
+
     private final Connection connection;
     private final Plan plan;
     private final Consumer<String> progress;
@@ -48,24 +53,27 @@ public final class Restorer {
         }
     }
 
-    /** The next chunk is encoded while the last is on its way. */
     private void send(ClusterMap.Group group) {
         List<ClusterMap.Server> members = plan.servers().stream()
                 .filter(server -> group.runsOn(server.name()))
                 .toList();
         Iterator<byte[]> chunks = plan.snapshot(group);
+        ArrayDeque<List<Call>> underWay = new ArrayDeque<>();
         byte[] chunk = GroupState.heading(plan.map().restores().getLast().cut() + 1);
-        for (int index = 0; ; index++) {
-            boolean last = !chunks.hasNext();
-            List<Call> calls = call(members, new StagingRequest.Chunk(era, group.id(), index, chunk, last));
-            if (!last) {
-                chunk = chunks.next();
+        boolean last = false;
+        for (int index = 0, from = 0; !last; index++) {
+            int to = Math.min(chunk.length, from + PIECE_BYTES);
+            boolean endsChunk = to == chunk.length;
+            last = endsChunk && !chunks.hasNext();
+            byte[] bytes = Arrays.copyOfRange(chunk, from, to);
+            underWay.add(call(members, new StagingRequest.Piece(era, group.id(), index, bytes, endsChunk, last)));
+            if (underWay.size() == WINDOW_PIECES) {
+                await(underWay.remove());
             }
-            await(calls);
-            if (last) {
-                return;
-            }
+            from = endsChunk ? 0 : to;
+            chunk = endsChunk && !last ? chunks.next() : chunk;
         }
+        underWay.forEach(this::await);
     }
 
     /** Begins the era. A server that does not answer hears of it from the others. */

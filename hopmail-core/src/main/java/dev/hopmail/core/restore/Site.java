@@ -9,13 +9,13 @@ import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.StagingRequest;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.HashMap;
 import java.util.concurrent.CompletableFuture;
 
 /** The servers that a restore goes to: those of the newest map that any of them has. */
@@ -75,9 +75,7 @@ public final class Site {
 
     /** The servers of {@link #map} that have answered. */
     public List<ClusterMap.Server> running() {
-        return map.servers().stream()
-                .filter(answers::containsKey)
-                .toList();
+        return map.servers().stream().filter(answers::containsKey).toList();
     }
 
     /** The names of its other servers. */

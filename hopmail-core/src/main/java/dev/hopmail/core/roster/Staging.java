@@ -4,6 +4,7 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.log.MembershipEntry;
 import dev.hopmail.core.log.Snapshot;
 import dev.hopmail.core.node.Env;
@@ -18,14 +19,17 @@ import java.util.function.Consumer;
 
 /** A supervisor's part in a restore. Every request bears repeating, and none touches the data that is in use. */
 final class Staging {
+    private static final int FIRST_BYTES = 256;
+
     private final Env env;
     private final String server;
     private final StagingArea area;
     /** The members of each group whose snapshot is not yet whole here. */
     private final Map<Integer, List<String>> awaited = new TreeMap<>();
-    /** How many chunks of each group it has taken. */
+    /** How many pieces of each group it has taken. */
     private final Map<Integer, Integer> taken = new HashMap<>();
 
+    private Out chunk = new Out(FIRST_BYTES);
     private long era;
     private boolean sealed;
     private CompletableFuture<?> lastStep = CompletableFuture.completedFuture(null);
@@ -40,7 +44,7 @@ final class Staging {
         switch (request) {
             case StagingRequest.Survey _ -> reply.accept(new RosterAnswer.Standing(current, highestEra()));
             case StagingRequest.Begin(ClusterMap map) -> begin(map, reply);
-            case StagingRequest.Chunk chunk -> take(chunk, reply);
+            case StagingRequest.Piece piece -> take(piece, reply);
             case StagingRequest.Seal(long sealedEra) -> seal(sealedEra, reply);
             case StagingRequest.Announce(long begun) -> announce(begun, reply);
         }
@@ -54,6 +58,7 @@ final class Staging {
         if (map.era() > highestEra()) {
             era = map.era();
             sealed = false;
+            chunk = new Out(FIRST_BYTES);
             taken.clear();
             awaited.clear();
             map.groups().stream()
@@ -64,20 +69,32 @@ final class Staging {
         answer(map.era() == era, reply);
     }
 
-    private void take(StagingRequest.Chunk chunk, Consumer<Answer> reply) {
-        List<String> members = awaited.get(chunk.group());
-        if (chunk.era() == era && members != null && chunk.index() == taken.getOrDefault(chunk.group(), 0)) {
-            if (chunk.index() == 0) {
+    private void take(StagingRequest.Piece piece, Consumer<Answer> reply) {
+        List<String> members = piece.era() == era ? awaited.get(piece.group()) : null;
+        int next = taken.getOrDefault(piece.group(), 0);
+        if (members != null && piece.index() > next) {
+            // An earlier one went with a broken link. Both will be sent again.
+            return;
+        } else if (members != null && piece.index() == next) {
+            if (next == 0) {
                 lastStep =
-                        area.open(chunk.group(), new Snapshot(1, 1, new MembershipEntry(members, List.of(), Map.of())));
+                        area.open(piece.group(), new Snapshot(1, 1, new MembershipEntry(members, List.of(), Map.of())));
             }
-            lastStep = area.write(chunk.bytes(), chunk.last());
-            taken.put(chunk.group(), chunk.index() + 1);
-            if (chunk.last()) {
-                awaited.remove(chunk.group());
-            }
+            add(piece);
         }
-        answer(chunk.era() == era && chunk.index() < taken.getOrDefault(chunk.group(), 0), reply);
+        answer(piece.era() == era && taken.containsKey(piece.group()), reply);
+    }
+
+    private void add(StagingRequest.Piece piece) {
+        taken.put(piece.group(), piece.index() + 1);
+        chunk.writeRaw(piece.bytes(), 0, piece.bytes().length);
+        if (piece.endsChunk()) {
+            lastStep = area.write(chunk.toBytes(), piece.last());
+            chunk = new Out(FIRST_BYTES);
+        }
+        if (piece.last()) {
+            awaited.remove(piece.group());
+        }
     }
 
     private void seal(long sealedEra, Consumer<Answer> reply) {

@@ -20,9 +20,15 @@ public sealed interface StagingRequest extends Request {
     @Tag(111)
     record Begin(ClusterMap map) implements StagingRequest {}
 
-    /** The next chunk of a group's snapshot, counted from 0. Groups come one after another. */
+    /**
+     * The next piece of a group's snapshot, counted from 0. Groups come one after another. A chunk may be larger than a
+     * client's frame can be.
+     *
+     * @param last of the snapshot, and so of its chunk
+     */
     @Tag(112)
-    record Chunk(long era, int group, int index, byte[] bytes, boolean last) implements StagingRequest {}
+    record Piece(long era, int group, int index, byte[] bytes, boolean endsChunk, boolean last)
+            implements StagingRequest {}
 
     /** Marks the folder as complete. From then on the server switches to it on hearing of its era from anyone. */
     @Tag(113)

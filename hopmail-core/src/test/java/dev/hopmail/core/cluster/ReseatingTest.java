@@ -36,7 +36,9 @@ class ReseatingTest {
     void whileEveryServerRunsEachGroupStaysWhereItIsWithNoFounders() {
         ClusterMap map = Reseating.of(old, old, namesIn(old));
 
-        assertThat(map.groups()).map(Group::members).isEqualTo(old.groups().stream().map(Group::members).toList());
+        assertThat(map.groups())
+                .map(Group::members)
+                .isEqualTo(old.groups().stream().map(Group::members).toList());
         assertThat(map.groups()).flatMap(Group::founders).isEmpty();
         assertThat(map.revoked()).isEmpty();
     }
@@ -61,12 +63,16 @@ class ReseatingTest {
         ClusterMap map = Reseating.onto(old, plan(6, count, Layout.DEFAULT));
 
         Topology topology = new Topology(map);
-        assertThat(map.groups()).map(Group::label).isEqualTo(old.groups().stream().map(Group::label).toList());
+        assertThat(map.groups())
+                .map(Group::label)
+                .isEqualTo(old.groups().stream().map(Group::label).toList());
         assertThat(map.groups()).flatMap(Group::members).hasSameElementsAs(namesIn(map));
         assertThat(map.revokedServers()).isEqualTo(namesIn(old));
         assertThat(map.hosts())
                 .isEqualTo(old.hosts())
-                .allMatch(host -> topology.server(topology.members(host.depot()).getFirst()).region().equals(host.region()));
+                .allMatch(host -> topology.server(topology.members(host.depot()).getFirst())
+                        .region()
+                        .equals(host.region()));
     }
 
     @Test

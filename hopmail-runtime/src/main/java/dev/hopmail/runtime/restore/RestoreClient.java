@@ -1,10 +1,5 @@
 package dev.hopmail.runtime.restore;
 
-import java.security.SecureRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
-import dev.hopmail.core.restore.Remains;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
@@ -14,6 +9,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.restore.Connection;
 import dev.hopmail.core.restore.Plan;
+import dev.hopmail.core.restore.Remains;
 import dev.hopmail.core.restore.Site;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.StagingRequest;
@@ -21,11 +17,15 @@ import dev.hopmail.runtime.Hopmail;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.operate.Operator;
 import dev.hopmail.runtime.tls.Credentials;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A restore's links to real servers. */
@@ -54,7 +54,11 @@ public final class RestoreClient implements Connection, AutoCloseable {
     /** As {@link Plan}, on this machine's clock and in this client's name. */
     public Plan plan(Remains remains, Site site, UnaryOperator<ClusterMap> layout, Consumer<String> progress) {
         long micros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
-        return new Plan(remains, site, new Plan.Order(credentials.identity().name(), micros, new SecureRandom(), layout), progress);
+        return new Plan(
+                remains,
+                site,
+                new Plan.Order(credentials.identity().name(), micros, new SecureRandom(), layout),
+                progress);
     }
 
     @Override

@@ -3,7 +3,9 @@ package dev.hopmail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
+import dev.hopmail.api.StateKey;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Problem;
@@ -26,10 +28,13 @@ import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.sim.cluster.Folder;
 import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.Network;
+import dev.hopmail.sim.world.World;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -175,7 +180,7 @@ class RestoreTest {
         SimServer victim = servers.getFirst();
         rig.network.tap((_, to, frame, _) -> {
             if (frame instanceof CallFrame.Call call
-                    && call.request() instanceof StagingRequest.Chunk chunk
+                    && call.request() instanceof StagingRequest.Piece chunk
                     && chunk.index() == 1
                     && chunk.group() == victim.members().lastKey()
                     && to.equals(victim.machine())
@@ -336,6 +341,26 @@ class RestoreTest {
 
         assertServesNewMail("copied");
         assertThat(rig.sum(DepotStatus::pointers)).isZero();
+    }
+
+    @Test
+    void anAgentThatIsLargerThanAClientsFrameCrossesLinksThatLoseAndReorder() {
+        StateKey<byte[]> large = StateKey.bytes("large");
+        byte[] value = rig.world.dice().bytes(6 << 20);
+        rig.on("grow", (turn, _) -> turn.set(large, value));
+        rig.send("a", "grow");
+        rig.awaitDiary("a", 2);
+        Backup backup = new Backup(rig.cluster);
+        rig.network.tap((from, _, _, bytes) -> !from.name().equals("restore") || bytes < Limits.MESSAGE_BYTES);
+        rig.network.weather(new Network.Weather(0.05, 0.05, 0.05, 50 * World.MILLI));
+
+        backup.restore();
+
+        rig.network.weather(Network.Weather.CALM);
+        rig.runSeconds(5);
+        assertThat(rig.await(rig.client.read("a")).get(large))
+                .hasValueSatisfying(
+                        kept -> assertThat(Arrays.equals(kept, value)).isTrue());
     }
 
     @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.client.Sender;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.codec.Out;
@@ -22,6 +21,7 @@ import dev.hopmail.sim.cluster.DiskCopy;
 import dev.hopmail.sim.cluster.Folder;
 import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;

@@ -26,10 +26,14 @@ final class RestoreChecks {
                     () -> agent + " did not go on from its restored state");
         });
         for (Sighting seen : evidence.sightings()) {
-            if (seen.end() < restored.began() && seen.steps() > 0 && evidence.histories().containsKey(seen.agent())) {
-                int kept = restored.atCut().getOrDefault(seen.agent(), List.of()).size();
+            if (seen.end() < restored.began()
+                    && seen.steps() > 0
+                    && evidence.histories().containsKey(seen.agent())) {
+                int kept =
+                        restored.atCut().getOrDefault(seen.agent(), List.of()).size();
                 verdict.saw("earlier reads");
-                verdict.require(kept >= seen.steps(), () -> "the backup has " + kept + " turns, though it began after " + seen);
+                verdict.require(
+                        kept >= seen.steps(), () -> "the backup has " + kept + " turns, though it began after " + seen);
             }
         }
         mail(evidence, restored, verdict);
@@ -47,11 +51,14 @@ final class RestoreChecks {
                     && !send.errand().poisoned()
                     && evidence.histories().containsKey(send.agent());
             verdict.saw(owed ? "earlier mail" : "other mail");
-            verdict.require(times == 1 || (times == 0 && !owed), () -> send + " was applied " + times + " times after the restore");
+            verdict.require(
+                    times == 1 || (times == 0 && !owed),
+                    () -> send + " was applied " + times + " times after the restore");
         }
     }
 
     private static boolean startsWith(List<Step> history, List<Step> start) {
-        return history.size() >= start.size() && history.subList(0, start.size()).equals(start);
+        return history.size() >= start.size()
+                && history.subList(0, start.size()).equals(start);
     }
 }

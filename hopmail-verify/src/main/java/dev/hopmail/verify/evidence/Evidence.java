@@ -1,6 +1,5 @@
 package dev.hopmail.verify.evidence;
 
-import org.jspecify.annotations.Nullable;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Flood;
@@ -8,6 +7,7 @@ import dev.hopmail.verify.agent.Step;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -45,7 +45,20 @@ public record Evidence(
     public record Restored(long began, Map<String, List<Step>> atCut, Map<String, List<Step>> afterwards) {}
 
     public Evidence with(Restored drill) {
-        return new Evidence(sends, sightings, operations, guards, histories, endings, moves, wrongClocks, calm, goodput, flows, faults, drill);
+        return new Evidence(
+                sends,
+                sightings,
+                operations,
+                guards,
+                histories,
+                endings,
+                moves,
+                wrongClocks,
+                calm,
+                goodput,
+                flows,
+                faults,
+                drill);
     }
 
     public enum Via {

@@ -168,6 +168,7 @@ public final class Recorder {
                 List.copyOf(calm.values()),
                 List.copyOf(goodput),
                 flows,
-                List.copyOf(faults), null);
+                List.copyOf(faults),
+                null);
     }
 }

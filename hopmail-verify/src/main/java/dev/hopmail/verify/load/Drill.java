@@ -1,43 +1,42 @@
 package dev.hopmail.verify.load;
 
-import java.io.IOException;
-import dev.hopmail.runtime.fault.LocalCluster;
-import dev.hopmail.core.backup.Manifest;
-import dev.hopmail.core.backup.Backup;
-import dev.hopmail.verify.evidence.Recorder;
-import dev.hopmail.verify.evidence.Evidence;
-import dev.hopmail.verify.agent.Step;
-import java.net.InetSocketAddress;
-import java.net.InetAddress;
-import java.util.function.UnaryOperator;
-import java.util.Collection;
-import java.io.UncheckedIOException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletionException;
-
 import dev.hopmail.client.AgentInfo;
-import java.util.ArrayList;
-import dev.hopmail.runtime.backup.BackupFolder;
-import dev.hopmail.core.backup.BackupJob;
-import dev.hopmail.core.client.ClientNode;
-import dev.hopmail.runtime.cluster.ClusterFolder;
-import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.runtime.tls.Credentials;
-import java.time.Duration;
 import dev.hopmail.client.HopmailException;
+import dev.hopmail.core.backup.Backup;
+import dev.hopmail.core.backup.BackupJob;
+import dev.hopmail.core.backup.Manifest;
+import dev.hopmail.core.backup.Verifier;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Layout;
+import dev.hopmail.core.cluster.Planner;
+import dev.hopmail.core.cluster.Reseating;
+import dev.hopmail.core.restore.Plan;
+import dev.hopmail.core.restore.Remains;
+import dev.hopmail.core.restore.Restorer;
+import dev.hopmail.runtime.backup.BackupFolder;
+import dev.hopmail.runtime.cluster.ClusterFolder;
+import dev.hopmail.runtime.cluster.Ports;
+import dev.hopmail.runtime.fault.LocalCluster;
+import dev.hopmail.runtime.restore.RestoreClient;
+import dev.hopmail.runtime.tls.Credentials;
+import dev.hopmail.verify.agent.Step;
+import dev.hopmail.verify.evidence.Evidence;
+import dev.hopmail.verify.evidence.Recorder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import dev.hopmail.core.restore.Plan;
-import dev.hopmail.core.cluster.Planner;
-import dev.hopmail.runtime.cluster.Ports;
-import dev.hopmail.core.restore.Remains;
-import dev.hopmail.core.cluster.Reseating;
-import dev.hopmail.runtime.restore.RestoreClient;
-import dev.hopmail.core.restore.Restorer;
-import dev.hopmail.core.backup.Verifier;
 
 /** Backs a cluster up under load. Once the run is over, it restores that onto four new servers at other addresses. */
 public final class Drill {
@@ -59,7 +58,8 @@ public final class Drill {
     public void backUp(ClientNode client) {
         recorder.tell("taking a backup");
         began = recorder.now();
-        String authority = Credentials.load(old.credentials(ClusterFolder.ADMIN)).authorityId();
+        String authority =
+                Credentials.load(old.credentials(ClusterFolder.ADMIN)).authorityId();
         try (BackupFolder.Lock _ = store.lock()) {
             manifest = BackupJob.start(client, store, BackupJob.Settings.once(authority), BackupJob.Listener.NONE)
                     .orTimeout(Ending.PATIENCE.toSeconds(), TimeUnit.SECONDS)
@@ -82,7 +82,8 @@ public final class Drill {
         // What happens from here on is no part of the run's own evidence.
         Recorder aside = new Recorder(_ -> {});
         try (Devices devices = new Devices(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), aside, 0);
-                LocalCluster cluster = LocalCluster.of(newServers(devices)).testing().build()) {
+                LocalCluster cluster =
+                        LocalCluster.of(newServers(devices)).testing().build()) {
             cluster.startPaced(cluster.servers());
             cluster.servers().forEach(server -> server.ready().join());
             restoreOnto(cluster.folder());
@@ -102,8 +103,10 @@ public final class Drill {
         List<ClusterMap.Server> servers = new ArrayList<>();
         int first = old.nextServerNumber();
         for (String address : Ports.free(SERVERS)) {
-            String region = map.servers().get(servers.size() % map.servers().size()).region();
-            servers.add(new ClusterMap.Server("server-" + (first + servers.size()), address, region, Planner.LOCAL_MACHINE));
+            String region =
+                    map.servers().get(servers.size() % map.servers().size()).region();
+            servers.add(new ClusterMap.Server(
+                    "server-" + (first + servers.size()), address, region, Planner.LOCAL_MACHINE));
         }
         ClusterMap planned = Planner.plan(map.cluster(), servers, map.hosts(), Layout.DEFAULT, map.agentTypes());
         Path place = old.path().resolve("restored");
@@ -127,7 +130,8 @@ public final class Drill {
     /** Mail that is left when patience ends counts as lost. */
     private static void workOffMail(ClientNode client, Collection<String> agents) {
         List<String> waiting = new ArrayList<>(agents);
-        for (long end = System.nanoTime() + Ending.PATIENCE.toNanos(); !waiting.isEmpty() && System.nanoTime() - end < 0; ) {
+        for (long end = System.nanoTime() + Ending.PATIENCE.toNanos();
+                !waiting.isEmpty() && System.nanoTime() - end < 0; ) {
             waiting.removeIf(agent -> hasNoMail(client, agent));
             Crew.sleep(Duration.ofMillis(100));
         }

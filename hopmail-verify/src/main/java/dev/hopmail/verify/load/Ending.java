@@ -1,6 +1,5 @@
 package dev.hopmail.verify.load;
 
-import java.util.Collection;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
 import dev.hopmail.client.Client;
@@ -11,6 +10,7 @@ import dev.hopmail.verify.agent.Witness;
 import dev.hopmail.verify.evidence.Evidence.Trial;
 import dev.hopmail.verify.evidence.Evidence.Via;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

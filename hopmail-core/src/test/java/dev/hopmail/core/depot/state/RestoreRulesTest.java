@@ -20,9 +20,11 @@ class RestoreRulesTest {
     private final Resident before = withCommand("before");
 
     private Resident withCommand(String name) {
-        Resident agent = rules.state.add(AgentImage.of(new Newborn(name, "Type", "host-0", "@admin", null, List.of()), 1));
+        Resident agent =
+                rules.state.add(AgentImage.of(new Newborn(name, "Type", "host-0", "@admin", null, List.of()), 1));
         agent.effects.record(
-                new Action.Act("gear", "breaker", Payload.EMPTY, 0, true, "host-0", 0, false, null, false, 0).recordedAt(5),
+                new Action.Act("gear", "breaker", Payload.EMPTY, 0, true, "host-0", 0, false, null, false, 0)
+                        .recordedAt(5),
                 false,
                 SteadyTime.NONE);
         return agent;
