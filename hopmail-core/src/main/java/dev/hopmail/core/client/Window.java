@@ -44,7 +44,7 @@ final class Window {
     /** A post that holds room here has been saved. */
     void saved(Attempt post, long now) {
         long lateMicros = waiting.isEmpty() ? 0 : (post.sentAt - post.startedAt) / 1_000;
-        limit.answeredAfter(now - post.sentAt, bytes > LEAST_BYTES, lateMicros);
+        limit.answeredAfter(now - post.sentAt, bytes, bytes > LEAST_BYTES, lateMicros);
         limit.review(now, LEAST_BYTES, MOST_BYTES);
     }
 

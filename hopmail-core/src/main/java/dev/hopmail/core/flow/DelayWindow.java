@@ -31,6 +31,8 @@ public final class DelayWindow {
     private long leastNanos = NO_SAMPLE;
     private int samples;
     private long mostUsed;
+    private long mostUnderWay;
+    private final SlowPath path = new SlowPath();
     private long reviewAt;
     private int lateIntervals;
     private @Nullable Long shrankAt;
@@ -96,6 +98,11 @@ public final class DelayWindow {
         mostUsed = Math.max(mostUsed, amount);
     }
 
+    /** Notes all that its source has under way, in the window or not. Only with this can it tell a slower path from a queue. */
+    public void underWay(long amount) {
+        mostUnderWay = Math.max(mostUnderWay, amount);
+    }
+
     /** Resizes it within those bounds, if an interval has ended. A stall brings no samples, and changes nothing. */
     public void review(long now, long least, long most) {
         size = Math.clamp(size, Math.min(least, most), most);
@@ -109,7 +116,8 @@ public final class DelayWindow {
             // Slowly, or on a jittery path each lucky interval would bring a cut.
             unloadedNanos -= (unloadedNanos - leastNanos) / 16;
         }
-        long allowedNanos = (long) (stretch * Math.max(baseNanos, unloadedNanos)) + targetNanos;
+        followPath();
+        long allowedNanos = allowedNanos();
         lateIntervals = loaded && leastNanos > allowedNanos ? lateIntervals + 1 : 0;
         // By Little's law, this is the factor that brings the delay to what is allowed.
         double step = (double) allowedNanos / Math.max(1, leastNanos);
@@ -134,5 +142,23 @@ public final class DelayWindow {
         loaded = false;
         leastNanos = NO_SAMPLE;
         mostUsed = 0;
+        mostUnderWay = 0;
+    }
+
+    private long allowedNanos() {
+        return Math.max((long) (stretch * Math.max(baseNanos, unloadedNanos)), path.allowedNanos()) + targetNanos;
+    }
+
+    /** Undoes the cuts that a slower path has caused. */
+    private void followPath() {
+        if (!loaded || mostUnderWay == 0 || leastNanos <= 2 * allowedNanos()) {
+            path.near(leastNanos, loaded && leastNanos > allowedNanos());
+            return;
+        }
+        long sizeBefore = path.late(leastNanos, mostUnderWay, size);
+        if (sizeBefore > 0) {
+            size = Math.max(size, sizeBefore);
+            shrankAt = null;
+        }
     }
 }

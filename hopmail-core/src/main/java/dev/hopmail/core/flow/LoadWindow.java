@@ -31,10 +31,12 @@ public final class LoadWindow {
     /**
      * Notes one round trip.
      *
+     * @param underWay all that the source has yet to see applied, in the window or not
      * @param busy the source has enough under way to have caused a delay
      * @param lateMicros how long its work has been waiting for room
      */
-    public void answeredAfter(long delayNanos, boolean busy, long lateMicros) {
+    public void answeredAfter(long delayNanos, long underWay, boolean busy, long lateMicros) {
+        window.underWay(underWay);
         if (busy || lateMicros > 0 || delayNanos > MOST_JITTER_NANOS) {
             window.sample(delayNanos);
         } else {

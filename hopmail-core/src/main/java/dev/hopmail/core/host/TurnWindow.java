@@ -97,7 +97,7 @@ final class TurnWindow {
     private void resize(long pingedAt, long lateMicros) {
         long now = env.nanos();
         long least = Math.max(LEAST_TIMER_BYTES, turnWindow / 512);
-        timerWindow.answeredAfter(now - pingedAt, lightWeight() > 4 * least, lateMicros);
+        timerWindow.answeredAfter(now - pingedAt, lightWeight(), lightWeight() > 4 * least, lateMicros);
         timerWindow.review(now, least, Math.max(turnWindow, FIRST_WINDOW) / 2);
     }
 

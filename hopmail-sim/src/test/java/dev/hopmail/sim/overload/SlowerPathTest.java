@@ -1,0 +1,59 @@
+package dev.hopmail.sim.overload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.Capacity;
+import dev.hopmail.sim.world.World;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Commits take longer, though nothing is overloaded. Mail is later by about that much, and no more. */
+class SlowerPathTest {
+    private static final double RATE = 6_000;
+
+    private static void slowDisks(Fleet fleet, long nanos) {
+        fleet.cluster.servers().stream()
+                .flatMap(server -> server.folder().disks().values().stream())
+                .forEach(disk -> disk.syncDelay(nanos, nanos));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"disks", "lines", "processors"})
+    void timersKeepUpWhenEveryServerTurnsSlow(String part) {
+        Fleet fleet = new Fleet(3, 6, Capacity.UNLIMITED);
+        Team all = fleet.team("all", 600, fleet.hosts).rate(0, RATE).rate(20, 0);
+        fleet.start();
+        fleet.runTo(3);
+
+        for (SimServer server : fleet.cluster.servers()) {
+            switch (part) {
+                case "disks" -> slowDisks(fleet, 100 * World.MILLI);
+                case "lines" -> fleet.cluster.network().lengthen(server.machine(), 20 * World.MILLI);
+                default -> Objects.requireNonNull(server.machine().process()).starve(0.92);
+            }
+        }
+        fleet.runTo(20);
+System.out.println(part+java.util.stream.IntStream.range(3,18).mapToObj(s->(int)fleet.traffic.p99(all,s,s+1)).toList());
+        assertThat(fleet.traffic.p99(all, 3, 6)).as("at first").isLessThan(1_500);
+        assertThat(fleet.traffic.p99(all, 6, 18)).as("afterwards").isLessThan(800);
+    }
+
+    @Test
+    void anOverloadThatFollowsStillWaitsAtItsSource() {
+        Fleet fleet = new Fleet(3);
+        fleet.team("all", 600, fleet.hosts).rate(0, 3_000).rate(8, 20_000).rate(20, 0);
+        Team calm = fleet.team("calm", 12, fleet.hosts).rate(0, 12).rate(20, 0);
+        fleet.start();
+        FlowChecks checks = new FlowChecks(fleet);
+        fleet.runTo(2);
+        slowDisks(fleet, 100 * World.MILLI);
+        fleet.runTo(10);
+        slowDisks(fleet, World.MILLI);
+        fleet.runTo(20);
+System.out.println("ov"+java.util.stream.IntStream.range(3,19).mapToObj(s->(int)fleet.traffic.p99(calm,s,s+1)).toList()+checks);
+        checks.nothingFails().queuesAreBounded().goodputIsAtLeast(5_000, 11, 20).p99IsAtMost(300, calm, 15, 19);
+    }
+}
