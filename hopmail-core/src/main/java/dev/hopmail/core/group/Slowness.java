@@ -30,6 +30,10 @@ public record Slowness(long lineNanos, long stallNanos, long diskNanos, long hos
         return lineNanos + stallNanos + diskNanos;
     }
 
+    Slowness besideHosts() {
+        return new Slowness(lineNanos, stallNanos, diskNanos, 0);
+    }
+
     /** A commit waits for a majority's disks, whoever leads. */
     Slowness withDiskOfAtLeast(long nanos) {
         return new Slowness(lineNanos, stallNanos, Math.max(diskNanos, nanos), hostsNanos);

@@ -81,6 +81,24 @@ final class Succession {
         return other.withDiskOfAtLeast(2 * disks[(disks.length - 1) / 2]);
     }
 
+    /** The last entry that any other follower has lately said it has synced, or 0. */
+    long othersSyncedIndex() {
+        return reports.values().stream()
+                .mapToLong(report -> report.hearing().syncedIndex())
+                .max()
+                .orElse(0);
+    }
+
+    /** Why some other follower outclasses this member, wherever their hosts are, or empty. */
+    String weakness(Slowness own) {
+        return reports.entrySet().stream()
+                .filter(other ->
+                        own.outclassedBy(evenDisk(other.getValue().hearing().strict().besideHosts(), own)))
+                .map(other -> explain(own, other.getKey()))
+                .findFirst()
+                .orElse("");
+    }
+
     /** Why that member, which {@link #relief} has just given, is better. */
     String explain(Slowness own, String better) {
         GroupFrame.Hearing other = hearingOf(better);

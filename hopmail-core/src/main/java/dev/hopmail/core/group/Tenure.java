@@ -1,5 +1,6 @@
 package dev.hopmail.core.group;
 
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Heirs;
 import dev.hopmail.core.log.ReplicatedLog;
 import java.util.List;
@@ -14,6 +15,7 @@ final class Tenure {
     private final Peers peers;
     private final StandbyLinks standbyLinks;
     private final Succession succession = new Succession();
+    private final Lag lag = new Lag();
     final SlownessGauge gauge;
     private @Nullable Handover handover;
     /** Why it is handing over for being slow, or empty. */
@@ -90,6 +92,17 @@ final class Tenure {
             }
         } else if (leader != null) {
             standBy(leader);
+            reportLag();
+        }
+    }
+
+    private void reportLag() {
+        String why = succession.weakness(gauge.strict());
+        lag.review(log.syncedIndex(), succession.othersSyncedIndex(), !why.isEmpty());
+        if (lag.lasting() && !why.isEmpty()) {
+            context.topology().members(ClusterMap.ROSTER).stream()
+                    .filter(member -> context.group() != ClusterMap.ROSTER || !member.equals(context.server()))
+                    .forEach(member -> peers.send(peers.peer(member, ClusterMap.ROSTER), new GroupFrame.Lagging(why)));
         }
     }
 
@@ -124,7 +137,7 @@ final class Tenure {
         List<String> followers =
                 members().stream().filter(member -> !member.equals(leader)).toList();
         GroupFrame.Hearing hearing =
-                new GroupFrame.Hearing(service.hostsHeard(), succession.resting(now), gauge.lenient(), gauge.strict());
+                new GroupFrame.Hearing(service.hostsHeard(), succession.resting(now), gauge.lenient(), gauge.strict(), log.syncedIndex());
         Stream.concat(Stream.of(leader), followers.stream())
                 .filter(member -> !member.equals(context.server()))
                 .forEach(member -> peers.send(peers.peer(member, context.group()), hearing));

@@ -289,6 +289,11 @@ public final class Host implements Node {
                 }
             }
             case DepotFrame.Deliver mail -> deliver(mail);
+            case DepotFrame.AskLoaded(long attachment) -> {
+                if (uplink != null && guests.containsKey(attachment)) {
+                    uplink.send(new HostFrame.Loaded(attachment));
+                }
+            }
             case DepotFrame.Room _ -> large.granted();
             case DepotFrame.Go go -> scheduler.go(go);
             case DepotFrame.Perform order -> {

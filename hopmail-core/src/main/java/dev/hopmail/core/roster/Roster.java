@@ -12,6 +12,7 @@ import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.group.RecordLayout;
 import dev.hopmail.core.group.Service;
 import dev.hopmail.core.node.Era;
@@ -49,6 +50,7 @@ public final class Roster implements Service<RosterRecord> {
     private final ArrayDeque<Task> queue = new ArrayDeque<>();
     private final ShutdownLimit shutdowns = new ShutdownLimit();
     private RosterState state = new RosterState();
+    private final WeakServers weak;
     private Watchers watchers;
     private HostReports reports = new HostReports(0);
     private boolean deciding;
@@ -66,6 +68,7 @@ public final class Roster implements Service<RosterRecord> {
         this.firstDevices = firstDevices;
         this.context = context;
         this.watchers = new Watchers(context.env());
+        this.weak = new WeakServers(context.env());
     }
 
     @Override
@@ -337,6 +340,8 @@ public final class Roster implements Service<RosterRecord> {
         }
         if (frame instanceof RosterFrame.Watch watch) {
             watch(link, watch);
+        } else if (frame instanceof GroupFrame.Lagging(String why)) {
+            weak.heard(link.peer().name(), link.peerGroup(), why);
         } else if (frame instanceof RosterFrame.Relay relay && context.leading()) {
             relayed(
                     relay.caller().name(),
@@ -425,7 +430,12 @@ public final class Roster implements Service<RosterRecord> {
 
     @Override
     public ServerAnswer.@Nullable RosterStatus rosterStatus() {
-        return context.leading() && state.founded() ? LockDesk.status(state) : null;
+        if (!context.leading() || !state.founded()) {
+            return null;
+        }
+        ServerAnswer.RosterStatus status = LockDesk.status(state);
+        weak.addAlerts(state.map(), status.alerts());
+        return status;
     }
 
     @Override
@@ -448,6 +458,9 @@ public final class Roster implements Service<RosterRecord> {
             return;
         }
         reviewedNanos = context.env().nanos();
+        weak.due(map)
+                .forEach((server, groups) -> groups.forEach(
+                        group -> decideAlone(decision -> weak.move(decision, server, group, watchers.up()))));
         if (!state.owed.isEmpty()) {
             decideAlone(decision -> new Shares(decision).moveOne(watchers.up()));
         }

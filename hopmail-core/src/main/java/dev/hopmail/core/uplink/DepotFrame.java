@@ -27,6 +27,15 @@ public sealed interface DepotFrame extends Frame {
         public static final Pulse FOLLOWING = new Pulse(0, 0, 0, 0, 0, 0);
     }
 
+    /** Asks for a {@link HostFrame.Loaded} if the host has that copy. */
+    @Tag(90)
+    record AskLoaded(long attachment) implements DepotFrame {
+        @Override
+        public long orderKey() {
+            return attachment;
+        }
+    }
+
     /** A member's wall clock, in answer to the beat that carried {@code askedNanos}, and whether the host shares it. */
     @Tag(147)
     record Time(long askedNanos, long micros, boolean sameMachine) implements DepotFrame, Control {}

@@ -206,6 +206,9 @@ public sealed interface HostFrame extends Frame {
     @Tag(141)
     record AttemptsEnded(DepotFrame.AskAttempts question, boolean acted) implements HostFrame {}
 
+    @Tag(91)
+    record Loaded(long attachment) implements HostFrame, Control {}
+
     /** The host has dropped a copy that an abandoned turn left half changed, or for which it had no room until now. */
     @Tag(76)
     record Reload(long attachment) implements HostFrame {

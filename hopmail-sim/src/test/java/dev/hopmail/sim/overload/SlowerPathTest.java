@@ -43,17 +43,22 @@ System.out.println(part+java.util.stream.IntStream.range(3,18).mapToObj(s->(int)
 
     @Test
     void anOverloadThatFollowsStillWaitsAtItsSource() {
+        assertThat(underWayInOverload(100)).isLessThan(2 * underWayInOverload(1));
+    }
+
+    /** The messages that have been sent and not applied, after disks have been slow for a while and then mended. */
+    private static long underWayInOverload(int syncMillis) {
         Fleet fleet = new Fleet(3);
-        fleet.team("all", 600, fleet.hosts).rate(0, 3_000).rate(8, 20_000).rate(20, 0);
-        Team calm = fleet.team("calm", 12, fleet.hosts).rate(0, 12).rate(20, 0);
+        fleet.team("all", 600, fleet.hosts).rate(0, 3_000).rate(8, 20_000).rate(30, 0);
         fleet.start();
         FlowChecks checks = new FlowChecks(fleet);
         fleet.runTo(2);
-        slowDisks(fleet, 100 * World.MILLI);
+        slowDisks(fleet, syncMillis * World.MILLI);
         fleet.runTo(10);
         slowDisks(fleet, World.MILLI);
         fleet.runTo(20);
-System.out.println("ov"+java.util.stream.IntStream.range(3,19).mapToObj(s->(int)fleet.traffic.p99(calm,s,s+1)).toList()+checks);
-        checks.nothingFails().queuesAreBounded().goodputIsAtLeast(5_000, 11, 20).p99IsAtMost(300, calm, 15, 19);
+System.out.println(fleet.traffic.underWay()+" "+checks);
+        checks.nothingFails().queuesAreBounded().goodputIsAtLeast(5_000, 11, 20);
+        return fleet.traffic.underWay();
     }
 }

@@ -405,6 +405,12 @@ public final class DepotLeader implements DepotEvents {
                     rescue.refused(agent);
                 }
             }
+            case HostFrame.Loaded(long attachment) -> {
+                Resident agent = hosts.seatedAt(session, attachment);
+                if (agent != null) {
+                    rescue.loaded(agent);
+                }
+            }
             case HostFrame.TookPiece(long attachment) -> hosts.tookPiece(session, attachment);
             case HostFrame.Starting starting -> {
                 if (hosts.seatedAt(session, starting.attachment()) != null) {

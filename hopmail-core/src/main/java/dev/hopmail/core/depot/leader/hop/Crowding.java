@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.leader.hop;
 
-import dev.hopmail.api.Arrival;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.leader.effect.EffectDispatcher;
@@ -80,9 +79,7 @@ final class Crowding {
         if (host == null || host.name().equals(agent.host)) {
             context.propose(new DepotRecord.Attach(agent.name, agent.incarnation, 0, false));
         } else {
-            // It has yet to hear that it was recovered.
-            boolean recovered = agent.arrival != null && agent.arrival.cause() == Arrival.Cause.RECOVERED;
-            departures.depart(agent, host, recovered ? Arrival.Cause.RECOVERED : Arrival.Cause.DRAINED);
+            departures.depart(agent, host, Destinations.causeOfSecondTry(agent));
         }
     }
 

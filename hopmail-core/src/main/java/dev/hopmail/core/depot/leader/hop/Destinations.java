@@ -11,17 +11,19 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses hosts for agents that must leave theirs. A few stay in the district, which costs no parcel. Many are spread
- * over the fleet, and a receiver that is slow to take them gets fewer.
+ * over the fleet, each depot taking as much as its line has room for. A host that copies have failed to reach is shunned.
  */
 final class Destinations {
     /** How far above its district's mean a host is filled before the rest of the fleet helps. */
     private static final int SPARE_AGENTS = 64;
 
     private static final int HOST_DRAWS = 16;
+    private static final int SHUNNED_TICKS = 3_000;
 
     /** A move that has begun. */
     interface Move {
@@ -39,6 +41,8 @@ final class Destinations {
     /** The moves under way to each host of this district. */
     private final Map<String, Integer> arriving = new HashMap<>();
 
+    private final Map<Integer, LineRoom> lines = new HashMap<>();
+    private final Map<String, Long> shunnedUntil = new HashMap<>();
     private final List<ClusterMap.Host> live = new ArrayList<>();
     private boolean roomHere;
     private int meanAgents;
@@ -53,6 +57,8 @@ final class Destinations {
 
     void tick() {
         ticks++;
+        lines.values().forEach(line -> line.review(context.env().nanos()));
+        shunnedUntil.values().removeIf(until -> until < ticks);
         List<ClusterMap.Host> district = context.topology().district(context.group());
         live.clear();
         int agents = 0;
@@ -74,12 +80,26 @@ final class Destinations {
     /** Null if there is none just now. An agent whose host is {@code down} takes any that there is. */
     ClusterMap.@Nullable Host choose(Resident agent, boolean down) {
         ClusterMap.Host near = live.isEmpty() ? null : lessLoaded();
-        if (near != null && roomHere && load(near) < meanAgents + SPARE_AGENTS) {
+        if (near != null && roomHere && !shunned(near) && load(near) < meanAgents + SPARE_AGENTS) {
             return near;
         }
         ClusterMap.Host far = anywhere(agent);
         boolean nearWillDo = roomHere || down || context.topology().depots().size() == 1 || ticks % 100 == 0;
-        return far == null && nearWillDo ? near : far;
+        return far == null && nearWillDo && !roomComesSoon(agent) ? near : far;
+    }
+
+    void shun(String host) {
+        shunnedUntil.put(host, ticks + SHUNNED_TICKS);
+    }
+
+    private boolean shunned(ClusterMap.Host host) {
+        return shunnedUntil.containsKey(host.name());
+    }
+
+    /** For an agent that has not run where it was put. It may have yet to hear that it was recovered. */
+    static Arrival.Cause causeOfSecondTry(Resident agent) {
+        boolean recovered = agent.arrival != null && agent.arrival.cause() == Arrival.Cause.RECOVERED;
+        return recovered ? Arrival.Cause.RECOVERED : Arrival.Cause.DRAINED;
     }
 
     private ClusterMap.Host lessLoaded() {
@@ -96,17 +116,24 @@ final class Destinations {
         return from.get(context.env().random().nextInt(from.size()));
     }
 
-    /** The less busy of two fit hosts of the fleet. One whose depot is behind is the last resort. */
+    /** The less busy of two fit hosts of the fleet. One that is shunned, or whose depot is behind, is the last resort. */
     ClusterMap.@Nullable Host anywhere(Resident agent) {
+        return anywhereBut(agent, List.of());
+    }
+
+    ClusterMap.@Nullable Host anywhereBut(Resident agent, List<String> tried) {
         List<ClusterMap.Host> fleet = context.topology().map().hosts();
         ClusterMap.Host first = null;
         ClusterMap.Host lastResort = null;
+        ClusterMap.Host widest = null;
         for (int i = 0; i < HOST_DRAWS && !fleet.isEmpty(); i++) {
             ClusterMap.Host host = draw(fleet);
-            if (!canTake(agent, host)) {
+            if (tried.contains(host.name()) || !canTake(agent, host)) {
                 continue;
             }
-            if (!shipper.welcomesHop(host.depot())) {
+            if (host.depot() != context.group() && lineTo(host).freeBytes() < agent.footprint()) {
+                widest = widest == null || wider(lineTo(host), lineTo(widest)) ? host : widest;
+            } else if (shunned(host) || !shipper.welcomesHop(host.depot())) {
                 lastResort = host;
             } else if (first == null) {
                 first = host;
@@ -114,7 +141,30 @@ final class Destinations {
                 return movesTo(first) <= movesTo(host) ? first : host;
             }
         }
-        return first == null ? lastResort : first;
+        if (first != null) {
+            return first;
+        }
+        return widest != null && mustTry(lineTo(widest), agent) ? widest : lastResort;
+    }
+
+    /** No line may have had the chance to show that it takes so large an agent. The widest gets it, once any has shown something. */
+    private boolean mustTry(LineRoom widest, Resident agent) {
+        return widest.freeBytes() > 0
+                && 2 * agent.footprint() > widest.limitBytes()
+                && (widest.proved() || !roomComesSoon(agent));
+    }
+
+    private boolean roomComesSoon(Resident agent) {
+        long now = context.env().nanos();
+        return lines.values().stream().anyMatch(line -> line.flowing(now) && line.freeBytes() < agent.footprint());
+    }
+
+    private static boolean wider(LineRoom one, LineRoom other) {
+        return one.limitBytes() > other.limitBytes();
+    }
+
+    private LineRoom lineTo(ClusterMap.Host host) {
+        return lines.computeIfAbsent(host.depot(), _ -> new LineRoom());
     }
 
     private boolean canTake(Resident agent, ClusterMap.Host host) {
@@ -147,7 +197,9 @@ final class Destinations {
 
     private Move follow(Resident agent, ClusterMap.Host host) {
         if (host.depot() != context.group()) {
-            return shipper.whenAllLanded(host.depot())::getAsBoolean;
+            BooleanSupplier landed = shipper.whenAllLanded(host.depot());
+            lineTo(host).sent(landed, agent.footprint(), context.env().nanos());
+            return landed::getAsBoolean;
         }
         long from = agent.incarnation;
         arriving.merge(host.name(), 1, Integer::sum);

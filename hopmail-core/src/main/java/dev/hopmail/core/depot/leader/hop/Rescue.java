@@ -40,6 +40,7 @@ public final class Rescue {
     private final Evacuation diversions;
     private final Returns returns;
     private final Crowding crowding;
+    private final Stragglers stragglers;
     private final Outage outage = new Outage();
     private List<String> hostsDown = List.of();
     private long ticks;
@@ -69,11 +70,18 @@ public final class Rescue {
                 this::move);
         returns = new Returns(context, departures, destinations);
         crowding = new Crowding(context, departures, destinations);
+        stragglers = new Stragglers(context, destinations);
     }
 
     /** Its host has no room for it. */
     public void refused(Resident agent) {
         crowding.refused(agent);
+        stragglers.forget(agent);
+    }
+
+    /** Its host has its copy. */
+    public void loaded(Resident agent) {
+        stragglers.forget(agent);
     }
 
     public void addAlerts(List<DepotStatus.Alert> alerts) {
@@ -82,10 +90,12 @@ public final class Rescue {
 
     public void seated(Resident agent) {
         returns.seated(agent);
+        stragglers.seated(agent);
     }
 
     public void unseating(Resident agent) {
         returns.unseating(agent);
+        stragglers.forget(agent);
     }
 
     /** How many agents are due to go back to the hosts that they chose. */
@@ -96,6 +106,7 @@ public final class Rescue {
     public void stop() {
         List.of(rescues, drains, diversions).forEach(Evacuation::stop);
         returns.stop();
+        stragglers.stop();
     }
 
     public List<String> hostsDown() {
@@ -146,6 +157,7 @@ public final class Rescue {
         drains.tick(draining);
         returns.tick();
         crowding.tick();
+        stragglers.tick();
     }
 
     private void noteDrain(HostSession session) {

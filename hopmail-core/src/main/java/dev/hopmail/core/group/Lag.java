@@ -1,0 +1,31 @@
+package dev.hopmail.core.group;
+
+import dev.hopmail.core.flow.Samples;
+
+/** Whether a follower stays behind the other followers because its server is slow. Its group could not do with its vote. */
+final class Lag {
+    // In intervals.
+    private static final int TRAIL = 4;
+    private static final int PATIENCE = 25;
+    // One that has just started or joined may still be fetching the log, which fills any line.
+    private static final int NEWCOMERS_PATIENCE = 600;
+
+    private final Samples othersIndexes = new Samples(TRAIL);
+    private boolean hasKeptUp;
+    private int score;
+    private boolean lasting;
+
+    /** Called once in each {@link Succession#INTERVAL_NANOS}, with the last entries that it and the best of the others have synced. */
+    void review(long ownIndex, long othersIndex, boolean outclassed) {
+        othersIndexes.add(othersIndex);
+        boolean behind = ownIndex < othersIndexes.quantile(0);
+        hasKeptUp |= othersIndex > 0 && ownIndex >= othersIndex;
+        int patience = hasKeptUp ? PATIENCE : NEWCOMERS_PATIENCE;
+        score = Math.clamp(score + (behind && outclassed ? 1L : -1L), 0, patience);
+        lasting = score == patience || (lasting && score > 0);
+    }
+
+    boolean lasting() {
+        return lasting;
+    }
+}

@@ -1,0 +1,137 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.core.call.AuditEntry;
+import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.ClusterMap.Group;
+import dev.hopmail.core.cluster.ClusterMap.Server;
+import dev.hopmail.core.cluster.Spreader;
+import dev.hopmail.core.node.Env;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Moves members off servers that stay behind, since their groups would crawl after one failure. Such a server keeps only the
+ * depots of its own region in which it keeps up. See journal/weak-votes.md.
+ */
+final class WeakServers {
+    private static final String ACTION = "move weak member";
+    private static final long REPORT_LIFE_NANOS = 5_000_000_000L;
+    private static final long SHUNNED_MICROS = 24 * 3_600_000_000L;
+
+    private record Report(String why, long at) {}
+
+    private final Env env;
+    /** By server, and then by group. */
+    private final Map<String, Map<Integer, Report>> reports = new TreeMap<>();
+
+    WeakServers(Env env) {
+        this.env = env;
+    }
+
+    void heard(String server, int group, String why) {
+        reports.computeIfAbsent(server, _ -> new TreeMap<>()).put(group, new Report(why, env.nanos()));
+    }
+
+    /** The moves that may be due now. Each is to be decided by itself, against the result of the last. */
+    Map<String, List<Integer>> due(ClusterMap map) {
+        forgetOldReports();
+        Map<String, List<Integer>> due = new TreeMap<>();
+        reports.forEach((server, behind) -> due.put(
+                server,
+                map.groups().stream()
+                        .filter(group -> group.members().contains(server)
+                                && (behind.containsKey(group.id()) || !servesRegionOf(server, group, map)))
+                        .map(Group::id)
+                        .toList()));
+        return due;
+    }
+
+    private void forgetOldReports() {
+        reports.values()
+                .forEach(behind -> behind.values().removeIf(report -> env.nanos() - report.at() > REPORT_LIFE_NANOS));
+        reports.values().removeIf(Map::isEmpty);
+    }
+
+    private static boolean servesRegionOf(String server, Group group, ClusterMap map) {
+        return map.servers().stream()
+                .filter(each -> each.name().equals(server))
+                .anyMatch(own -> map.hosts().stream()
+                        .anyMatch(host ->
+                                host.depot() == group.id() && host.region().equals(own.region())));
+    }
+
+    /** Nothing happens unless the group's other members are well, since only then can it spare a vote during the move. */
+    void move(Decision decision, String server, int id, Set<String> up) {
+        ClusterMap map = decision.state.map();
+        Map<Integer, Report> behind = reports.get(server);
+        Group group = map.groups().stream()
+                .filter(each -> each.id() == id && each.members().contains(server))
+                .findAny()
+                .orElse(null);
+        if (behind == null || group == null || !group.leaving().isEmpty()) {
+            return;
+        }
+        ServerChanges servers = new ServerChanges(decision);
+        List<Server> others = group.members().stream()
+                .filter(member -> !member.equals(server))
+                .map(servers::server)
+                .toList();
+        if (!others.stream().allMatch(other -> up.contains(other.name()) && !reports.containsKey(other.name()))) {
+            return;
+        }
+        Set<String> unfit = unfit(decision);
+        List<Server> pool = map.servers().stream()
+                .filter(each -> up.contains(each.name()) && !unfit.contains(each.name()))
+                .toList();
+        for (Server heir : new Spreader(map.groups(), map.hosts()).ranked(pool, others)) {
+            try {
+                Group next = servers.moved(group, servers.server(server), heir);
+                decision.edit(new RosterRecord.Edited(List.of(), List.of(next), List.of(), List.of(), List.of()));
+                decision.audit(ACTION, server, group.label() + " to " + heir.name() + ", since " + why(behind));
+                return;
+            } catch (IllegalArgumentException | HopmailException unsuitable) {
+                // The next may be better placed.
+            }
+        }
+    }
+
+    /** A server looks well once it has been relieved, so the audit trail, which outlasts this leader, keeps it out. */
+    private Set<String> unfit(Decision decision) {
+        Set<String> unfit = decision.state.audit.entries().stream()
+                .filter(entry -> entry.action().equals(ACTION) && decision.micros - entry.micros() < SHUNNED_MICROS)
+                .map(AuditEntry::subject)
+                .collect(Collectors.toCollection(HashSet::new));
+        unfit.addAll(reports.keySet());
+        unfit.addAll(decision.state.map().retiring());
+        return unfit;
+    }
+
+    private static String why(Map<Integer, Report> behind) {
+        return behind.values().iterator().next().why();
+    }
+
+    /** For the members that no move has begun to replace. */
+    void addAlerts(ClusterMap map, List<DepotStatus.Alert> alerts) {
+        forgetOldReports();
+        reports.forEach((server, behind) -> {
+            List<String> groups = map.groups().stream()
+                    .filter(group ->
+                            behind.containsKey(group.id()) && group.members().contains(server))
+                    .map(Group::label)
+                    .toList();
+            if (!groups.isEmpty()) {
+                alerts.add(new DepotStatus.Alert(
+                        "weak-server",
+                        server,
+                        "it stays behind in " + String.join(", ", groups) + ", since " + why(behind)
+                                + ". No other server can safely take its place, so mend it or add one"));
+            }
+        });
+    }
+}
