@@ -43,9 +43,9 @@ final class SlowPath {
     }
 
     /** Takes any other interval. A queue must not hide in the allowance, so that fades whenever there may be one. */
-    void near(long delayNanos, boolean queued) {
+    void near(long delayNanos, boolean mayBeQueued) {
         intervals = 0;
-        if (queued || 3 * delayNanos < allowedNanos) {
+        if (mayBeQueued || 3 * delayNanos < allowedNanos) {
             allowedNanos -= allowedNanos / 16;
         }
     }

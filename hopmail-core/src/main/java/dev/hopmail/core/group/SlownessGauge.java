@@ -8,8 +8,9 @@ import dev.hopmail.core.node.Link;
 
 /** Measures one member's {@link Slowness}, in ways that its own load does not lengthen. */
 final class SlownessGauge {
-    // A busy thread hears of a quick sync this late.
+    // A quick sync may be heard of this late.
     private static final int QUICK_TICKS = 2;
+    private static final long PUNCTUAL_NANOS = GroupContext.TICK_NANOS * 5 / 4;
     // An idle log cannot show that its disk has been mended.
     private static final int FORGETTING_TICKS = 1_000;
 
@@ -22,6 +23,7 @@ final class SlownessGauge {
     private long awaited;
 
     private int ticks;
+    private long tickedAt;
     private boolean probeDue;
 
     SlownessGauge(GroupContext<?> context, ReplicatedLog log) {
@@ -34,9 +36,11 @@ final class SlownessGauge {
         probeDue = true;
     }
 
-    /** Syncs are timed in ticks, since a thread that is busy or stopped gets fewer, and so does not blame its disk. */
+    /** Syncs are timed in punctual ticks, so that a thread that is busy or stopped does not blame its disk. */
     void tick() {
-        ticks++;
+        long now = context.env().nanos();
+        ticks += now - tickedAt < PUNCTUAL_NANOS ? 1 : 0;
+        tickedAt = now;
         if (awaited != 0 && log.syncedIndex() >= Math.min(awaited, log.lastIndex())) {
             syncs.add(waitedNanos());
             awaited = 0;
@@ -45,7 +49,7 @@ final class SlownessGauge {
         if (awaited == 0 && log.syncedIndex() < log.lastIndex()) {
             awaited = log.lastIndex();
             ticks = 0;
-        } else if (awaited == 0 && ticks == FORGETTING_TICKS) {
+        } else if (awaited == 0 && ticks >= FORGETTING_TICKS) {
             syncs.clear();
         }
     }

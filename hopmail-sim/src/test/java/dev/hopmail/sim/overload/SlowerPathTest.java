@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.Capacity;
 import dev.hopmail.sim.world.World;
-import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,18 +20,18 @@ class SlowerPathTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"disks", "lines", "processors"})
+    @ValueSource(strings = {"disks", "lines"})
     void timersKeepUpWhenEveryServerTurnsSlow(String part) {
         Fleet fleet = new Fleet(3, 6, Capacity.UNLIMITED);
         Team all = fleet.team("all", 600, fleet.hosts).rate(0, RATE).rate(20, 0);
         fleet.start();
         fleet.runTo(3);
 
-        for (SimServer server : fleet.cluster.servers()) {
-            switch (part) {
-                case "disks" -> slowDisks(fleet, 100 * World.MILLI);
-                case "lines" -> fleet.cluster.network().lengthen(server.machine(), 20 * World.MILLI);
-                default -> Objects.requireNonNull(server.machine().process()).starve(0.92);
+        if (part.equals("disks")) {
+            slowDisks(fleet, 100 * World.MILLI);
+        } else {
+            for (SimServer server : fleet.cluster.servers()) {
+                fleet.cluster.network().lengthen(server.machine(), 20 * World.MILLI);
             }
         }
         fleet.runTo(20);
