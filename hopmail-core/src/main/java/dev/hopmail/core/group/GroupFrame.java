@@ -36,7 +36,8 @@ public sealed interface GroupFrame extends Frame {
 
     /** From a follower to the other members. {@code resting} says why it last gave up the lead, while it may not have it again. */
     @Tag(41)
-    record Hearing(int hosts, String resting, Slowness lenient, Slowness strict, long syncedIndex) implements GroupFrame, Control {}
+    record Hearing(int hosts, String resting, Slowness lenient, Slowness strict, long syncedIndex)
+            implements GroupFrame, Control {}
 
     /** From a follower that stays behind the others to the roster's members, with what makes it slow. */
     @Tag(67)

@@ -92,8 +92,8 @@ final class Succession {
     /** Why some other follower outclasses this member, wherever their hosts are, or empty. */
     String weakness(Slowness own) {
         return reports.entrySet().stream()
-                .filter(other ->
-                        own.outclassedBy(evenDisk(other.getValue().hearing().strict().besideHosts(), own)))
+                .filter(other -> own.outclassedBy(
+                        evenDisk(other.getValue().hearing().strict().besideHosts(), own)))
                 .map(other -> explain(own, other.getKey()))
                 .findFirst()
                 .orElse("");

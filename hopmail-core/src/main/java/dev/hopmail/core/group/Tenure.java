@@ -136,8 +136,8 @@ final class Tenure {
         long now = context.env().nanos();
         List<String> followers =
                 members().stream().filter(member -> !member.equals(leader)).toList();
-        GroupFrame.Hearing hearing =
-                new GroupFrame.Hearing(service.hostsHeard(), succession.resting(now), gauge.lenient(), gauge.strict(), log.syncedIndex());
+        GroupFrame.Hearing hearing = new GroupFrame.Hearing(
+                service.hostsHeard(), succession.resting(now), gauge.lenient(), gauge.strict(), log.syncedIndex());
         Stream.concat(Stream.of(leader), followers.stream())
                 .filter(member -> !member.equals(context.server()))
                 .forEach(member -> peers.send(peers.peer(member, context.group()), hearing));

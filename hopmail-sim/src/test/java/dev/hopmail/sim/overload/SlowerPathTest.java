@@ -35,29 +35,26 @@ class SlowerPathTest {
             }
         }
         fleet.runTo(20);
-System.out.println(part+java.util.stream.IntStream.range(3,18).mapToObj(s->(int)fleet.traffic.p99(all,s,s+1)).toList());
         assertThat(fleet.traffic.p99(all, 3, 6)).as("at first").isLessThan(1_500);
         assertThat(fleet.traffic.p99(all, 6, 18)).as("afterwards").isLessThan(800);
     }
 
     @Test
-    void anOverloadThatFollowsStillWaitsAtItsSource() {
-        assertThat(underWayInOverload(100)).isLessThan(2 * underWayInOverload(1));
-    }
-
-    /** The messages that have been sent and not applied, after disks have been slow for a while and then mended. */
-    private static long underWayInOverload(int syncMillis) {
+    void anOverloadThatFollowsGoesBackToItsSource() {
         Fleet fleet = new Fleet(3);
         fleet.team("all", 600, fleet.hosts).rate(0, 3_000).rate(8, 20_000).rate(30, 0);
         fleet.start();
         FlowChecks checks = new FlowChecks(fleet);
         fleet.runTo(2);
-        slowDisks(fleet, syncMillis * World.MILLI);
+        slowDisks(fleet, 100 * World.MILLI);
         fleet.runTo(10);
         slowDisks(fleet, World.MILLI);
+        fleet.runTo(16);
+        long sent = fleet.traffic.underWay();
         fleet.runTo(20);
-System.out.println(fleet.traffic.underWay()+" "+checks);
         checks.nothingFails().queuesAreBounded().goodputIsAtLeast(5_000, 11, 20);
-        return fleet.traffic.underWay();
+        assertThat(fleet.traffic.underWay())
+                .as("mail that is sent and not applied")
+                .isLessThan(sent);
     }
 }

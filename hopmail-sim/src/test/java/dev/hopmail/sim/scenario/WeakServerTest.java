@@ -34,8 +34,8 @@ final class WeakServerTest {
         rig.create("writer", "host-3");
         rig.runSeconds(5);
         return rig.cluster.servers().stream()
-                .filter(server ->
-                        server.machine().region().equals(region) && server.members().containsKey(depot))
+                .filter(server -> server.machine().region().equals(region)
+                        && server.members().containsKey(depot))
                 .findAny()
                 .orElseThrow();
     }
@@ -76,10 +76,14 @@ final class WeakServerTest {
                 .forEach(server -> rig.network.bandwidth(List.of(server.machine()), THIN));
         rig.runSeconds(60);
         rig.leaderOf(ClusterMap.ROSTER).machine().kill();
-        rig.cluster.servers().stream().map(SimServer::machine).filter(machine -> !machine.up()).forEach(rig.cluster::restart);
+        rig.cluster.servers().stream()
+                .map(SimServer::machine)
+                .filter(machine -> !machine.up())
+                .forEach(rig.cluster::restart);
         rig.runSeconds(180);
 
-        assertThat(moves()).allMatch(move -> move.subject().equals(weak.machine().name()));
+        assertThat(moves())
+                .allMatch(move -> move.subject().equals(weak.machine().name()));
     }
 
     @Test
