@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 public interface Connector {
     /**
      * Whether the device durably ties each id to its action. If so, a command is retried until it is answered or its
-     * deadline passes. Otherwise it is handed over at most once, and the connector must not retry it either.
+     * deadline passes. Otherwise it is tried again only after {@link AttemptException#notSent}, and the connector must
+     * not send it twice either.
      */
     boolean storesIds();
 

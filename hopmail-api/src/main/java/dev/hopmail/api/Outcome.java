@@ -7,7 +7,7 @@ public record Outcome(String id, String device, Status status, String detail) {
         CONFIRMED,
         /** It has not acted, and never will. */
         REFUSED,
-        /** Its deadline passed and no attempt can have reached the device. */
+        /** Its deadline passed, or may have while its whole depot was down, and no attempt can have reached the device. */
         EXPIRED,
         /** It may or may not have acted. The device's later commands wait until an operator resolves it. */
         UNKNOWN

@@ -51,6 +51,12 @@ class AgentCommandsTest {
 
         Cli.until(() -> cli.ok("send", "finder", "Find", say("valve"), "--wait").contains("host-0 host-1 host-2"));
         assertThat(cli.ok("send", "finder", "Find", say("pipe"), "--wait")).doesNotContain("host-");
+
+        assertThat(cli.ok("devices", "list")).containsPattern("valve +- +host-0, host-1, host-2");
+        cli.ok("devices", "assign", "host-1", "valve");
+        assertThat(cli.fails("devices", "assign", "host-2", "valve")).contains("assigned to host-1", "--move");
+        assertThat(cli.ok("devices", "list")).containsPattern("valve +host-1 +host-0");
+        cli.ok("devices", "unassign", "valve");
     }
 
     @Test
