@@ -2,6 +2,8 @@ package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.sim.world.Network;
+import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.log.LogEntry;
 import dev.hopmail.core.log.LogPosition;
@@ -95,6 +97,19 @@ class BadDisksTest {
 
         trustAll();
         startOn("own", "own", "own");
+        expectService();
+    }
+
+    @Test
+    void trustedDisksDoNotOutvoteALongerLogThatIsSlowToStand() {
+        startOn("own", "empty", "empty");
+        Network.Tap mute = (from, _, frame, _) ->
+                !(frame instanceof LogFrame.Poll && from.name().equals("server-1"));
+        rig.network.tap(mute);
+        trustAll();
+        assertThat(servers).noneMatch(server -> server.members().get(depot).member().elected());
+
+        rig.network.untap(mute);
         expectService();
     }
 
