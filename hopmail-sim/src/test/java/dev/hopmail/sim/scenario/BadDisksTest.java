@@ -2,16 +2,16 @@ package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hopmail.sim.world.Network;
-import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.log.LogEntry;
+import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.MembershipEntry;
 import dev.hopmail.core.log.MemoryStorage;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.sim.cluster.Folder;
 import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.Network;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -107,7 +107,8 @@ class BadDisksTest {
                 !(frame instanceof LogFrame.Poll && from.name().equals("server-1"));
         rig.network.tap(mute);
         trustAll();
-        assertThat(servers).noneMatch(server -> server.members().get(depot).member().elected());
+        assertThat(servers)
+                .noneMatch(server -> server.members().get(depot).member().elected());
 
         rig.network.untap(mute);
         expectService();
