@@ -75,7 +75,7 @@ public final class Deadlines extends Checker {
                             || machines.get().stream()
                                     .anyMatch(
                                             machine -> !machine.clockSetSince(0).isEmpty()),
-                    () -> outcome.id() + " expired early, with every clock right");
+                    () -> outcome.id() + " expired after " + (world.now() - allowance.recordedNanos()) + " ns of " + allowance.nanos() + ", with every clock right");
         }
     }
 }
