@@ -45,7 +45,7 @@ public final class Deadlines extends Checker {
     }
 
     void committed(String id) {
-        committedNanos.put(id, world.now());
+        committedNanos.putIfAbsent(id, world.now());
     }
 
     void attempted(String id) {
@@ -75,7 +75,8 @@ public final class Deadlines extends Checker {
                             || machines.get().stream()
                                     .anyMatch(
                                             machine -> !machine.clockSetSince(0).isEmpty()),
-                    () -> outcome.id() + " expired after " + (world.now() - allowance.recordedNanos()) + " ns of " + allowance.nanos() + ", with every clock right");
+                    () -> outcome.id() + " expired after " + (world.now() - allowance.recordedNanos()) + " ns of "
+                            + allowance.nanos() + ", with every clock right");
         }
     }
 }

@@ -102,9 +102,9 @@ public final class EffectsOnce extends Checker implements Observer {
 
     private final Deadlines deadlines;
 
-    EffectsOnce(World world) {
+    EffectsOnce(World world, Deadlines deadlines) {
         super(world);
-        deadlines = new Deadlines(world);
+        this.deadlines = deadlines;
     }
 
     public Deadlines deadlines() {

@@ -26,6 +26,9 @@ public final class Ledger implements Observer {
     /** Each committed turn and placing, in order. */
     private final List<Event> events = new ArrayList<>();
 
+    /** True time goes on through a restore. */
+    private final Deadlines deadlines;
+
     private @Nullable LongSupplier cuts;
     private Checkers checkers;
     private long lastId;
@@ -40,7 +43,7 @@ public final class Ledger implements Observer {
         final AppliedOnce appliedOnce = new AppliedOnce(world, purges);
         final OneIncarnation oneIncarnation = new OneIncarnation(world);
         final NeverLost neverLost = new NeverLost(world, letters, retiring, purges);
-        final EffectsOnce effectsOnce = new EffectsOnce(world);
+        final EffectsOnce effectsOnce = new EffectsOnce(world, deadlines);
         final WholeCuts wholeCuts = new WholeCuts(world, appliedOnce);
         final List<Checker> all = List.of(
                 wholeCuts,
@@ -54,6 +57,7 @@ public final class Ledger implements Observer {
 
     public Ledger(World world) {
         this.world = world;
+        deadlines = new Deadlines(world);
         checkers = new Checkers();
     }
 
