@@ -29,3 +29,14 @@ ahead of another's, so a bare count could match by chance, even later.
   gateway now has the refusal counted, with the verb `DECLINE`.
 - **Adding a server** was two orders, which one tag cannot cover. It is now one.
 - **The console** uses the tag that it had read before the click. One fetched after the click could be held up too.
+
+## Racing callers
+
+Of the orders that name one tag, one is obeyed, and the rest must read again. `faults/operations/parallel-roster-orders` gives
+70 at once, with servers 5 ms apart. These are single runs on three cores of a busy machine.
+
+| Change | Slowest order, with its repeats |
+|---|---|
+| None | 235 s |
+| Callers back off after a 412, a gateway shares its readings of the count, and asks for none before an order | 40 s |
+| The roster's reads and stale orders also share a confirmation, and no longer wait for each other | 9 s |

@@ -56,8 +56,18 @@ public final class Roster implements Service<RosterRecord> {
     private boolean deciding;
     private long reviewedNanos;
 
-    /** Something to decide. The function returns its answer, which is computed after its records commit. */
-    private record Task(String caller, Function<Decision, Supplier<Answer>> decide, Consumer<Answer> reply) {}
+    /**
+     * Something to decide. The function returns its answer, which is computed after its records commit.
+     *
+     * @param paced holds up the next even if it changes nothing, which spaces out pieces of bundles. Operators' reads and
+     *     stale orders share a confirmation instead, or racing callers would keep each other's tags stale
+     */
+    private record Task(
+            String caller, Function<Decision, Supplier<Answer>> decide, Consumer<Answer> reply, boolean paced) {
+        Task(String caller, Function<Decision, Supplier<Answer>> decide, Consumer<Answer> reply) {
+            this(caller, decide, reply, true);
+        }
+    }
 
     public Roster(GroupContext<RosterRecord> context) {
         this(context, Map.of());
@@ -142,7 +152,8 @@ public final class Roster implements Service<RosterRecord> {
                 decision -> state.founded() && state.map().revoked().contains(ClusterMap.revocationOf(caller))
                         ? constant(ServerAnswer.Refused.revoked(caller))
                         : decide(decision, request),
-                reply);
+                reply,
+                request instanceof SupervisorRequest.FetchPiece);
         Request change = request instanceof RosterRequest.Order order ? order.change() : request;
         if (change instanceof RosterRequest.RemoveServer || change instanceof RosterRequest.AddHosts) {
             long askedNanos = context.env().nanos();
@@ -298,24 +309,30 @@ public final class Roster implements Service<RosterRecord> {
     }
 
     private void decideNext() {
-        Task task = deciding ? null : queue.poll();
-        if (task == null) {
-            return;
+        while (!deciding && !queue.isEmpty()) {
+            decideTask(queue.remove());
         }
+    }
+
+    private void decideTask(Task task) {
         deciding = true;
         Decision decision = new Decision(
                 state, watchers.formed, task.caller(), context.env().micros());
         Supplier<Answer> answer = decideOrRefuse(task, decision);
+        Runnable reply = () -> task.reply().accept(answer.get());
         Runnable finish = () -> {
-            task.reply().accept(answer.get());
+            reply.run();
             deciding = false;
             decideNext();
         };
-        if (decision.records.isEmpty()) {
-            context.confirm(finish);
-        } else {
+        if (!decision.records.isEmpty()) {
             decision.records.forEach(context::propose);
             context.afterCommit(finish);
+        } else if (task.paced()) {
+            context.confirm(finish);
+        } else {
+            context.confirm(reply);
+            deciding = false;
         }
     }
 
