@@ -1,5 +1,6 @@
 package dev.hopmail.sim.cluster;
 
+import dev.hopmail.core.lock.Target;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
@@ -61,6 +62,11 @@ public final class Administrator {
         order(new RosterRequest.Drain(hosts, draining), _ -> true);
     }
 
+    /** Ends the locks that there are now. */
+    public void unlockAll() {
+        order(new RosterRequest.Unlock(Target.ALL, true), _ -> true);
+    }
+
     /** Adds a server, moves the old one's groups to it, and switches the old one off once it has left the map. */
     public void replace(SimServer old, Runnable finished) {
         String name = old.machine().name();
@@ -112,9 +118,9 @@ public final class Administrator {
         }
     }
 
-    /** The roster rightly refuses to drain every host. */
+    /** The roster rightly refuses to drain every host, or to unlock when nothing is locked. */
     private static boolean refusedForGood(Order order, Throwable error) {
-        return order.request instanceof RosterRequest.Drain
+        return (order.request instanceof RosterRequest.Drain || order.request instanceof RosterRequest.Unlock)
                 && error.getCause() instanceof HopmailException refusal
                 && refusal.problem() == Problem.CONFLICT;
     }

@@ -48,6 +48,7 @@ public final class Devices {
     /** Lets that cluster's servers overrule a host's clock. */
     public void serve(SimCluster served) {
         cluster = served;
+ stage.locks.watch(served);
         stage.ledger
                 .effectsOnce()
                 .deadlines()
@@ -99,7 +100,7 @@ public final class Devices {
                     stage.world.reach("breaker saw an id again");
                     return new Connector.Result(true, "done before");
                 }
-                if (newestIncarnation.merge(command.agent(), command.incarnation(), Math::max)
+                if (newestIncarnation.merge(command.era() + " " + command.agent(), command.incarnation(), Math::max)
                         > command.incarnation()) {
                     stage.world.reach("breaker fenced an incarnation");
                     return new Connector.Result(false, "fenced");
@@ -137,7 +138,8 @@ public final class Devices {
                 return answer;
             }
             String place = host.machine().name();
-            if (!inLostFuture(command)) {
+ stage.locks.handed(command, kind.shared);
+ if (!inLostFuture(command)) {
                 stage.ledger.effectsOnce().attempted(command, place, deadlineMicros(host.machine()));
             }
             if (lost()) {

@@ -116,6 +116,13 @@ public final class Disaster {
         nemesis.spareDisks(false);
         cluster.administrator().resume(map);
         load.operator.catchUp();
+        long era = map.era();
+        world.after(dice.anyScale(500 * World.MILLI, 8 * World.SECOND), () -> {
+            if (stage.era == era) {
+                stage.locks.unlocking(era);
+                cluster.administrator().unlockAll();
+            }
+        });
     }
 
     /** Gives the new map once every server has heard of its era, or null. */
@@ -153,6 +160,7 @@ public final class Disaster {
 
     private void rewind(Cut cut, long era) {
         stage.era = era;
+ stage.locks.restoring(cut.backup().manifest().cut());
         stage.eraChanges |= 1;
         cluster.observeEra(era);
         load.highestNumber.set(cut.highestNumber());

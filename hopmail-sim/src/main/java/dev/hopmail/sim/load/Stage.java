@@ -1,5 +1,6 @@
 package dev.hopmail.sim.load;
 
+import dev.hopmail.sim.check.LocksHold;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.sim.check.Ledger;
@@ -20,7 +21,8 @@ public final class Stage {
     final World world;
     final Dice dice;
     final Ledger ledger;
-    final Habits habits;
+    final LocksHold locks;
+ final Habits habits;
     final Extras extras;
     final List<String> hosts;
     private final Set<String> failing = new HashSet<>();
@@ -34,6 +36,7 @@ public final class Stage {
         this.world = world;
         this.dice = world.dice();
         this.ledger = ledger;
+ this.locks = new LocksHold(world);
         this.habits = habits;
         this.extras = extras;
         this.hosts = hosts;
