@@ -8,6 +8,6 @@
 
 **Fix.** Homes keep both too, and every parcel carries them. A depot gets all its agents by parcel, so it knows before it has one.
 
-**Test.** `RestoredCommandsTest.norInADepotThatTookNoPartInTheRestore` and `RestoreTest.evenInADepotThatTookNoPartInTheRestore`. The simulator cannot add a district, so they use a depot that was not restored.
+**Test.** `faults/restore/new-district-repeats-commands` and `RestoredCommandsTest`. [Locks](../locked-devices.md) have since replaced this fix.
 
 **Cost.** A byte for each piece of a parcel, or 17 after a restore. After `--accept-loss`, a depot that did not go back comes to withhold its own old work's commands too.

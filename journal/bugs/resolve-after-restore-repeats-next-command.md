@@ -12,6 +12,6 @@ So **a later step that follows by a timer, by mail or on an arrival is still sen
 A tester of this fix showed three more ways, in `faults/restore/old-outcome-repeats-next-command`. One is fixed: a command that was already unknown in the copy is now marked too, by when it was recorded.
 Two are open. A confirmation that waits in a paused agent's mailbox in the copy bears no time. And a step that follows a read is sent, since marking reads would never end for an agent that polls.
 
-**Test.** `RestoredCommandsTest.norDoesTheStepAfterACommandThatIsSaidToHaveActed`, `norTheStepAfterOneThatWasUnknownInTheCopy`, and `butTheStepAfterOneThatNeverActedIsNewWork`, which passed before too.
+**Test.** `faults/restore/resolve-after-restore-repeats-next-command` and `RestoredCommandsTest`. [Locks](../locked-devices.md) have since replaced this fix.
 
 **Cost.** An operator resolves each step of such a sequence.

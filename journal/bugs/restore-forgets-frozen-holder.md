@@ -9,6 +9,6 @@
 **Fix.** Each command that a restore doubts or withholds gets a holder that stands for any host from before it. Nobody answers for that one, so `--not-acted` needs `--host-is-off`.
 Asking the command's own host would spare the flag, but the copy cannot say which process had it, nor for a shared device which host.
 
-**Test.** `RestoredCommandsTest.aTimerThatFiresAgainSendsNothing` and `norIsOneThatWasInAParcel` now end with that refusal. The check failed first for a withheld command.
+**Test.** `faults/restore/restore-forgets-frozen-holder` and `UnfinishedCommandsTest`.
 
 **Cost.** To resolve such a command as not acted, the operator must first restart the hosts that reach its device, or know them to be off. Speed was not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** A host reports again 15 s into each session, which another fix brought, and at once when its depot's term has leapt as only a restore makes it. For a host that is off, the roster has only the backup's word. An answer from the moment before a report is kept for 10 s, like any other.
 
-**Test.** `RestoredCommandsTest.aDeviceThatWasRewiredSinceTheCopyIsFoundWhereItIsNow`.
+**Test.** `faults/restore/restore-keeps-old-devices`.
 
 **Cost.** One call for each host after a restore.

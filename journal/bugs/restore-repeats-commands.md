@@ -8,6 +8,6 @@
 
 **Fix.** After [the step](restore-of-copies-made-in-turn.md), a command ends as unknown, unsent, if its turn ran on mail sent or a timer due before the stamp. So does any in the first minute, for what those set off, unless its turn ran on new mail from outside (`RestoreRules`). Outcomes and arrivals carry no time, so they are covered only in that minute, which `--quiet` lengthens.
 
-**Test.** `RestoredCommandsTest.aTimerThatFiresAgainSendsNothing` and `oldMailSendsNothingHoweverLateItIsHandledButNewMailDoes`.
+**Test.** `faults/restore/restore-repeats-commands` and `RestoredCommandsTest`. [Locks](../locked-devices.md) have since replaced this fix.
 
 **Cost.** Each such command needs a `resolve`, also if it had never been sent.

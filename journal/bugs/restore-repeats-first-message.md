@@ -8,6 +8,6 @@
 
 **Fix.** The home's leader dates the creation. One from before the restore's stamp lands as of that time. The date is in the proposed record, so that all members encode the parcel alike. Earlier releases' creations have none, and count as old.
 
-**Test.** `RestoredCommandsTest.theFirstMessageOfAnAgentThatWasStillAtItsHomeSendsNothingButANewOnesDoes`, which failed first.
+**Test.** `faults/restore/restore-repeats-first-message` and `RestoredCommandsTest`. [Locks](../locked-devices.md) have since replaced this fix.
 
 **Cost.** One number in each creation. If a home's leader has a slow clock, a creation just after the step counts as old, and its command ends as unknown. Speed was not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** [The step](restore-of-copies-made-in-turn.md) counts every unfinished command as one that may have acted, and so does the landing of an agent that was in a parcel. It is tried again only where ids are stored.
 
-**Test.** `RestoredCommandsTest.aCommandThatWaitedInTheCopyIsNotSentToADeviceWithoutIds` and `norIsOneThatWasInAParcel`.
+**Test.** `faults/restore/restore-repeats-queued-command` and `UnfinishedCommandsTest`.
 
 **Cost.** Each such command needs a `resolve`.

@@ -8,6 +8,6 @@
 
 **Fix.** The search passes over unknown ones.
 
-**Test.** `RestoredCommandsTest.aCommandForAFailedHopIsRefusedThoughAWithheldOneIsBehindIt`.
+**Test.** None any more: a depot no longer withholds commands, since [locks](../locked-devices.md) replaced that.
 
 **Cost.** Each review looks at the unknown commands at a queue's end.
