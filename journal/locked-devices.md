@@ -20,7 +20,8 @@ of 5 s, with ranges.
 | 256 agents, commands a second | 20,600 (19,900 to 21,500) | 13,500 (13,300 to 13,600) |
 
 So a command waits for one more sync, about 1 ms here, beside the three commits that it already had. With many agents, commands share
-syncs. LATER
+syncs, but the rate still fell by a third, with all four processes short of cores. A profile of that run had 11% of its samples in the search of
+a device's last 16 lines, which is now one pass. The table is from before that change.
 A read costs nothing more, nor does plain mail. A shared connector's command does not wait for its line, since a restore locks it whatever
 the line says.
 

@@ -33,7 +33,10 @@ public final class LocksCommand extends OperatorCommand {
         }
         for (Lock lock : locks.locks()) {
             show(this, lock);
-            output.line("To unlock it: " + unlocking(lock));
+            output.line((lock.balanced()
+                            ? "If each lost command has had its repeat: "
+                            : "A repeat may still come. If you are sure that none will: ")
+                    + unlocking(lock));
             output.line("");
         }
         if (locks.total() > locks.locks().size()) {

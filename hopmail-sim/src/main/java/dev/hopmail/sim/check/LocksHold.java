@@ -52,11 +52,17 @@ public final class LocksHold extends Checker {
 
     /** A host has handed that command to its connector. */
     public void handed(Connector.Command command, boolean shared) {
-        Set<Sent> earlier = sent.computeIfAbsent(Target.oneDevice(command.host(), command.device()), _ -> new HashSet<>());
+        Set<Sent> earlier =
+                sent.computeIfAbsent(Target.oneDevice(command.host(), command.device()), _ -> new HashSet<>());
         if (command.era() != firstEra && !unlockedEras.contains(command.era())) {
             world.reach("a command was sent while others were locked");
-            boolean lost = earlier.stream().anyMatch(each -> each.era() < command.era() && (each.era() != firstEra || each.cut() > restoredCut));
-            require(!shared && !lost, () -> command.id() + " reached " + command.device() + " of " + command.host() + " before it was unlocked");
+            boolean lost = earlier.stream()
+                    .anyMatch(
+                            each -> each.era() < command.era() && (each.era() != firstEra || each.cut() > restoredCut));
+            require(
+                    !shared && !lost,
+                    () -> command.id() + " reached " + command.device() + " of " + command.host()
+                            + " before it was unlocked");
         }
         if (!shared) {
             earlier.add(new Sent(command.era(), released.getOrDefault(command.id(), 0L)));

@@ -48,7 +48,7 @@ public final class Devices {
     /** Lets that cluster's servers overrule a host's clock. */
     public void serve(SimCluster served) {
         cluster = served;
- stage.locks.watch(served);
+        stage.locks.watch(served);
         stage.ledger
                 .effectsOnce()
                 .deadlines()
@@ -138,8 +138,8 @@ public final class Devices {
                 return answer;
             }
             String place = host.machine().name();
- stage.locks.handed(command, kind.shared);
- if (!inLostFuture(command)) {
+            stage.locks.handed(command, kind.shared);
+            if (!inLostFuture(command)) {
                 stage.ledger.effectsOnce().attempted(command, place, deadlineMicros(host.machine()));
             }
             if (lost()) {

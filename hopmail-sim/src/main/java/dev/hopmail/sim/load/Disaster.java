@@ -160,7 +160,7 @@ public final class Disaster {
 
     private void rewind(Cut cut, long era) {
         stage.era = era;
- stage.locks.restoring(cut.backup().manifest().cut());
+        stage.locks.restoring(cut.backup().manifest().cut());
         stage.eraChanges |= 1;
         cluster.observeEra(era);
         load.highestNumber.set(cut.highestNumber());

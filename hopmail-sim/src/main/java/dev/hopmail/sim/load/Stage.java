@@ -1,10 +1,10 @@
 package dev.hopmail.sim.load;
 
-import dev.hopmail.sim.check.LocksHold;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.sim.check.Ledger;
 import dev.hopmail.sim.check.Letter;
+import dev.hopmail.sim.check.LocksHold;
 import dev.hopmail.sim.world.Dice;
 import dev.hopmail.sim.world.World;
 import java.util.HashSet;
@@ -22,7 +22,7 @@ public final class Stage {
     final Dice dice;
     final Ledger ledger;
     final LocksHold locks;
- final Habits habits;
+    final Habits habits;
     final Extras extras;
     final List<String> hosts;
     private final Set<String> failing = new HashSet<>();
@@ -36,7 +36,7 @@ public final class Stage {
         this.world = world;
         this.dice = world.dice();
         this.ledger = ledger;
- this.locks = new LocksHold(world);
+        this.locks = new LocksHold(world);
         this.habits = habits;
         this.extras = extras;
         this.hosts = hosts;

@@ -14,11 +14,16 @@ import dev.hopmail.api.Effect;
 import dev.hopmail.api.Outcome.Status;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.Turn;
+import dev.hopmail.client.Problem;
+import dev.hopmail.client.Receipt;
+import dev.hopmail.client.Sender;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.lock.CommandNote;
 import dev.hopmail.core.lock.Lock;
+import dev.hopmail.core.lock.Losses;
+import dev.hopmail.core.lock.Moment;
 import dev.hopmail.core.lock.Target;
 import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.roster.RosterAnswer;
@@ -468,6 +473,43 @@ class RestoredCommandsTest {
         grid.runSeconds(30);
         assertThat(grid.operated).hasSize(1);
         assertThat(grid.statuses()).containsExactly(Status.UNKNOWN);
+    }
+
+    @Test
+    void withoutARestoreAHostThatLiesLocksOnlyItself() {
+        CommandNote note = new CommandNote(0, GATEWAY, true, "breaker-7", CREW, "id", "trip");
+        for (Target claimed : List.of(BREAKER, Target.shared(GATEWAY))) {
+            Losses losses = new Losses(new Moment(7, 0), List.of(Lock.of(claimed, true, 1, List.of(note))));
+            grid.cluster
+                    .network()
+                    .forge((from, frame) -> from.name().equals("host-2")
+                                    && frame instanceof CallFrame.Call call
+                                    && call.request() instanceof SupervisorRequest.CheckLocks
+                            ? new CallFrame.Call(
+                                    call.id(),
+                                    new SupervisorRequest.CheckLocks(
+                                            losses, false, List.of(GATEWAY), List.of(), 0, false),
+                                    null)
+                            : frame);
+            grid.kill("host-2");
+            grid.restart("host-2");
+            grid.runSeconds(5);
+        }
+        tripAgain();
+        assertThat(locked()).containsExactly(Target.wholeHost("host-2"));
+        assertThat(grid.operated).hasSize(1);
+    }
+
+    @Test
+    void aSenderThatRanThroughARestoreIsFencedUntilItIsClosed() {
+        Sender sender = grid.client.sender("ops/old");
+        int nothing = grid.script(_ -> {});
+        Backup backup = new Backup(grid.cluster);
+        grid.await(sender.send(CREW, nothing));
+        restore(backup);
+        assertThat(grid.await(sender.send(CREW, nothing)).problem()).isEqualTo(Problem.FENCED);
+        grid.await(sender.close());
+        assertThat(grid.await(sender.send(CREW, nothing)).status()).isEqualTo(Receipt.Status.SAVED);
     }
 
     @Test
