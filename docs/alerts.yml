@@ -87,3 +87,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Full mailboxes are refusing mail. Nothing is lost, but their senders wait."
+
+      - alert: HopmailBackupOld
+        expr: hopmail_backup_age_seconds >= hopmail_backup_alert_age_seconds and hopmail_backup_alert_age_seconds > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The newest backup is {{ $value | humanizeDuration }} old. Check that hopmail backup still runs."

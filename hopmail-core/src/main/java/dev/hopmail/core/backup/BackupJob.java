@@ -171,6 +171,7 @@ public final class BackupJob {
     private final class Cut {
         private final ClusterMap map;
         private final long beganMicros = env.micros();
+        private final long beganNanos = env.nanos();
         private final List<Integer> others;
         private final Map<Integer, Long> through = new TreeMap<>();
         private final Map<Integer, Long> copiedBefore = new TreeMap<>();
@@ -221,7 +222,7 @@ public final class BackupJob {
                         if (spoilt.getAsBoolean()) {
                             copy(later);
                         } else {
-                            publish(manifest());
+                            publish(manifest(), beganNanos);
                         }
                     });
         }
@@ -241,21 +242,33 @@ public final class BackupJob {
         }
     }
 
-    private void publish(Manifest manifest) {
+    private void publish(Manifest manifest, long beganNanos) {
         archive().add(manifest);
         cutting = false;
         listener.taken(manifest);
         if (settings.keep() != null) {
             archive().prune(manifest, settings.keep());
         }
+        copies.values().forEach(settings.follow() ? GroupCopy::renew : GroupCopy::pause);
+        Request note = new BackupRequest.NoteCut(
+                manifest.era(),
+                manifest.cut(),
+                (env.nanos() - beganNanos) / 1_000,
+                Math.ceilDiv(settings.alertAfter().toMillis(), 1_000));
+        session.when(session.client.call(ClusterMap.ROSTER, note), _ -> goOn(manifest), _ -> {
+            listener.trouble("the roster has not heard of cut " + manifest.cut() + ", so it may call the backup old");
+            goOn(manifest);
+        });
+    }
+
+    private void goOn(Manifest taken) {
         Duration every = settings.every();
         if (every == null) {
             session.end();
             archive().close();
-            result.complete(manifest);
+            result.complete(taken);
             return;
         }
-        copies.values().forEach(settings.follow() ? GroupCopy::renew : GroupCopy::pause);
         session.after(Math.max(0, roundNanos + every.toNanos() - env.nanos()), () -> {
             if (!settings.follow()) {
                 copies.values().forEach(GroupCopy::resume);

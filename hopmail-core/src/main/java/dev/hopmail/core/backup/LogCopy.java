@@ -13,6 +13,7 @@ import java.util.function.Consumer;
  * one call under way at most. Members keep nothing for it, so it is <b>lost</b> if what it needs next has gone.
  */
 final class LogCopy {
+    private static final long UNKNOWN = -1;
     private static final long POLL_NANOS = 200_000_000;
     private static final long HURRIED_POLL_NANOS = 20_000_000;
     // Several heartbeats, by which a follower would have heard of a commit.
@@ -31,8 +32,10 @@ final class LogCopy {
     private LogPosition base = LogPosition.START;
     private LogPosition last = LogPosition.START;
     private long newestSnapshot;
-    /** It has caught up once it has this entry, which was committed when it began or resumed. */
-    private long backlogEnd = Long.MAX_VALUE;
+    /** How many entries it was behind after its last read. Only what a read gains on that is paced. */
+    private long lag = UNKNOWN;
+
+    private boolean caughtUp;
 
     private long wanted;
     private long advancedAt;
@@ -66,11 +69,13 @@ final class LogCopy {
     }
 
     private void describe() {
-        String member = source.server();
-        ask(member, new BackupRequest.DescribeLog(), this::describe, answer -> {
-            BackupAnswer.Extent extent = (BackupAnswer.Extent) answer;
-            if (extent.leading() && source.spare(member)) {
-                later(HURRIED_POLL_NANOS, this::describe);
+        int asked = run;
+        source.choose(extent -> {
+            if (run != asked) {
+                return;
+            }
+            if (extent == null) {
+                describe();
                 return;
             }
             base = extent.snapshot();
@@ -78,7 +83,7 @@ final class LogCopy {
             if (base.index() == 0) {
                 readLog();
             } else {
-                readSnapshot(member, 0);
+                readSnapshot(source.server(), 0);
             }
         });
     }
@@ -114,8 +119,13 @@ final class LogCopy {
         int bytes = log.append(read.entries());
         last = read.last();
         newestSnapshot = extent.snapshot().index();
-        backlogEnd = Math.min(backlogEnd, extent.commitIndex());
-        if (caughtUp()) {
+        int count = read.entries().size();
+        long lagBefore = lag;
+        lag = Math.max(0, extent.commitIndex() - last.index());
+        long gain = lagBefore == UNKNOWN ? count : Math.clamp(lagBefore - lag, 0, count);
+        // A busy log always has a few more entries than the last read could give.
+        if (lag <= count) {
+            caughtUp = true;
             pace.leave(this);
         }
         if (bytes > 0 || last.index() >= wanted) {
@@ -123,20 +133,20 @@ final class LogCopy {
             switchedAt = now;
         }
         if (last.index() < extent.commitIndex()) {
-            later(caughtUp() ? 0 : delayAfter(bytes), this::readLog);
+            later(caughtUp || gain == 0 ? 0 : delayAfter(bytes * gain / count), this::readLog);
             return;
         }
         if (now - switchedAt > LAG_NANOS) {
             switchedAt = now;
             source.fail(member);
         } else if (extent.leading()) {
-            var _ = source.spare(member);
+            source.spare(member);
         }
         polling = true;
         later(last.index() < wanted ? HURRIED_POLL_NANOS : POLL_NANOS, this::readLog);
     }
 
-    private long delayAfter(int bytes) {
+    private long delayAfter(long bytes) {
         return paced ? pace.nanosAfter(bytes, session.env.nanos()) : 0;
     }
 
@@ -176,7 +186,7 @@ final class LogCopy {
     }
 
     boolean caughtUp() {
-        return !lost && last.index() >= backlogEnd;
+        return !lost && caughtUp;
     }
 
     long lastIndex() {
@@ -215,7 +225,8 @@ final class LogCopy {
     }
 
     void resume() {
-        backlogEnd = Long.MAX_VALUE;
+        lag = UNKNOWN;
+        caughtUp = false;
         whenItsTurn(this::readLog);
     }
 

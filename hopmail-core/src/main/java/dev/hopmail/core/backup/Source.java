@@ -1,18 +1,25 @@
 package dev.hopmail.core.backup;
 
 import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.BackupAnswer;
 import dev.hopmail.core.call.BackupRequest;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The member that a group is read from: a follower if one will serve, and by choice not the leader's heir. */
 final class Source {
     private static final long LEAST_PATIENCE_NANOS = 2_000_000_000L;
     private static final long MOST_PATIENCE_NANOS = 64_000_000_000L;
     private static final long SHUNNED_NANOS = 30_000_000_000L;
+    private static final long STRAGGLER_NANOS = 500_000_000;
+    private static final Comparator<BackupAnswer.Extent> FITNESS = Comparator.comparing(
+                    (BackupAnswer.Extent extent) -> !extent.leading())
+            .thenComparingLong(extent -> extent.snapshot().index());
 
     private final Session session;
     private final int group;
@@ -30,6 +37,39 @@ final class Source {
 
     String server() {
         return server;
+    }
+
+    /**
+     * Turns to the follower with the newest snapshot, since that leaves the least log to copy, and will last longest. It
+     * gives that member's answer, or null if none has come in time.
+     */
+    void choose(Consumer<BackupAnswer.@Nullable Extent> chosen) {
+        List<String> all = members.get().reversed();
+        Map<String, BackupAnswer.Extent> heard = new HashMap<>();
+        boolean[] ended = {false};
+        Runnable decide = () -> {
+            if (!ended[0]) {
+                ended[0] = true;
+                server = all.stream()
+                        .filter(heard::containsKey)
+                        .max(Comparator.comparing(heard::get, FITNESS))
+                        .orElse(server);
+                chosen.accept(heard.get(server));
+            }
+        };
+        for (String member : all) {
+            session.when(
+                    session.client.callMember(member, group, new BackupRequest.DescribeLog()),
+                    answer -> {
+                        heard.put(member, (BackupAnswer.Extent) answer);
+                        session.after(heard.size() == all.size() ? 0 : STRAGGLER_NANOS, decide);
+                    },
+                    _ -> session.after(STRAGGLER_NANOS, () -> {
+                        if (heard.isEmpty()) {
+                            decide.run();
+                        }
+                    }));
+        }
     }
 
     /** Runs one of the callbacks, once. Patience grows while nobody answers in time, since the line may be slow. */
@@ -67,15 +107,14 @@ final class Source {
         }
     }
 
-    /** Turns from a member that leads to one that has not failed lately, and says whether there is one. */
-    boolean spare(String leader) {
+    /** Turns from a member that leads to one that has not failed lately, if there is one. */
+    void spare(String leader) {
         long now = session.env.nanos();
         for (String other : members.get().reversed()) {
             if (!other.equals(leader) && now - failedAt.getOrDefault(other, now - SHUNNED_NANOS) >= SHUNNED_NANOS) {
                 server = other;
-                return true;
+                return;
             }
         }
-        return false;
     }
 }

@@ -15,6 +15,15 @@ public sealed interface BackupRequest extends Request {
     @Tag(100)
     record RaiseCut(long atLeast) implements BackupRequest {}
 
+    /**
+     * Of the roster's leader: that cut is durable.
+     *
+     * @param ageMicros since it began
+     * @param alertAfterSeconds the age at which the newest cut is too old, or 0 for never
+     */
+    @Tag(104)
+    record NoteCut(long era, long cut, long ageMicros, long alertAfterSeconds) implements BackupRequest {}
+
     /** Of any member. Answered with {@link BackupAnswer.Extent}. */
     @Tag(101)
     record DescribeLog() implements BackupRequest {}

@@ -64,11 +64,19 @@ public sealed interface ServerAnswer extends Answer {
     }
 
     /**
-     * What needs an operator after a restore.
+     * What the roster knows of backups, and of what needs an operator after a restore.
      *
      * @param unreportedHosts those that have yet to say what they sent after the backup
+     * @param backup null if none was ever taken
      */
-    record RosterStatus(int locks, int unreportedHosts, List<DepotStatus.Alert> alerts) {}
+    record RosterStatus(
+            int locks,
+            int unreportedHosts,
+            List<DepotStatus.Alert> alerts,
+            @Nullable BackupAge backup) {}
+
+    /** That of the newest cut of any backup. {@code alertAfterSeconds} is 0 for never. */
+    record BackupAge(long seconds, long alertAfterSeconds) {}
 
     @Tag(6)
     record Agents(List<AgentInfo> agents, List<String> departed) implements ServerAnswer {}

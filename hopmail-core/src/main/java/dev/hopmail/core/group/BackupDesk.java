@@ -34,7 +34,9 @@ final class BackupDesk {
     }
 
     boolean canAnswer(BackupRequest request) {
-        return context.leading() || !(request instanceof BackupRequest.RaiseCut);
+        return request instanceof BackupRequest.RaiseCut
+                ? context.leading()
+                : !(request instanceof BackupRequest.NoteCut);
     }
 
     void answer(Link link, long id, BackupRequest request) {
@@ -45,6 +47,7 @@ final class BackupDesk {
                 context.afterCommit(() -> reply.accept(new BackupAnswer.Raised(state.cut(), log.appliedIndex())));
             }
             case BackupRequest.Freeze _ -> reply.accept(freeze.hold(link));
+            case BackupRequest.NoteCut _ -> throw new IllegalArgumentException("that is for the roster's service");
             case BackupRequest.DescribeLog _ -> reply.accept(extent());
             case BackupRequest.ReadSnapshot(long index, long position) -> {
                 if (isNew(link, id)) {

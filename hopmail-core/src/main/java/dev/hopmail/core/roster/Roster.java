@@ -5,6 +5,7 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.BackupRequest;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
@@ -23,6 +24,7 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -252,6 +254,9 @@ public final class Roster implements Service<RosterRecord> {
     private Supplier<Answer> decide(Decision decision, Request request) {
         switch (request) {
             case RosterRequest.Revoke revoke -> new AccessChanges(decision).revoke(revoke.entry());
+            case BackupRequest.NoteCut cut ->
+                Optional.ofNullable(NewestBackup.note(state, cut, context.env().micros()))
+                        .ifPresent(decision.records::add);
             case RosterRequest.PutPiece piece -> new BundleChanges(decision).put(piece, context.headroom());
             case SupervisorRequest.Stopping stopping -> {
                 new HostChanges(decision, watchers.up()).stopping(decision.caller, stopping.stopping());
@@ -452,7 +457,7 @@ public final class Roster implements Service<RosterRecord> {
         }
         ServerAnswer.RosterStatus status = LockDesk.status(state);
         weak.addAlerts(state.map(), status.alerts());
-        return status;
+        return NewestBackup.addTo(status, state, context.env().micros());
     }
 
     @Override

@@ -101,6 +101,10 @@ public sealed interface RosterRecord {
     @Tag(13)
     record Ordered(long count, long token, String problem, String detail) implements RosterRecord {}
 
+    /** The newest cut of any backup, which began at that time by the roster's clock. */
+    @Tag(50)
+    record BackedUp(long era, long cut, long micros, long alertAfterSeconds) implements RosterRecord {}
+
     /** Data from before there were eras takes its first. */
     @Tag(30)
     record EraTaken(long era) implements RosterRecord {}

@@ -30,6 +30,7 @@ final class RosterState {
     final AuditTrail audit = new AuditTrail();
     final Orders orders = new Orders();
     final DeviceLocks locks = new DeviceLocks();
+    RosterRecord.@Nullable BackedUp newestBackup;
     private @Nullable ClusterMap map;
     private List<String> builtInTypes = List.of();
     private long previousBundle;
@@ -93,6 +94,7 @@ final class RosterState {
             case RosterRecord.Activated activated -> activate(activated.version());
             case RosterRecord.Audited audited -> audit.add(audited.entry(), false);
             case RosterRecord.HostAudited audited -> audit.add(audited.entry(), true);
+            case RosterRecord.BackedUp newest -> newestBackup = newest;
             case RosterRecord.Ordered decided -> orders.add(decided);
             case RosterRecord.Resumed resumed -> {
                 // Any of them may have been used since the copy.
@@ -182,6 +184,9 @@ final class RosterState {
         register.asRecords().forEach(records::add);
         audit.asRecords().forEach(records::add);
         records.addAll(orders.asRecords());
+        if (newestBackup != null) {
+            records.add(newestBackup);
+        }
         locks.asRecords().map(RosterRecord.Locking::new).forEach(records::add);
         if (restoreStamp > 0) {
             records.add(new RosterRecord.Resumed(restoreStamp));

@@ -188,6 +188,14 @@ final class MemberMetrics {
                 "Hosts that have not said what they sent after the restored backup",
                 rosters,
                 ServerAnswer.RosterStatus::unreportedHosts);
+        Map<Labels, ServerAnswer.BackupAge> backups = new LinkedHashMap<>();
+        rosters.forEach((labels, roster) -> {
+            if (roster.backup() != null) {
+                backups.put(labels, roster.backup());
+            }
+        });
+        gauge("backup_age_seconds", "The age of the newest cut of any backup", backups, age -> (double) age.seconds());
+        gauge("backup_alert_age_seconds", "The age at which it is too old, or 0", backups, age -> (double) age.alertAfterSeconds());
     }
 
     private void addHistograms() {

@@ -1,5 +1,9 @@
 package dev.hopmail.sim.scenario;
 
+import dev.hopmail.core.log.LogPosition;
+import dev.hopmail.core.log.LogFrame;
+import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.call.ServerAnswer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -142,6 +146,22 @@ final class BackupTest {
     }
 
     @Test
+    void anEntryThatHasNotCommittedIsNotRead() {
+        int depot = rig.depotOf("host-1");
+        SimServer leader = rig.leaderOf(depot);
+        rig.drop(frame -> frame instanceof LogFrame);
+        var _ = rig.client.call(depot, new BackupRequest.RaiseCut(1));
+        rig.runSeconds(0.1);
+
+        BackupAnswer.Entries read = (BackupAnswer.Entries) rig.await(
+                rig.client.callMember(leader.machine().name(), depot, new BackupRequest.ReadLog(LogPosition.START)));
+
+        assertThat(read.last().index())
+                .isEqualTo(read.extent().commitIndex())
+                .isLessThan(leader.members().get(depot).member().logStatus().lastIndex());
+    }
+
+    @Test
     void numbersOutlastSnapshotsAndRestarts() {
         long first = backUp().cut();
         rig.cluster
@@ -208,6 +228,30 @@ final class BackupTest {
         try (Backup latest = Backup.open(store)) {
             assertThat(Backup.checkAll(store, latest.manifest())).isEqualTo(3);
         }
+    }
+
+    @Test
+    void theRosterAlertsOnceCutsHaveStopped() {
+        assertThat(rosterStatus().backup()).isNull();
+        var _ = start(following(2));
+        rig.runSeconds(8);
+        assertThat(rosterStatus().alerts()).isEmpty();
+
+        rig.cluster.clientMachines().getLast().kill();
+        rig.onDisksOf(ClusterMap.ROSTER, disk -> disk.snapshotEvery(1));
+        rig.runSeconds(1);
+        rig.cluster.servers().forEach(server -> server.machine().kill());
+        rig.cluster.servers().forEach(server -> rig.cluster.restart(server.machine()));
+        rig.runSeconds(6);
+        assertThat(rosterStatus().backup().seconds()).isBetween(7L, 9L);
+        assertThat(rosterStatus().alerts()).extracting(DepotStatus.Alert::kind).containsExactly("backup-old");
+
+        var _ = backUp();
+        assertThat(rosterStatus().alerts()).isEmpty();
+    }
+
+    private ServerAnswer.RosterStatus rosterStatus() {
+        return rig.leaderOf(ClusterMap.ROSTER).members().get(ClusterMap.ROSTER).service().rosterStatus();
     }
 
     @Test
