@@ -1,5 +1,7 @@
 package dev.hopmail.core.group;
 
+import dev.hopmail.core.node.FrameBytes;
+import dev.hopmail.core.codec.Codec;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.BackupRequest;
@@ -223,7 +225,7 @@ public final class Member<R> implements Node, GroupContext<R> {
                 }
             }
             case GroupFrame.Reached reached -> positions.hear(reached);
-            case GroupFrame.Marked marked -> fromMember(peer, link, cut.take(link, marked));
+            case GroupFrame.Marked marked -> fromMember(peer, link, asRead(cut.take(link, marked)));
             case GroupFrame.MarkSeen seen -> cut.take(link, seen);
             case GroupFrame.AskTime ask -> link.send(steadyClock.answer(ask));
             case GroupFrame.Time time -> {
@@ -256,6 +258,13 @@ public final class Member<R> implements Node, GroupContext<R> {
             }
             default -> service.receive(link, frame);
         }
+    }
+
+    /** As its link would have given it, since a service takes some frames only as bytes. */
+    private Frame asRead(Frame frame) {
+        byte[] bytes = Codec.of(Frame.class).encode(frame);
+        FrameBytes undecoded = new FrameBytes().at(bytes, 0, bytes.length);
+        return service.readsInPlace(undecoded.tag()) ? undecoded : frame;
     }
 
     private void answer(Link link, CallFrame.Call call) {

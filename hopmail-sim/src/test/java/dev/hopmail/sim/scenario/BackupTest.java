@@ -2,6 +2,12 @@ package dev.hopmail.sim.scenario;
 
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.LogFrame;
+import dev.hopmail.sim.world.World;
+import dev.hopmail.core.group.Member;
+import dev.hopmail.core.depot.state.AgentImages;
+import dev.hopmail.core.depot.Depot;
+import java.util.TreeMap;
+import java.util.Map;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -121,6 +127,85 @@ final class BackupTest {
         rig.send("a", "ping");
         rig.awaitDiary("b", 3);
         assertThat(marked).hasValue(0);
+    }
+
+    @Test
+    void mailThatCarriesANumberNeedsNoRepeat() {
+        rig.create("a", "host-1");
+        rig.create("b", "host-3");
+        rig.on("ping", (turn, _) -> turn.send("b", "pong"));
+        rig.send("a", "ping");
+        rig.awaitDiary("b", 1);
+        var _ = backUp();
+
+        rig.send("a", "ping");
+        rig.runSeconds(0.05);
+
+        assertThat(rig.diary("b")).hasSize(2);
+    }
+
+    @Test
+    void theNumberOutlastsTheLossOfItsFirstFrame() {
+        Runnable mend = raiseOnlyTheSender();
+        AtomicInteger marked = new AtomicInteger();
+        Runnable losses = rig.drop(frame -> frame instanceof GroupFrame.Marked && marked.getAndIncrement() < 2);
+        rig.send("a", "ping");
+        rig.awaitDiary("b", 2);
+        losses.run();
+        mend.run();
+
+        assertThat(turnsInTheCut()).containsEntry("a", 2L).containsEntry("b", 2L);
+    }
+
+    @Test
+    void aNumberThatRisesEndsTheOpenEntry() {
+        Runnable mend = raiseOnlyTheSender();
+        // So much waits to commit that no further entry is proposed, and one stays open.
+        int depot = rig.depotOf("host-3");
+        rig.onDisksOf(depot, disk -> disk.syncDelay(400 * World.MILLI, 400 * World.MILLI));
+        Member<?> leader = rig.leaderOf(depot).members().get(depot).member();
+        for (int entries = 0; entries < 130; entries++) {
+            rig.leaderOf(depot).members().get(depot).thread().execute(() -> leader.afterCommit(() -> {}));
+            rig.runSeconds(0.002);
+        }
+        rig.send("a", "ping");
+        rig.awaitDiary("b", 2);
+        rig.onDisksOf(depot, disk -> disk.syncDelay(World.MILLI, World.MILLI));
+        mend.run();
+
+        assertThat(turnsInTheCut()).containsEntry("a", 2L).containsEntry("b", 2L);
+        assertThat(verify().messages()).isZero();
+    }
+
+    /** Starts a cut after one ping from a to b, which reaches only a's depot until the returned action finishes it. */
+    private Runnable raiseOnlyTheSender() {
+        rig.create("a", "host-1");
+        rig.create("b", "host-3");
+        rig.on("ping", (turn, _) -> turn.send("b", "pong"));
+        rig.send("a", "ping");
+        rig.awaitDiary("b", 1);
+        Runnable mend = rig.drop(frame -> frame instanceof CallFrame.Call call
+                && call.request().equals(new BackupRequest.RaiseCut(1)));
+        CompletableFuture<Manifest> backup = start(ONCE);
+        rig.runSeconds(1);
+        rig.await(rig.client.call(rig.depotOf("host-1"), new BackupRequest.RaiseCut(2)));
+        return () -> {
+            mend.run();
+            assertThat(rig.await(backup).cut()).isZero();
+        };
+    }
+
+    /** An agent's arrival is its first. */
+    private Map<String, Long> turnsInTheCut() {
+        Map<String, Long> turns = new TreeMap<>();
+        try (Backup backup = Backup.open(store)) {
+            var _ = Verifier.verify(backup, (_, state) -> {
+                if (state.service() instanceof Depot depot) {
+                    AgentImages.of(depot.state()).forEach(agent -> turns.put(agent.name(), agent.turns()));
+                }
+            });
+        }
+        return turns;
     }
 
     @Test
