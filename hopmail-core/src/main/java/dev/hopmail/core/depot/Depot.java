@@ -21,7 +21,6 @@ import dev.hopmail.core.group.EntryHeader;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.RecordLayout;
 import dev.hopmail.core.group.Service;
-import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.FrameBytes;
 import dev.hopmail.core.node.Identity;
@@ -35,7 +34,6 @@ import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -102,11 +100,6 @@ public final class Depot implements Service<DepotRecord> {
     @Override
     public void restore(byte[] chunk) {
         Chunks.unpack(DepotItem.class, chunk, machine.rules.state::restore);
-    }
-
-    @Override
-    public DepotRecord recordOf(Map<Integer, LogPosition> heard) {
-        return new DepotRecord.Heard(heard);
     }
 
     @Override

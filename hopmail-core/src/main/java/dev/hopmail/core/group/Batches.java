@@ -3,14 +3,12 @@ package dev.hopmail.core.group;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Slice;
-import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.ReplicatedLog;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.store.Footprint;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Gathers a leader's records into log entries, and applies committed entries on every member.
@@ -29,7 +27,6 @@ final class Batches<R> implements OpenEntry {
     private final Service<R> service;
     private final RecordLayout<R> layout;
     private final BatchPace pace;
-    private final Positions positions;
     private final GroupState state;
     private final CutNumber cut;
     private final ArrayDeque<Batch> full = new ArrayDeque<>();
@@ -46,10 +43,9 @@ final class Batches<R> implements OpenEntry {
     private long proposedEntries;
     private long proposedBytes;
 
-    Batches(GroupContext<R> context, Service<R> service, Positions positions, GroupState state, CutNumber cut) {
+    Batches(GroupContext<R> context, Service<R> service, GroupState state, CutNumber cut) {
         this.state = state;
         this.cut = cut;
-        this.positions = positions;
         this.context = context;
         this.service = service;
         this.layout = service.layout();
@@ -63,7 +59,6 @@ final class Batches<R> implements OpenEntry {
 
     OpenEntry addInPlace(boolean awaited) {
         if (open.size() >= FULL_BYTES) {
-            addPositions();
             close(Slice.of(open.toBytes()));
         }
         begin();
@@ -92,22 +87,12 @@ final class Batches<R> implements OpenEntry {
     private void begin() {
         if (open.size() > 0 && openCut != cut.get()) {
             // What follows may rest on the frame that raised the number.
-            addPositions();
             close(Slice.of(open.toBytes()));
         }
         if (open.size() == 0) {
             micros = context.env().micros();
             openCut = cut.get();
             new EntryHeader(Codec.FORMAT, micros, openCut, context.steady()).write(open);
-        }
-    }
-
-    /** Only into an entry that is cut anyway, so that hearing from another group costs no commit. */
-    private void addPositions() {
-        Map<Integer, LogPosition> heard = context.leading() ? positions.takeUnlogged() : null;
-        R record = heard == null ? null : service.recordOf(heard);
-        if (record != null) {
-            layout.write(open, record, micros);
         }
     }
 
@@ -133,7 +118,6 @@ final class Batches<R> implements OpenEntry {
             long wait = pace.untilCut(now, uncommitted.size(), context.gatherNanos());
             if (wait <= 0) {
                 pace.cut(now, records);
-                addPositions();
                 // The log takes its copy below, before anything else is added.
                 close(new Slice(open.array(), 0, open.size()));
             } else if (!wakeScheduled) {

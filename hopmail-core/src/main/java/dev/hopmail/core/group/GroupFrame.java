@@ -8,11 +8,9 @@ import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.log.Landmark;
-import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.Testimony;
 import dev.hopmail.core.node.Frame;
 import java.util.List;
-import java.util.Map;
 
 /** How members keep track of leaders. */
 public sealed interface GroupFrame extends Frame {
@@ -65,15 +63,6 @@ public sealed interface GroupFrame extends Frame {
     /** From a leader to the member that it is about to hand over to: a piece of {@link Service#briefing}. */
     @Tag(49)
     record Briefing(byte[] piece) implements GroupFrame {}
-
-    /** Ahead of frames to another group: by group, committed entries on which they may rest. */
-    @Tag(62)
-    record Reached(Map<Integer, LogPosition> positions) implements GroupFrame, Control {
-        @Override
-        public boolean patient() {
-            return true;
-        }
-    }
 
     /** A frame to another group, with its sender's {@linkplain CutNumber cut number}. It travels as that frame would. */
     @Tag(63)

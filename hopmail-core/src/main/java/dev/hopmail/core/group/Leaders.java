@@ -54,7 +54,6 @@ final class Leaders {
     private final Service<?> service;
     private final Seen seen;
     private final Peers peers;
-    private final Positions positions;
     private final CutNumber cut;
     private final Int2ObjectHashMap<Leader> leaders = new Int2ObjectHashMap<>(8, 0.5f, false);
     private List<String> ownHostsDown = List.of();
@@ -62,9 +61,8 @@ final class Leaders {
     private long ledSince;
     private long tickedAt;
 
-    Leaders(GroupContext<?> context, Service<?> service, Seen seen, Peers peers, Positions positions, CutNumber cut) {
+    Leaders(GroupContext<?> context, Service<?> service, Seen seen, Peers peers, CutNumber cut) {
         this.cut = cut;
-        this.positions = positions;
         this.context = context;
         this.service = service;
         this.seen = seen;
@@ -124,7 +122,6 @@ final class Leaders {
     private void transmit(Peers.Peer peer, Frame frame, long waitNanos) {
         Link link = peers.linkTo(peer);
         if (link != null) {
-            positions.tell(peer.group, link, frame.basis());
             peers.send(peer, cut.mark(link, frame), waitNanos);
         }
     }

@@ -1,7 +1,5 @@
 package dev.hopmail.core.group;
 
-import dev.hopmail.core.node.FrameBytes;
-import dev.hopmail.core.codec.Codec;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.BackupRequest;
@@ -13,6 +11,7 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.log.Landmark;
@@ -25,6 +24,7 @@ import dev.hopmail.core.log.StateMachine;
 import dev.hopmail.core.log.Testimony;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.FrameBytes;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Link;
@@ -50,7 +50,6 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final Observer observer;
     private final Tuning tuning;
     private final Peers peers;
-    private final Positions positions;
     private final Leaders leaders;
     private final StandbyLinks standbyLinks;
     private final SteadyClock steadyClock;
@@ -95,14 +94,13 @@ public final class Member<R> implements Node, GroupContext<R> {
         this.tuning = tuning;
         this.events = new EventLog(env, server);
         this.peers = new Peers(env, server, this::addressOf);
-        this.positions = new Positions(this, this::appliedIndex);
         this.service = services.apply(this);
         this.state = new GroupState(service);
         this.cut = new CutNumber(state);
-        this.leaders = new Leaders(this, service, seen, peers, positions, cut);
+        this.leaders = new Leaders(this, service, seen, peers, cut);
         this.steadyClock = new SteadyClock(env, topology.depots().contains(group));
         this.standbyLinks = new StandbyLinks(leaders);
-        this.batches = new Batches<>(this, service, positions, state, cut);
+        this.batches = new Batches<>(this, service, state, cut);
         this.headroom = new Headroom(this, memory, () -> service.footprint() + batches.pendingFootprint());
         this.log = logs.create(env, new Fellows(), new Machine());
         this.freeze = new Freeze(env, log, this::closed);
@@ -224,7 +222,6 @@ public final class Member<R> implements Node, GroupContext<R> {
                     service.briefed(briefing.piece());
                 }
             }
-            case GroupFrame.Reached reached -> positions.hear(reached);
             case GroupFrame.Marked marked -> fromMember(peer, link, asRead(cut.take(link, marked)));
             case GroupFrame.MarkSeen seen -> cut.take(link, seen);
             case GroupFrame.AskTime ask -> link.send(steadyClock.answer(ask));
@@ -562,7 +559,6 @@ public final class Member<R> implements Node, GroupContext<R> {
         tenure.officeChanged(serves, label());
         batches.abandon();
         if (serves) {
-            positions.lead();
             leaders.lead();
             crossCheck.lead();
             leaders.tick(List.of(), usualGrant());

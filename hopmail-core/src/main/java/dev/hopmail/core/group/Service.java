@@ -5,14 +5,12 @@ import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.flow.Grant;
-import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,11 +49,6 @@ public interface Service<R> {
 
     /** Stops leading. Anything kept only for leading must be dropped. */
     void follow();
-
-    /** A record that adds those positions of other groups to its state. Null if it exchanges nothing with them. */
-    default @Nullable R recordOf(Map<Integer, LogPosition> heard) {
-        return null;
-    }
 
     /** A client's call, with its role already checked. Only while leading. Answer with {@code CallFrame.Return}. */
     void call(Link link, long id, Identity caller, Request request);

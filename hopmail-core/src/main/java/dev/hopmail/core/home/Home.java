@@ -134,11 +134,6 @@ public final class Home implements Service<HomeRecord> {
     }
 
     @Override
-    public HomeRecord recordOf(Map<Integer, LogPosition> positions) {
-        return new HomeRecord.Heard(positions);
-    }
-
-    @Override
     public void lead() {
         leader = new HomeLeader(context, names, denied, outbound, () -> floor, mapCheck);
     }

@@ -32,7 +32,7 @@ public sealed interface HomeRecord {
     @Tag(6)
     record RaiseFloor(long floor) implements HomeRecord {}
 
-    /** The rest of its entry, and later ones, may rest on these entries of depots. */
+    /** Only in format 4: entries of other groups on which this log rests. A restore compares copied folders by it. */
     @Tag(31)
     record Heard(Map<Integer, LogPosition> positions) implements HomeRecord {}
 

@@ -26,14 +26,6 @@ public interface Frame {
         BULK
     }
 
-    /** Whose logs the receiver's may come to rest on, through a frame between groups. */
-    enum Basis {
-        NONE,
-        SENDER,
-        /** Also those that its sender has heard from, since it only passes the frame on. */
-        RELAYED
-    }
-
     /** Whether it may wait a moment to share a later frame's packet, since no message's delivery waits for it. */
     default boolean patient() {
         return false;
@@ -46,10 +38,6 @@ public interface Frame {
     /** Whether a server may send it twice. A client trusts a refusal by counting its own copies and their refusals. */
     default boolean mayBeCopied() {
         return true;
-    }
-
-    default Basis basis() {
-        return Basis.SENDER;
     }
 
     /** Frames with one key keep their order, whatever their sizes. Two things that share a key lose only time. */

@@ -61,11 +61,5 @@ public sealed interface ParcelFrame extends Frame {
     @Tag(51)
     record Have(long number, int pieces) implements ParcelFrame, Control {
         public static final int ALL = -1;
-
-        /** Both ends keep the parcel's number, which says as much. */
-        @Override
-        public Basis basis() {
-            return Basis.NONE;
-        }
     }
 }

@@ -56,11 +56,6 @@ public record Envelope(String to, long seek, Via via, int legs, int forwards, bo
     }
 
     @Override
-    public Basis basis() {
-        return legs > 1 ? Basis.RELAYED : Basis.SENDER;
-    }
-
-    @Override
     public long orderKey() {
         return to.hashCode();
     }

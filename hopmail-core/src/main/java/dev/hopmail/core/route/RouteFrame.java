@@ -42,11 +42,6 @@ public sealed interface RouteFrame extends Frame
         }
 
         @Override
-        public Basis basis() {
-            return Basis.NONE;
-        }
-
-        @Override
         public boolean mayBeCopied() {
             return !(answer.answer() instanceof ServerAnswer.Refused);
         }

@@ -195,7 +195,8 @@ final class MemberMetrics {
             }
         });
         gauge("backup_age_seconds", "The age of the newest cut of any backup", backups, age -> (double) age.seconds());
-        gauge("backup_alert_age_seconds", "The age at which it is too old, or 0", backups, age -> (double) age.alertAfterSeconds());
+        gauge("backup_alert_age_seconds", "The age at which it is too old, or 0", backups, age ->
+                (double) age.alertAfterSeconds());
     }
 
     private void addHistograms() {

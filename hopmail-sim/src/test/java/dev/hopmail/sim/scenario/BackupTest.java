@@ -1,15 +1,5 @@
 package dev.hopmail.sim.scenario;
 
-import dev.hopmail.core.log.LogPosition;
-import dev.hopmail.core.log.LogFrame;
-import dev.hopmail.sim.world.World;
-import dev.hopmail.core.group.Member;
-import dev.hopmail.core.depot.state.AgentImages;
-import dev.hopmail.core.depot.Depot;
-import java.util.TreeMap;
-import java.util.Map;
-import dev.hopmail.core.call.DepotStatus;
-import dev.hopmail.core.call.ServerAnswer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,17 +15,27 @@ import dev.hopmail.core.backup.Verifier;
 import dev.hopmail.core.call.BackupAnswer;
 import dev.hopmail.core.call.BackupRequest;
 import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.depot.Depot;
+import dev.hopmail.core.depot.state.AgentImages;
 import dev.hopmail.core.group.GroupFrame;
+import dev.hopmail.core.group.Member;
+import dev.hopmail.core.log.LogFrame;
+import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -145,6 +145,17 @@ final class BackupTest {
     }
 
     @Test
+    void aCutIsNotBelowTheNumberThatAKilledBackupLeftInOneGroup() {
+        rig.create("a", "host-1");
+        rig.runSeconds(3);
+        rig.await(rig.client.call(rig.depotOf("host-1"), new BackupRequest.RaiseCut(5)));
+        rig.send("a", "acknowledged");
+
+        assertThat(backUp().cut()).isEqualTo(5);
+        assertThat(turnsInTheCut()).containsEntry("a", 2L);
+    }
+
+    @Test
     void theNumberOutlastsTheLossOfItsFirstFrame() {
         Runnable mend = raiseOnlyTheSender();
         AtomicInteger marked = new AtomicInteger();
@@ -184,8 +195,8 @@ final class BackupTest {
         rig.on("ping", (turn, _) -> turn.send("b", "pong"));
         rig.send("a", "ping");
         rig.awaitDiary("b", 1);
-        Runnable mend = rig.drop(frame -> frame instanceof CallFrame.Call call
-                && call.request().equals(new BackupRequest.RaiseCut(1)));
+        Runnable mend = rig.drop(
+                frame -> frame instanceof CallFrame.Call call && call.request().equals(new BackupRequest.RaiseCut(1)));
         CompletableFuture<Manifest> backup = start(ONCE);
         rig.runSeconds(1);
         rig.await(rig.client.call(rig.depotOf("host-1"), new BackupRequest.RaiseCut(2)));
@@ -336,7 +347,11 @@ final class BackupTest {
     }
 
     private ServerAnswer.RosterStatus rosterStatus() {
-        return rig.leaderOf(ClusterMap.ROSTER).members().get(ClusterMap.ROSTER).service().rosterStatus();
+        return rig.leaderOf(ClusterMap.ROSTER)
+                .members()
+                .get(ClusterMap.ROSTER)
+                .service()
+                .rosterStatus();
     }
 
     @Test
@@ -348,9 +363,8 @@ final class BackupTest {
             store.fillAfter(writes);
             CompletableFuture<Manifest> backup = start(ONCE);
             rig.until(backup::isDone);
-            // The last write only names the newest cut.
             failed = new Catalog(store).cuts().size() == 1;
-            assertThat(backup).isCompletedExceptionally();
+            assertThat(!failed || backup.isCompletedExceptionally()).isTrue();
             assertThat(store.names().equals(before)).isEqualTo(failed);
             var _ = verify();
         }

@@ -143,7 +143,7 @@ public sealed interface DepotRecord {
     @Tag(41)
     record Forget(long attachment, String sender, long mark) implements DepotRecord {}
 
-    /** The rest of its entry, and later ones, may rest on these entries of other groups. */
+    /** Only in format 4: entries of other groups on which this log rests. A restore compares copied folders by it. */
     @Tag(31)
     record Heard(Map<Integer, LogPosition> positions) implements DepotRecord {}
 
