@@ -1,0 +1,43 @@
+# Backing up a running cluster
+
+## The problem
+
+A backup needed every server stopped, so a utility would take images of running disks instead. Those are of different moments, and
+restoring them lost mail in silence. The goal was one consistent cut at full load, with no message waiting over 1 s and p99 at most half as high again.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Pause all groups while each notes its position | One slow or leaderless group would hold up all mail |
+| Find an even point afterwards, from the positions that 0.4.0 logged | It costs a frame for each entry and peer, for ever. `Have` carried no position, and the model then loses an agent |
+| Chandy and Lamport's marker, as a number on entries and frames | Chosen. Senders keep mail and parcels until they are saved, so no channel has to be recorded. It costs a byte or two in each entry |
+
+`models/cut.cpp` is safe in all 2,268,119 states, and each of six weakened rules fails.
+
+## Smaller decisions
+
+- **The number rides in the frame**, until its link's other end has acknowledged it. A separate frame ahead would rest on links' order, which no other promise does.
+- **The roster has no number.** Its part of a cut ends at an entry that commits after all others have ended theirs. With a number, one backup could end it too early for another.
+- **Logs are appended to, and a manifest names a prefix.** Files that are written once would be one for each group and second under `--follow`.
+- **`latest` names the newest manifest.** Otherwise losing that would silently verify an older cut.
+- **Single backups and earlier eras are never pruned.** A `--follow` that was pointed at a year of nightly cuts, or that went on after a restore, would delete them in ten seconds.
+- **Members hold nothing for a backup.** A copy that falls behind starts again, and after two such losses it drops its pace.
+
+## What went wrong
+
+Each figure is one run of `chains.toml` at 270,000 messages a second, as [the manual](../docs/backup.md#how-long-it-takes) describes. Compare only within a row.
+
+| Version | None: p99, worst | One backup | `--follow` |
+|---|---|---|---|
+| First | 13.9, 24 ms | 24.9, **1,063** | 32.2, **4,092** |
+| With marked mail delivered | 13.9, 27 | **45.8**, 93, and unfinished after 20 s | 18.5, 36 |
+| With the newest snapshot and a pace above the log's rate. A busier machine, and the backup in memory | 24.1, 52 | 28.3, 49 | 22.3, 40 |
+
+A depot's leader takes envelopes only as bytes, and dropped one that came decoded inside a marked frame. Its sender repeated it a second later, so 400 simulated
+seeds saw nothing wrong. Only the bench did. `BackupTest.mailThatCarriesANumberNeedsNoRepeat` now covers it.
+
+The first pace was 100 MB a second in all, which is just the rate at which that workload's logs grow. The likely result was a lost race with members' snapshots and then
+an unpaced burst, though that was not traced. Now only what a read gains on the log is charged, and the follower with the newest snapshot is chosen. The two were not measured apart.
+
+Four mutants outlived 150 seeds: a number that is told only once, an entry that stays open as the number rises, a cut at the lowest number, and a read of uncommitted entries. Each has a scripted test.
