@@ -24,7 +24,6 @@ final class Batches<R> implements OpenEntry {
     private record Batch(Slice entry, int records, List<Runnable> afterwards) {}
 
     private final GroupContext<R> context;
-    private final Service<R> service;
     private final RecordLayout<R> layout;
     private final BatchPace pace;
     private final GroupState state;
@@ -47,7 +46,6 @@ final class Batches<R> implements OpenEntry {
         this.state = state;
         this.cut = cut;
         this.context = context;
-        this.service = service;
         this.layout = service.layout();
         this.pace = new BatchPace(context.tuning().batchMicros());
     }

@@ -437,10 +437,6 @@ public final class Member<R> implements Node, GroupContext<R> {
         return log.term();
     }
 
-    private long appliedIndex() {
-        return log.appliedIndex();
-    }
-
     @Override
     public Landmark landmark() {
         return log.landmark();
