@@ -61,7 +61,7 @@ public final class Drill {
         String authority =
                 Credentials.load(old.credentials(ClusterFolder.ADMIN)).authorityId();
         try (BackupFolder.Lock _ = store.lock()) {
-            manifest = BackupJob.start(client, store, BackupJob.Settings.once(authority), BackupJob.Listener.NONE)
+            manifest = BackupJob.start(client, store, BackupJob.Settings.once(authority), new Narrator())
                     .orTimeout(Ending.PATIENCE.toSeconds(), TimeUnit.SECONDS)
                     .join();
         } catch (IOException e) {
@@ -148,6 +148,17 @@ public final class Drill {
             return info.mailbox() == 0;
         } catch (HopmailException e) {
             return false;
+        }
+    }
+
+    private final class Narrator implements BackupJob.Listener {
+        private long seconds;
+
+        @Override
+        public void progress(int groupsCaughtUp, int groups, long bytes) {
+            if (++seconds % 5 == 0) {
+                recorder.tell("  " + groupsCaughtUp + " of " + groups + " groups copied, " + (bytes >> 20) + " MiB");
+            }
         }
     }
 }
