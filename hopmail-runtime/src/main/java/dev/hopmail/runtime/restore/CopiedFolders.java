@@ -95,10 +95,10 @@ public final class CopiedFolders {
             return;
         }
         eras.add(identity.era().number());
-        if (identity.owner().isEmpty()) {
-            unprovable = folder + " was written by 0.3.0 or an earlier release";
-        } else {
+        if (!identity.owner().isEmpty()) {
             authorities.add(authorityIn(identity.owner()));
+        } else if (copy.format() < PROVABLE_FORMAT) {
+            unprovable = folder + " was written by 0.3.0 or an earlier release";
         }
         if (!identity.era().none() || copy.format() > PROVABLE_FORMAT) {
             unprovable = folder + " was written by a release that is backed up with \"hopmail backup\"";

@@ -15,17 +15,26 @@ import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.node.Era;
+import dev.hopmail.core.restore.Plan;
+import dev.hopmail.core.restore.Restorer;
 import dev.hopmail.core.roster.Bundle;
+import dev.hopmail.runtime.Hopmail;
 import dev.hopmail.runtime.bundle.Bundles;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.Ports;
+import dev.hopmail.runtime.restore.CopiedFolders;
+import dev.hopmail.runtime.restore.RestoreClient;
+import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -77,6 +86,45 @@ class KeptDataTest {
                 .forEach(server -> map.groups()
                         .forEach(group ->
                                 assertThat(snapshot(folder, server, group)).exists()));
+    }
+
+    /** The archives are copies of stopped servers' folders, as each release's manual made its backups. */
+    @ParameterizedTest
+    @MethodSource("fixtures")
+    void andItIsRestoredWholeOntoEmptyServers(Path fixture, @TempDir Path temp) throws IOException {
+        Path copies = temp.resolve("copies");
+        unpack(fixture, copies);
+        CopiedFolders folders = new CopiedFolders(CopiedFolders.under(copies), _ -> {});
+        boolean provable = fixture.endsWith("0.4.0.zip");
+        if (!provable) {
+            assertThatThrownBy(folders::even).hasMessageContaining("--salvage");
+        }
+        MapFile.Saved saved = MapFile.savedIn(ClusterFolder.open(copies).data("server-0"));
+        ClusterMap map = atFreePorts(Objects.requireNonNull(saved).map()).inEra(Era.FIRST, List.of());
+        ClusterFolder folder = ClusterFolder.create(temp.resolve("new"), map);
+        Credentials admin = Credentials.load(folder.credentials(ClusterFolder.ADMIN));
+
+        try (KeptCluster cluster = new KeptCluster(folder, map);
+                RestoreClient client = new RestoreClient(map.seeds(), admin, Hopmail.DEFAULT_TIMEOUT)) {
+            Plan plan = client.plan(
+                    provable ? folders.even() : folders.salvaged(),
+                    client.site(map),
+                    UnaryOperator.identity(),
+                    _ -> {});
+            Restorer restorer = new Restorer(client, plan, _ -> {});
+            restorer.stage();
+            restorer.announce();
+            client.awaitServing(plan, Duration.ofMinutes(2));
+
+            assertThat(plan.losses().lost()).isEmpty();
+            assertThat(plan.losses().conflicts()).isEmpty();
+            await(
+                    "the new era",
+                    () -> cluster.client.topology().join().map().era(),
+                    plan.map().era());
+            PREFIXES.forEach(prefix -> checkWhatWaits(cluster, prefix));
+            assertThat(new Bundles(cluster.client).list().bundles()).hasSize(2);
+        }
     }
 
     private static void checkWhatWaits(KeptCluster cluster, String prefix) {
