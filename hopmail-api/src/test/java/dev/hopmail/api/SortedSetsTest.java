@@ -4,19 +4,31 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.fasterxml.jackson.annotation.JsonIdentityInfo;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.ObjectIdGenerators;
+import dev.hopmail.api.json.CanonicalJson;
 import java.time.Month;
+import java.util.AbstractSet;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -143,5 +155,200 @@ class SortedSetsTest {
         Pairs pairs = new Pairs(Map.of("a", "d", "b", "c"));
 
         assertThat(Payload.of(pairs).as(Pairs.class)).isEqualTo(pairs);
+    }
+
+    @Test
+    void membersNeedNotEqualTheirCopies() {
+        Node root = new Node(0);
+        IntStream.range(10, 40).mapToObj(Node::new).forEach(root.next::add);
+
+        assertThat(Payload.of(root).as(Node.class).next)
+                .extracting(node -> node.number)
+                .hasSize(30)
+                .isSorted();
+    }
+
+    static final class Node {
+        int number;
+        Set<Node> next = new HashSet<>();
+
+        Node() {}
+
+        Node(int number) {
+            this.number = number;
+        }
+    }
+
+    record Section(int number, Set<Section> branches) {
+        @Override
+        public int hashCode() {
+            return number;
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Section section && section.number == number;
+        }
+    }
+
+    /** Writing each level twice would never end. */
+    @Test
+    void aDeepTreeOfSetsIsSent() {
+        Section line = new Section(0, Set.of());
+        for (int depth = 1; depth < 60; depth++) {
+            line = new Section(depth, Set.of(line, new Section(-depth, Set.of())));
+        }
+
+        assertThat(Payload.of(line).as(Section.class).branches()).hasSize(2);
+    }
+
+    @Test
+    void aCycleThroughASetIsRefused() {
+        Node node = new Node(1);
+        node.next.addAll(List.of(node, new Node(2)));
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Payload.of(node))
+                .withMessageContaining("could not be written");
+    }
+
+    @JsonIdentityInfo(generator = ObjectIdGenerators.PropertyGenerator.class, property = "name")
+    static final class Bus {
+        String name = "";
+        Set<Bus> neighbours = new HashSet<>();
+
+        @Override
+        public int hashCode() {
+            return name.hashCode();
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Bus bus && bus.name.equals(name);
+        }
+    }
+
+    @Test
+    void aMeshWithIdentitiesIsSent() {
+        List<Bus> buses = Stream.generate(Bus::new).limit(12).toList();
+        IntStream.range(0, buses.size()).forEach(i -> buses.get(i).name = "bus-" + i);
+        buses.forEach(bus -> bus.neighbours.addAll(buses));
+
+        assertThat(Payload.of(buses.getFirst()).as(Bus.class).neighbours).hasSize(12);
+    }
+
+    sealed interface Step {}
+
+    record Open(int bay) implements Step {}
+
+    record Close(int bay) implements Step {}
+
+    record Reading(Map<String, Integer> values, Set<String> tags) {}
+
+    record Plan(Set<Step> steps, Set<Reading> readings, Set<List<Integer>> routes) {}
+
+    /** Iterates as it was filled, as a hash table does when all members collide. */
+    private static <T> Set<T> unordered(List<T> members) {
+        return new HashSet<>(members) {
+            @Override
+            public Iterator<T> iterator() {
+                return members.iterator();
+            }
+
+            @Override
+            public Spliterator<T> spliterator() {
+                return Spliterators.spliterator(members, Spliterator.DISTINCT);
+            }
+        };
+    }
+
+    private static String canonical(Object message) {
+        return new String(CanonicalJson.orAsItIs(Payload.of(message).bytes()), UTF_8);
+    }
+
+    @Test
+    void equalSetsAreOneMessageHoweverTheirMembersWereFilled() {
+        List<Step> steps = List.of(new Open(1), new Close(1));
+        List<List<Integer>> routes = List.of(List.of(1, 2), List.of(2, 1));
+        Reading middle = new Reading(mapOf(List.of("b")), Set.of());
+        Reading tagged = new Reading(Map.of(), Set.of("b"));
+        List<String> ends = List.of("a", "c");
+        Plan one = new Plan(
+                unordered(steps),
+                unordered(List.of(
+                        middle, tagged, new Reading(mapOf(ends), Set.of()), new Reading(Map.of(), unordered(ends)))),
+                unordered(routes));
+        Plan other = new Plan(
+                unordered(steps.reversed()),
+                unordered(List.of(
+                        tagged,
+                        middle,
+                        new Reading(mapOf(ends.reversed()), Set.of()),
+                        new Reading(Map.of(), unordered(ends.reversed())))),
+                unordered(routes.reversed()));
+
+        assertThat(canonical(one)).isEqualTo(canonical(other));
+    }
+
+    record Typed(
+            @JsonTypeInfo(use = JsonTypeInfo.Id.NAME) @JsonSubTypes(@JsonSubTypes.Type(Names.class))
+            Object names) {}
+
+    static final class Names extends HashSet<String> {
+        private static final long serialVersionUID = 1;
+    }
+
+    @Test
+    void aSetThatIsWrittenWithItsClassIsSorted() {
+        Names names = new Names();
+        names.addAll(NAMES);
+
+        Payload typed = Payload.of(new Typed(names));
+
+        assertThat(json(typed)).contains(plain(NAMES));
+        assertThat(typed.as(Typed.class).names()).isInstanceOf(Names.class).isEqualTo(names);
+    }
+
+    static final class Owner {
+        @JsonIgnoreProperties("owner")
+        Set<Part> parts = new HashSet<>();
+    }
+
+    static final class Part {
+        int number;
+
+        public Part getOwner() {
+            return this;
+        }
+    }
+
+    @Test
+    void whatItsHolderLeavesOutOfAMemberIsNotWritten() {
+        Owner owner = new Owner();
+        owner.parts.addAll(List.of(new Part(), new Part()));
+
+        assertThat(json(Payload.of(owner))).isEqualTo("{\"parts\":[{\"number\":0},{\"number\":0}]}");
+    }
+
+    @Test
+    void aSetThatKeepsAnOrderWithoutSayingSoArrivesInIt() {
+        List<String> order = NAMES.reversed();
+        Set<String> own = new AbstractSet<>() {
+            @Override
+            public Iterator<String> iterator() {
+                return order.iterator();
+            }
+
+            @Override
+            public int size() {
+                return order.size();
+            }
+        };
+
+        assertThat(List.of(
+                        own,
+                        new CopyOnWriteArraySet<>(order),
+                        Collections.unmodifiableSet(new CopyOnWriteArraySet<>(order))))
+                .allSatisfy(set -> assertThat(names(set)).isEqualTo(plain(order)));
     }
 }
