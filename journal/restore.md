@@ -25,3 +25,10 @@ them any more. 0.3.0's and this release's copies hold no such proof, and go by `
 could be hours behind with nothing to show it, so now a majority of each group's copies is needed.
 
 **Left out.** A restore onto new machines does not tell the old servers of the new era. A drill on the same network would then stop production.
+
+**Numbers.** For 200,000 agents with 1.5 GB of state, on 4 busy cores with the servers: 3 s for the files' checksums, 12 s to verify, 5 s for the
+census, 18 s to rewrite and send, and 6 s until every group served. It ran in a heap of 1 GiB. Verifying takes longer than the census, which replays the same data, since it also
+hashes every agent for its digest.
+
+**What went wrong.** The first version sent each chunk of a snapshot in one call. Every simulated test passed, and `hopmail verify` then failed on its first run: a chunk with large
+agents is over the limit for a client's frame, which the simulator does not enforce. Snapshots now go in pieces of 256 KiB, twelve at a time.
