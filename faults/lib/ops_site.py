@@ -194,16 +194,6 @@ class Site:
         print(f"hopmail restore exited with {done.returncode}: {(done.stdout + done.stderr).strip()}", flush=True)
         return done
 
-    def serves(self, seconds):
-        """As `healthy`, but devices may be locked."""
-        def but_for_locks():
-            status = self.status()[1]
-            return (status and all(state == "OK" for group in status["groups"] for state in group["members"].values())
-                    and all(group["leader"] and not group["waitingFor"] for group in status["groups"])
-                    and all(host["up"] for host in status["hosts"]) and all(alert["kind"] == "device-locked" for alert in status["alerts"]))
-
-        return until(but_for_locks, seconds, 0.3)
-
     def unlock_all(self):
         """Waits until the cluster is healthy, and unlocks the devices that each host reports meanwhile."""
         until(lambda: self.trial.cli("unlock", "--all", "--write-off", check=False) and self.status()[0] == 0, 90, 0.5)
