@@ -4,6 +4,7 @@ import dev.hopmail.api.Outcome;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,7 @@ public final class Deadlines extends Checker {
     // A restarted member that has yet to hear the time can still help to commit.
     private static final long LEARNING_NANOS = 5 * World.SECOND;
 
-    private record Allowance(long recordedNanos, long nanos) {}
+    private record Allowance(long recordedNanos, Instant from, long nanos) {}
 
     private final World world;
     private final Map<String, Allowance> allowances = new HashMap<>();
@@ -39,9 +40,9 @@ public final class Deadlines extends Checker {
         machines = allMachines;
     }
 
-    /** A handler has just given a command that long. */
-    public void allowed(String id, long nanos) {
-        allowances.put(id, new Allowance(world.now(), nanos));
+    /** A handler has just given a command that long from {@code turn.now()}, which in a slow one is some time ago. */
+    public void allowed(String id, Instant from, long nanos) {
+        allowances.put(id, new Allowance(world.now(), from, nanos));
     }
 
     void committed(String id) {
@@ -70,13 +71,15 @@ public final class Deadlines extends Checker {
                     servers.get().stream().anyMatch(server -> server.restartedSince(since)),
                     () -> outcome.id() + " lost its age, though no server has restarted");
         } else if (outcome.detail().startsWith(HostFrame.Performed.DEADLINE_PASSED)) {
+            long waited =
+                    (SimMachine.trueMicros(world) / 1_000 - allowance.from().toEpochMilli()) * World.MILLI;
             require(
-                    world.now() - allowance.recordedNanos() >= allowance.nanos() - World.SECOND / 4
+                    waited >= allowance.nanos() - World.SECOND / 4
                             || machines.get().stream()
                                     .anyMatch(
                                             machine -> !machine.clockSetSince(0).isEmpty()),
-                    () -> outcome.id() + " expired after " + (world.now() - allowance.recordedNanos()) + " ns of "
-                            + allowance.nanos() + ", with every clock right");
+                    () -> outcome.id() + " expired after " + waited + " ns of " + allowance.nanos()
+                            + ", with every clock right");
         }
     }
 }

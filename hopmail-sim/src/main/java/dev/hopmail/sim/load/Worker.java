@@ -245,7 +245,7 @@ public final class Worker implements Agent {
         long nanos = mayExpire ? dice.anyScale(World.MILLI, 2 * World.SECOND) : Effect.PATIENCE.toNanos();
         String id = turn.effect(mayExpire ? effect.before(turn.now().plusNanos(nanos)) : effect);
         if (mayExpire || !kind.storesIds) {
-            stage.ledger.effectsOnce().deadlines().allowed(id, nanos);
+            stage.ledger.effectsOnce().deadlines().allowed(id, turn.now(), nanos);
         }
         deeds.add(new Step.Commanded(id, kind, host, device, command, mayExpire));
     }
