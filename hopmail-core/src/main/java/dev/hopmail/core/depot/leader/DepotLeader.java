@@ -806,6 +806,11 @@ public final class DepotLeader implements DepotEvents {
     }
 
     @Override
+    public void pointerExpired() {
+        context.count(Counter.POINTERS_EXPIRED);
+    }
+
+    @Override
     public void released(Resident agent, Effects.Pending effect) {
         effects.released(agent, effect);
     }

@@ -89,6 +89,8 @@ public interface DepotEvents {
     /** Its agent left between the proposal and now. */
     default void missed(Envelope envelope) {}
 
+    default void pointerExpired() {}
+
     default void released(Resident agent, Effects.Pending effect) {}
 
     /** An attempt failed, and another may follow. */

@@ -162,6 +162,7 @@ final class HopRules {
         DepotItem.Pointer pointer = state.pointers.get(expire.agent());
         if (pointer != null && pointer.next().incarnation() == expire.incarnation()) {
             state.pointers.remove(expire.agent());
+            rules.events.pointerExpired();
         }
     }
 

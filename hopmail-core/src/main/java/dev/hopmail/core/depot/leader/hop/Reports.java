@@ -2,7 +2,6 @@ package dev.hopmail.core.depot.leader.hop;
 
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.Location;
-import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.state.DepotItem;
 import dev.hopmail.core.depot.state.DepotRecord;
@@ -128,7 +127,7 @@ public final class Reports {
         }
         DepotItem.Pointer pointer = state.pointers.get(name);
         if (pointer != null && pointer.next().incarnation() <= recorded.incarnation() && expired(pointer)) {
-            context.count(Counter.POINTERS_EXPIRED);
+
             forgottenThrough = Math.max(forgottenThrough, pointer.departure());
             context.proposeLazily(new DepotRecord.Expire(name, pointer.next().incarnation()));
         }
