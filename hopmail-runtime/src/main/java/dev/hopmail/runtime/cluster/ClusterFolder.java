@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.util.Comparator;
 import java.util.List;
@@ -142,11 +143,11 @@ public final class ClusterFolder {
         return Credentials.identityOf(Credentials.certificateIn(credentials(name)));
     }
 
-    /** The authority that signed the credentials here, which tells two clusters of one name apart. */
-    public Optional<X509Certificate> issuer() throws IOException {
+    /** The key of the authority that signed the credentials here, which tells two clusters of one name apart. */
+    public Optional<PublicKey> issuer() throws IOException {
         return credentialNames().stream()
                 .findFirst()
-                .map(name -> Credentials.chainIn(credentials(name)).get(1));
+                .map(name -> Credentials.chainIn(credentials(name)).get(1).getPublicKey());
     }
 
     /** The server or host of that name, or else the client that this folder has credentials for. */

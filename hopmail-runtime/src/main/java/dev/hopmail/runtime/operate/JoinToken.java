@@ -99,7 +99,7 @@ public record JoinToken(List<String> seeds, byte[] authority, byte[] certificate
                 throw new IllegalArgumentException(
                         "this token expired at " + own.getNotAfter().toInstant() + "; ask for a new one");
             }
-            if (!into.issuer().orElse(issuer).equals(issuer)) {
+            if (!into.issuer().map(issuer.getPublicKey()::equals).orElse(true)) {
                 throw new IllegalArgumentException(
                         into.path() + " holds another cluster; choose a new folder with --dir");
             }

@@ -239,9 +239,9 @@ public final class Credentials {
         return authority;
     }
 
-    /** Tells its cluster from every other, whatever their names. */
+    /** Tells its cluster from every other, whatever their names. It goes by the key, which outlasts a renewal. */
     public String authorityId() {
-        return authority().getSerialNumber().toString(Character.MAX_RADIX);
+        return UUID.nameUUIDFromBytes(authority().getPublicKey().getEncoded()).toString();
     }
 
     public X509Certificate certificate() {
@@ -307,7 +307,6 @@ public final class Credentials {
 
     /** One line that names this identity among those of all clusters, which have the same names by default. */
     public String owner() {
-        return identity().name() + " of cluster " + cluster() + " with authority "
-                + UUID.nameUUIDFromBytes(authority().getPublicKey().getEncoded());
+        return identity().name() + " of cluster " + cluster() + " with authority " + authorityId();
     }
 }
