@@ -27,6 +27,7 @@ ahead of another's, so a bare count could match by chance, even later.
   the first answer would leave its old posts unfenced. Only an `Idempotency-Key` marks a repeat.
 - **A move that the leader refuses by its map** was not counted, so a copy could act once the host was back in service. The
   gateway now has the refusal counted, with the verb `DECLINE`.
+- **`trust-disk`** cannot use the count of a roster that may be stalled, so it [names a boot](bugs/late-word-trusts-later-boot.md).
 - **Adding a server** was two orders, which one tag cannot cover. It is now one.
 - **The console** uses the tag that it had read before the click. One fetched after the click could be held up too.
 

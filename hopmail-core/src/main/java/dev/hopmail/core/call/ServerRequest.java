@@ -27,10 +27,11 @@ public sealed interface ServerRequest extends Request {
     /**
      * Of any member: the operator's override of the restart rule.
      *
+     * @param boot from the member's status. A later boot refuses, since it may have another disk
      * @param acceptLoss even if the member knows that it has lost part of its log
      */
     @Tag(4)
-    record TrustDisk(boolean acceptLoss) implements ServerRequest {
+    record TrustDisk(long boot, boolean acceptLoss) implements ServerRequest {
         @Override
         public Identity.Role needs() {
             return Identity.Role.ADMIN;

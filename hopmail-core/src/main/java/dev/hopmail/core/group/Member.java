@@ -280,8 +280,8 @@ public final class Member<R> implements Node, GroupContext<R> {
             backups.answer(link, call.id(), backup);
         } else if (request instanceof ServerRequest.GetEvents) {
             link.send(CallFrame.Return.of(call.id(), new ServerAnswer.Events(events.latest())));
-        } else if (request instanceof ServerRequest.TrustDisk(boolean acceptLoss)) {
-            link.send(CallFrame.Return.of(call.id(), trustDisk(acceptLoss)));
+        } else if (request instanceof ServerRequest.TrustDisk(long boot, boolean acceptLoss)) {
+            link.send(CallFrame.Return.of(call.id(), trustDisk(boot, acceptLoss)));
         } else if (leading) {
             service.call(link, call.id(), caller, request);
         } else if (!log.halted().isEmpty()) {
@@ -291,7 +291,13 @@ public final class Member<R> implements Node, GroupContext<R> {
         }
     }
 
-    private Answer trustDisk(boolean acceptLoss) {
+    private Answer trustDisk(long boot, boolean acceptLoss) {
+        if (boot != log.status().boot()) {
+            return new ServerAnswer.Refused(
+                    Problem.CONFLICT,
+                    server + " is not trusted in " + label()
+                            + ", since it has restarted meanwhile, perhaps on another disk. Look at its status again");
+        }
         String loss = log.status().knownLoss();
         if (!loss.isEmpty() && !acceptLoss) {
             return new ServerAnswer.Refused(

@@ -12,6 +12,7 @@ import java.util.List;
  * @param knownLoss why this unverified member is known to lack what it may have promised, or empty
  * @param unheard the voters that a leader has not heard lately
  * @param halt why the group serves nothing until a restore, naming the witness, or empty
+ * @param boot differs each time that the member starts on a disk
  */
 public record LogStatus(
         long term,
@@ -26,7 +27,8 @@ public record LogStatus(
         String waitingFor,
         String knownLoss,
         List<String> unheard,
-        String halt) {
+        String halt,
+        long boot) {
     static final String HALTED = "halted until a restore, since ";
     static final String ELECTION = "an election";
     private static final String BAD_DISKS = "too few of its disks are sound: ";

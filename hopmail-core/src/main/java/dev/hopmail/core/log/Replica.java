@@ -265,6 +265,6 @@ final class Replica {
                 fault.isEmpty() ? role.waitingFor() : self + LogStatus.DISK_FAILS + fault,
                 knownLoss(),
                 role.unheard(),
-                halt());
+                halt(), boot);
     }
 }

@@ -163,11 +163,13 @@ final class ClusterRoutes {
 
     private static void trustDisk(Call call) {
         String server = call.context().pathParam("server");
-        if (call.tags().count(Subject.server(server), call.ifMatch()) != boot(call, server)) {
-            throw HttpProblem.staleTag(server + " has restarted since that ETag was read, perhaps on another disk");
-        }
-        call.answer(Map.of(
-                "groups", operator(call).trustDisks(List.of(server), false).getOrDefault(server, List.of())));
+        long tagged = call.tags().count(Subject.server(server), call.ifMatch());
+        Map<String, List<String>> trusted = operator(call).trustDisks(List.of(server), false, () -> {
+            if (tagged != boot(call, server)) {
+                throw HttpProblem.staleTag(server + " has restarted since that ETag was read, perhaps on another disk");
+            }
+        });
+        call.answer(Map.of("groups", trusted.getOrDefault(server, List.of())));
     }
 
     private static void revoke(Call call) {

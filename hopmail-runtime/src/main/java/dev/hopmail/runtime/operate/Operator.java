@@ -282,6 +282,11 @@ public final class Operator {
      * @param acceptLoss even where one is known to have lost part of its log
      */
     public Map<String, List<String>> trustDisks(List<String> servers, boolean acceptLoss) {
+        return trustDisks(servers, acceptLoss, () -> {});
+    }
+
+    /** The same. {@code lastCheck} may throw, and no member that starts after it is trusted. */
+    public Map<String, List<String>> trustDisks(List<String> servers, boolean acceptLoss, Runnable lastCheck) {
         ClusterStatus status = status();
         List<String> running = status.servers().stream()
                 .filter(ClusterStatus.Server::up)
@@ -305,11 +310,12 @@ public final class Operator {
                         .sorted(Comparator.comparing(
                                 member -> member.log().knownLoss().isEmpty()))
                         .toList();
+        lastCheck.run();
         Map<Integer, String> names =
                 status.groups().stream().collect(Collectors.toMap(ClusterStatus.Group::id, ClusterStatus.Group::name));
         Map<String, List<String>> trusted = new TreeMap<>();
         for (ServerAnswer.MemberStatus member : unverified) {
-            await(client.callMember(member.server(), member.group(), new ServerRequest.TrustDisk(acceptLoss)));
+            await(client.callMember(member.server(), member.group(), new ServerRequest.TrustDisk(member.log().boot(), acceptLoss)));
             trusted.computeIfAbsent(member.server(), _ -> new ArrayList<>()).add(names.get(member.group()));
         }
         try {

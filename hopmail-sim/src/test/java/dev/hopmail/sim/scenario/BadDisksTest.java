@@ -2,7 +2,6 @@ package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.log.LogEntry;
 import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.log.LogPosition;
@@ -55,7 +54,7 @@ class BadDisksTest {
     private void trustAll() {
         for (SimServer server : servers.reversed()) {
             for (int group : server.members().keySet()) {
-                rig.await(rig.client.callMember(server.machine().name(), group, new ServerRequest.TrustDisk(true)));
+                rig.trustDisk(server.machine().name(), group, true);
             }
             rig.runSeconds(3);
         }

@@ -2,7 +2,6 @@ package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.sim.cluster.SimServer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -47,7 +46,7 @@ class EventScenariosTest {
     @Test
     void aServerRecordsThatItsDiskWasTrusted() {
         int depot = rig.depotOf("host-1");
-        rig.await(rig.client.callMember("server-1", depot, new ServerRequest.TrustDisk(false)));
+        rig.trustDisk("server-1", depot, false);
 
         assertThat(events()).contains("disk-trusted depot " + depot);
     }

@@ -2,6 +2,8 @@ package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Connector;
@@ -328,5 +330,11 @@ final class Rig {
             world.after(breakerDelay, () -> answer.complete(new Result(true, "")));
             return answer;
         }
+    }
+
+    /** Trusts the boot that answers now, as an operator's command does. */
+    void trustDisk(String server, int group, boolean acceptLoss) {
+        var status = (ServerAnswer.MemberStatus) await(client.callMember(server, group, new ServerRequest.GetStatus()));
+        await(client.callMember(server, group, new ServerRequest.TrustDisk(status.log().boot(), acceptLoss)));
     }
 }

@@ -61,7 +61,7 @@ class TrustDiskTest {
 
         for (SimServer each : trusted) {
             for (int group : each.members().keySet()) {
-                rig.await(rig.client.callMember(each.machine().name(), group, new ServerRequest.TrustDisk(false)));
+                rig.trustDisk(each.machine().name(), group, false);
             }
         }
         rig.cluster.administrator().replace(dead, () -> {});
@@ -72,6 +72,25 @@ class TrustDiskTest {
         assertThat(server.members().get(depot).member().logStatus().voters())
                 .hasSize(3)
                 .doesNotContain(dead.machine().name());
+    }
+
+    @Test
+    void aWordThatWasHeldUpDoesNotCoverALaterBoot() {
+        rig.create("a", "host-1");
+        rig.cluster.servers().forEach(each -> each.machine().cutPower());
+        rig.cluster.restart(server.machine());
+        rig.runSeconds(1);
+        var late = new ServerRequest.TrustDisk(server.members().get(depot).member().logStatus().boot(), true);
+        server.machine().cutPower();
+        rig.cluster.restart(server.machine());
+        rig.runSeconds(1);
+
+        assertThatThrownBy(() -> rig.await(rig.client.callMember(server.machine().name(), depot, late)))
+                .hasMessageContaining("restarted");
+        assertThat(verified()).isFalse();
+
+        trust(true);
+        assertThat(verified()).isTrue();
     }
 
     @Test
@@ -91,7 +110,7 @@ class TrustDiskTest {
     }
 
     private void trust(boolean acceptLoss) {
-        rig.await(rig.client.callMember(server.machine().name(), depot, new ServerRequest.TrustDisk(acceptLoss)));
+        rig.trustDisk(server.machine().name(), depot, acceptLoss);
     }
 
     private boolean verified() {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
-import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.log.Landmark;
@@ -166,7 +165,7 @@ class WitnessTest {
         rig.machine("host-1").kill();
         cutPower();
         for (SimServer server : servers) {
-            rig.await(rig.client.callMember(server.machine().name(), depot, new ServerRequest.TrustDisk(true)));
+            rig.trustDisk(server.machine().name(), depot, true);
         }
         rig.leaderOf(rig.home()).machine().kill();
 
@@ -237,7 +236,7 @@ class WitnessTest {
             server.machine().cutPower();
             server.swapFolder(images.get(servers.indexOf(server)));
             rig.cluster.restart(server.machine());
-            rig.await(rig.client.callMember(server.machine().name(), depot, new ServerRequest.TrustDisk(false)));
+            rig.trustDisk(server.machine().name(), depot, false);
         }
         rig.runSeconds(5);
         rejoin.run();
