@@ -21,7 +21,7 @@ public final class StatusCommand extends OperatorCommand {
     @Override
     int run(Operator operator) {
         ClusterStatus status = operator.settledStatus();
-        output.print(status, () -> {
+        output.print(StatusJson.of(status), () -> {
             summarise(status);
             servers(status);
             groups(status);
