@@ -31,11 +31,15 @@ export function lastTag(path: string): string | undefined {
   return tags.get(path)?.tag;
 }
 
-/** What to say when nothing answers, which proves nothing about the cluster. */
-const UNANSWERED =
-  location.protocol === "http:"
+/**
+ * What to say when nothing answers, which proves nothing about the cluster. Another server's console knows nothing of a
+ * send from this one, so only a read is pointed there.
+ */
+function silence(read: boolean): string {
+  return location.protocol === "http:"
     ? "The command “hopmail console” does not answer. If it has stopped, start it again and open its new link."
-    : `The server at ${location.host} does not answer. Any other server has this console too.`;
+    : `The server at ${location.host} does not answer.${read ? " Any other server has this console too." : ""}`;
+}
 
 /** Calls the API. A body that is a string is sent as it is. */
 export async function call<T>(
@@ -48,7 +52,7 @@ export async function call<T>(
   const read = method === "GET";
   const askedAt = performance.now();
   const unanswered = () => {
-    throw new ApiError(0, UNANSWERED, "", {}, read);
+    throw new ApiError(0, silence(read), "", {}, read);
   };
   const response = await fetch(path, {
     method,

@@ -24,11 +24,14 @@ export function orderer(source: string): <T>(path: string, body?: object) => Pro
       if (!inDoubt(error)) {
         await answered();
       }
-      throw error instanceof ApiError && error.code === "stale-tag"
-        ? new Error(
-            "Another order came first, so this one was not given now. Look at what has changed before you repeat it.",
-          )
-        : error;
+      if (!(error instanceof ApiError && error.code === "stale-tag")) {
+        throw error;
+      }
+      throw new Error(
+        error.more.outcome === "unknown"
+          ? "A restore or many other orders came first, so this one was not given now. An earlier try may have taken effect, so read the audit trail before you repeat it."
+          : "Another order came first, so this one was not given now. Look at what has changed before you repeat it.",
+      );
     }
   };
 }

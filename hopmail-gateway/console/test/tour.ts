@@ -273,6 +273,12 @@ async function neverGivesALateOrder(): Promise<void> {
   assert.equal(await elsewhere("/v1/agents/meter-09/resume"), 204);
   await release();
   await see("Another order came first", "dialog");
+  await page.route("**/pause", (route) =>
+    route.continue({ headers: { ...route.request().headers(), "if-match": '"0-0123456789abcdef"' } }),
+  );
+  await dialog.getByRole("button", { name: "Pause" }).click();
+  await see("An earlier try may have taken effect", "dialog");
+  await page.unrouteAll({ behavior: "wait" });
   await closeDialog();
   await see("running", ".title");
 }
@@ -447,6 +453,15 @@ async function isServedToACertificate(): Promise<void> {
   await direct.getByRole("button", { name: "Pause" }).click();
   await direct.getByRole("dialog").getByRole("button", { name: "Pause" }).click();
   await direct.getByText("paused by admin").waitFor();
+
+  // Another server's console would send it again, so the advice must not lead there.
+  await direct.route("**/messages/*", (route) => route.abort());
+  await direct.getByRole("button", { name: "Send", exact: true }).click();
+  await direct.getByLabel("Kind").fill("Note");
+  await direct.getByRole("dialog").getByRole("button", { name: "Send" }).click();
+  const advice = await direct.getByRole("dialog").getByText("does not answer").textContent();
+  assert.match(advice ?? "", /cannot double.*another host name, it could/);
+  assert.doesNotMatch(advice ?? "", /other server/);
 }
 
 try {

@@ -6,7 +6,9 @@ import type { Visit } from "../page";
 import { messageView } from "../values";
 import { contentDigest, digest, find, record, type Send, sends, type Typed, typedFor, update } from "./doubts";
 
-const ADVICE = "It may be saved. Send the same message again from this browser, at this host name: it cannot double.";
+const ADVICE =
+  `It may be saved. Send the same message again from this window, at ${location.hostname}: it cannot double. ` +
+  "From another browser, a private window or another host name, it could.";
 /** Tabs and operators that share a lane take it from each other. */
 const MOST_OPENINGS = 8;
 

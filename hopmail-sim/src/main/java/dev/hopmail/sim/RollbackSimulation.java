@@ -130,7 +130,8 @@ public final class RollbackSimulation {
                 LogStatus log = running.member().logStatus();
                 if (!log.verified() && LogStatus.needsOperator(log.waitingFor())) {
                     world.reach("bad disks trusted");
-                    var _ = client.callMember(server.machine().name(), group, new ServerRequest.TrustDisk(log.boot(), true));
+                    var _ = client.callMember(
+                            server.machine().name(), group, new ServerRequest.TrustDisk(log.boot(), true));
                 }
             });
         }

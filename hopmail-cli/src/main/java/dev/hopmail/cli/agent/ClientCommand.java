@@ -45,7 +45,8 @@ public abstract class ClientCommand implements Callable<Integer> {
             case UNKNOWN_AGENT -> "; list agents with: hopmail agents";
             case UNKNOWN_TYPE -> "; add one with: hopmail deploy JAR";
             case UNKNOWN_HOST -> "; list hosts with: hopmail status --all";
-            case NAME_TAKEN -> "; a name is used only once, even after retirement, so choose another";
+            case NAME_TAKEN ->
+                "; if an earlier try had no answer, that may have created it, so look with: hopmail inspect. Otherwise choose another name, since each is used only once, even after retirement";
             case HALTED -> "; see \"When a group halts\" in docs/backup.md";
             case DENIED -> "; choose other credentials with --credentials";
             case OVERLOADED -> "; try again later";

@@ -59,7 +59,9 @@ abstract class OperatorCommand implements Callable<Integer> {
         return folder.exists()
                 && folder.map().cluster().equals(map.cluster())
                 && folder.issuer()
-                        .map(Credentials.load(connection.credentials()).authority().getPublicKey()::equals)
+                        .map(Credentials.load(connection.credentials())
+                                .authority()
+                                .getPublicKey()::equals)
                         .orElseGet(() -> !Collections.disjoint(folder.map().seeds(), map.seeds()));
     }
 

@@ -177,7 +177,9 @@ public final class RestoreCommand implements Callable<Integer> {
     private void refreshFolder(ClusterMap map, Credentials credentials) throws IOException {
         ClusterFolder folder = connection.folder();
         if (!folder.exists()
-                || !folder.issuer().map(credentials.authority().getPublicKey()::equals).orElse(false)) {
+                || !folder.issuer()
+                        .map(credentials.authority().getPublicKey()::equals)
+                        .orElse(false)) {
             return;
         }
         if (map.trial() && folder.hasAuthority()) {

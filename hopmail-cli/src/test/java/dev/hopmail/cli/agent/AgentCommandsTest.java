@@ -88,7 +88,7 @@ class AgentCommandsTest {
 
         cli.ok("retire", "Île 1");
         assertThat(cli.fails("send", "Île 1", "Say", say("b"))).contains("retired");
-        assertThat(cli.fails("spawn", "Île 1", "Scribe")).contains("choose another");
+        assertThat(cli.fails("spawn", "Île 1", "Scribe")).contains("an earlier try", "choose another");
     }
 
     @Test

@@ -86,7 +86,11 @@ class OrdersTest {
         admin.meter("one");
         admin.meter("two");
         give("/v1/agents/two/pause", "", admin.get("/v1/agents/one").etag()).expect(412, "stale-tag");
-        give("/v1/drain", HOST, admin.get("/v1/agents/one").etag()).expect(412, "stale-tag");
+        // It cannot be told from a tag that was read before a restore.
+        assertThat(give("/v1/drain", HOST, admin.get("/v1/agents/one").etag())
+                        .expect(412, "stale-tag")
+                        .at("/outcome"))
+                .isEqualTo("unknown");
         give(
                         "/v1/servers/server-0/trust-disk",
                         "",

@@ -265,6 +265,7 @@ final class Replica {
                 fault.isEmpty() ? role.waitingFor() : self + LogStatus.DISK_FAILS + fault,
                 knownLoss(),
                 role.unheard(),
-                halt(), boot);
+                halt(),
+                boot);
     }
 }

@@ -71,8 +71,10 @@ record EntityTags(long era) {
         }
         Matcher count = COUNT.matcher(opaque);
         if (!count.matches() || !of(subject, Long.parseLong(count.group(1))).equals(quoted(opaque))) {
-            throw HttpProblem.staleTag("this is not an ETag of GET " + subject.source()
-                    + ", or the cluster has been restored since it was read");
+            throw HttpProblem.staleTag(
+                            "this is not an ETag of GET " + subject.source()
+                                    + ", or the cluster has been restored since it was read. If so, an earlier copy of this order may have acted")
+                    .with("outcome", "unknown");
         }
         return Long.parseLong(count.group(1));
     }

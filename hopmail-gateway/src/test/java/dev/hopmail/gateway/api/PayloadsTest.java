@@ -129,8 +129,8 @@ class PayloadsTest {
 
     @Test
     void aLaneIdCarriesAnyNameAndRefusesNoise() {
-        Lane lane = new Lane("scada/é?", "../a b%#", Long.MAX_VALUE, 0);
-        assertThat(LaneId.of(lane)).matches("[\\w-]+");
+        Lane lane = new Lane("scada/é?", "../a b%#", Long.MAX_VALUE, 0, Long.MAX_VALUE);
+        assertThat(LaneId.of(lane)).matches("[\\w-]+[.]\\w+");
         assertThat(LaneId.parse(LaneId.of(lane))).isEqualTo(lane);
         Random random = new Random(1);
         for (int i = 0; i < 2000; i++) {

@@ -315,7 +315,10 @@ public final class Operator {
                 status.groups().stream().collect(Collectors.toMap(ClusterStatus.Group::id, ClusterStatus.Group::name));
         Map<String, List<String>> trusted = new TreeMap<>();
         for (ServerAnswer.MemberStatus member : unverified) {
-            await(client.callMember(member.server(), member.group(), new ServerRequest.TrustDisk(member.log().boot(), acceptLoss)));
+            await(client.callMember(
+                    member.server(),
+                    member.group(),
+                    new ServerRequest.TrustDisk(member.log().boot(), acceptLoss)));
             trusted.computeIfAbsent(member.server(), _ -> new ArrayList<>()).add(names.get(member.group()));
         }
         try {

@@ -2,8 +2,6 @@ package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hopmail.core.call.ServerRequest;
-import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Connector;
@@ -20,6 +18,8 @@ import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Sender;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.log.LogTuning;
 import dev.hopmail.core.log.MemoryStorage;
@@ -335,6 +335,7 @@ final class Rig {
     /** Trusts the boot that answers now, as an operator's command does. */
     void trustDisk(String server, int group, boolean acceptLoss) {
         var status = (ServerAnswer.MemberStatus) await(client.callMember(server, group, new ServerRequest.GetStatus()));
-        await(client.callMember(server, group, new ServerRequest.TrustDisk(status.log().boot(), acceptLoss)));
+        await(client.callMember(
+                server, group, new ServerRequest.TrustDisk(status.log().boot(), acceptLoss)));
     }
 }

@@ -80,12 +80,14 @@ class TrustDiskTest {
         rig.cluster.servers().forEach(each -> each.machine().cutPower());
         rig.cluster.restart(server.machine());
         rig.runSeconds(1);
-        var late = new ServerRequest.TrustDisk(server.members().get(depot).member().logStatus().boot(), true);
+        var late = new ServerRequest.TrustDisk(
+                server.members().get(depot).member().logStatus().boot(), true);
         server.machine().cutPower();
         rig.cluster.restart(server.machine());
         rig.runSeconds(1);
 
-        assertThatThrownBy(() -> rig.await(rig.client.callMember(server.machine().name(), depot, late)))
+        assertThatThrownBy(
+                        () -> rig.await(rig.client.callMember(server.machine().name(), depot, late)))
                 .hasMessageContaining("restarted");
         assertThat(verified()).isFalse();
 
