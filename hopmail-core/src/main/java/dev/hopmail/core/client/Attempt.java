@@ -139,6 +139,10 @@ final class Attempt {
         return phase instanceof Probing || (phase instanceof BackingOff(boolean probes) && probes);
     }
 
+    boolean seeksLeader() {
+        return target instanceof Leader || target instanceof HomeOf || target instanceof Near;
+    }
+
     Attempt outlasting(Problem problem, long nanos) {
         passing = problem;
         passingNanos = nanos;

@@ -197,6 +197,9 @@ final class Calls {
         call.enter(new Attempt.BackingOff(probes));
         Place hint = hint(call);
         Lines.Line line = hint != null ? lines.leader(hint.depot()) : lineTo(call.target);
+        if (probes && line != null && call.seeksLeader()) {
+            line = lines.toProbe(line.group);
+        }
         if (line == null
                 || (call.misses >= 6 && !(call.target instanceof Attempt.AnySteward))
                 || now - refreshedAt > MAP_NANOS) {
@@ -365,7 +368,7 @@ final class Calls {
         call.copies -= toOffer ? 0 : 1;
         if (frame instanceof CallFrame.Return answer) {
             line.answeredSerial = Math.max(line.answeredSerial, id < 0 ? call.askedSerial : call.sentSerial);
-            boolean newLeader = !(call.target instanceof Attempt.OneMember) && lines.serves(line);
+            boolean newLeader = call.seeksLeader() && lines.serves(line);
             answered(call, answer, toOffer, now);
             if (newLeader) {
                 repeatNow(other -> other.group == line.group

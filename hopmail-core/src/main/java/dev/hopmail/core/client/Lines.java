@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A client's links to servers, and its guess at each group's leader. */
@@ -59,6 +60,9 @@ final class Lines {
     private final Map<Key, Line> byKey = new LinkedHashMap<>();
     private final Map<Link, Line> byLink = new HashMap<>();
     private final Map<Integer, String> leaders = new HashMap<>();
+    /** For a group whose leader is silent, whom to ask. Only probes go there, since the leader may just be slow. */
+    private final Map<Integer, String> scouted = new HashMap<>();
+
     private final Map<Integer, Line> serving = new HashMap<>();
     private @Nullable Topology topology;
     private int seed;
@@ -117,6 +121,14 @@ final class Lines {
         return line;
     }
 
+    /** As {@link #leader}, for a call that is only asked after. */
+    @Nullable
+    Line toProbe(int group) {
+        String other = scouted.get(group);
+        Line line = other == null ? null : member(other, group);
+        return line == null ? leader(group) : line;
+    }
+
     private Line line(String server, Key key) {
         Line line = byKey.get(key);
         if (line == null) {
@@ -146,6 +158,9 @@ final class Lines {
             line.heardAt = now;
             line.awaiting = false;
             line.crossing = partly;
+            if (line.server.equals(leaders.get(line.group))) {
+                scouted.remove(line.group);
+            }
         }
     }
 
@@ -156,11 +171,18 @@ final class Lines {
 
     /** Notes that a line has answered as its group's leader, and says whether that is news. */
     boolean serves(Line line) {
+        if (scouted.remove(line.group, line.server)) {
+            leaders.put(line.group, line.server);
+        }
         return line.server.equals(leaders.get(line.group)) && !line.equals(serving.put(line.group, line));
     }
 
     void redirect(Line line, String leader) {
-        serving.remove(line.group, line);
+        // Whoever answers next is news, even the same leader: the calls that were turned away wait for that.
+        serving.remove(line.group);
+        if (scouted.remove(line.group, line.server)) {
+            leaders.put(line.group, line.server);
+        }
         if (leader.isEmpty() || leader.equals(line.server)) {
             tryAnother(line);
         } else {
@@ -171,7 +193,11 @@ final class Lines {
     /** A call has gone unanswered. If nothing at all has come back since, the member may be gone. True gives it up. */
     boolean unanswered(Line line, long sentAt, long now) {
         if (line.heardAt - sentAt < 0) {
-            tryAnother(line);
+            if (line.group == Link.SUPERVISOR) {
+                tryAnother(line);
+            } else if (line.server.equals(scouted.getOrDefault(line.group, leaders.get(line.group)))) {
+                scouted.put(line.group, memberAfter(line));
+            }
         }
         return line.awaiting && now - line.awaitingSince > DEAD_NANOS;
     }
@@ -179,10 +205,17 @@ final class Lines {
     private void tryAnother(Line line) {
         if (line.group == Link.SUPERVISOR) {
             seed = line.key.address().equals(seeds.get(seed)) ? (seed + 1) % seeds.size() : seed;
-        } else if (topology != null && line.server.equals(leaders.get(line.group))) {
-            List<String> members = topology.members(line.group);
-            leaders.put(line.group, members.get((members.indexOf(line.server) + 1) % members.size()));
+        } else if (line.server.equals(leaders.get(line.group))) {
+            leaders.put(line.group, memberAfter(line));
+            scouted.remove(line.group);
+        } else if (line.server.equals(scouted.get(line.group))) {
+            scouted.put(line.group, memberAfter(line));
         }
+    }
+
+    private String memberAfter(Line line) {
+        List<String> members = Objects.requireNonNull(topology).members(line.group);
+        return members.get((members.indexOf(line.server) + 1) % members.size());
     }
 
     @Nullable
@@ -199,6 +232,7 @@ final class Lines {
     void forgetCluster() {
         closeAll();
         leaders.clear();
+        scouted.clear();
         serving.clear();
         topology = null;
     }
