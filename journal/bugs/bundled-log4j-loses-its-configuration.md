@@ -9,3 +9,6 @@
 **Fix.** The jar stays on disk, and resources have ordinary `jar:` URLs. A registered handler for the old scheme would have mended Log4j, but not libraries that list or mount their jar.
 
 **Test.** `BundleCodeTest`, and the script.
+
+**A second fault.** A `jar:` URL checks signatures, and shading makes a signed library's void. So `ServiceLoader` and `ResourceBundle` threw in such a bundle.
+A host now removes the signatures from its copy, after it has checked the digest.

@@ -9,3 +9,6 @@
 **Fix.** Half the memory, up to 2 GiB. The hosts of one supervisor share that half.
 
 **Test.** The script.
+
+**The `large-host` profile** starts with 1 GiB, and no JVM flag can make that the lesser of 1 GiB and a share. So it refuses to start where that does not fit
+(`large-host-outgrows-its-container`).

@@ -1,6 +1,8 @@
 # Sorting refused, stalled or reordered sets
 
-**Symptom.** Messages that 0.4.0 sent were refused: a `HashSet` whose members have no `equals`, and a mesh with `@JsonIdentityInfo`. A tree of sets took
+**Found by** a model, reading the code.
+
+**How it showed.** Messages that 0.4.0 sent were refused: a `HashSet` whose members have no `equals`, and a mesh with `@JsonIdentityInfo`. A tree of sets took
 twice as long with each level, 2 s at depth 20. A `CopyOnWriteArraySet` or a user's ordered set arrived in another order, with no error. `Open(1)` and `Close(1)` tied,
 so a repeat could be called other content.
 
@@ -9,6 +11,6 @@ so a repeat could be called other content.
 **Fix.** The set's own writer makes the keys, once for each level, with maps in order. Only the JDK's unordered sets are sorted. The read-back check
 pairs members that have no `equals` in an unsorted copy.
 
-**Left.** A user's own ordered set inside `Collections.unmodifiableSet` looks like a wrapped `Set.of`, and is sorted. Its spliterator should say `ORDERED`.
+**Left.** A user's own ordered set inside `Collections.unmodifiableSet` looks like a wrapped `Set.of`, and is sorted unless its spliterator says `ORDERED`.
 
 **Test.** `SortedSetsTest`.

@@ -12,6 +12,8 @@ import ch.qos.logback.core.spi.ContextAwareBase;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 
 /**
@@ -48,8 +50,11 @@ public final class LogSetup extends ContextAwareBase implements Configurator {
     private static final class Line extends LayoutBase<ILoggingEvent> {
         @Override
         public String doLayout(ILoggingEvent event) {
+            String pairs = Objects.requireNonNullElse(event.getKeyValuePairs(), List.of()).stream()
+                    .map(pair -> " " + pair)
+                    .collect(Collectors.joining());
             // Messages quote peers and users, who must not be able to forge a line or drive a terminal.
-            String message = String.valueOf(event.getFormattedMessage()).replaceAll("\\p{Cc}", " ");
+            String message = (event.getFormattedMessage() + pairs).replaceAll("\\p{Cc}", " ");
             String trace = ThrowableProxyUtil.asString(event.getThrowableProxy());
             return Instant.ofEpochMilli(event.getTimeStamp()) + " " + event.getLevel() + " [" + event.getThreadName()
                     + "] " + message + "\n" + trace;

@@ -6,6 +6,7 @@ import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Tuning;
+import dev.hopmail.runtime.MachineMemory;
 import dev.hopmail.runtime.bundle.BundleCode;
 import dev.hopmail.runtime.cluster.ClusterFile;
 import dev.hopmail.runtime.cluster.KnownServers;
@@ -64,6 +65,7 @@ public final class HostCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        MachineMemory.requireRoomForLargeHost();
         Map<String, String> settings = new HashMap<>();
         List<String> servers =
                 seeds.stream().map(seed -> Names.checkAddress(seed.strip())).toList();

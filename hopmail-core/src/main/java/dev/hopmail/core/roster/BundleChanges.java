@@ -55,8 +55,10 @@ final class BundleChanges {
             throw new HopmailException(
                     Problem.CONFLICT,
                     "the jar has " + Math.ceilDiv(piece.jarBytes(), 1 << 20)
-                            + " MiB, and the roster's servers have room for " + (largest >> 20) + " MiB: "
-                            + headroom.shortage() + "; give them a larger heap, or deploy a smaller jar");
+                            + " MiB, and the roster's servers have room for " + (largest >> 20)
+                            + " MiB of their budget of "
+                            + (headroom.budget() >> 20)
+                            + " MiB, beside agents and the versions that a rollback needs; give them a larger heap, or deploy a smaller jar");
         }
         if (freed > 0) {
             decision.records.add(new RosterRecord.Cleared(piece.sha256()));

@@ -155,7 +155,7 @@ final class BundleLoader extends ClassLoader implements AutoCloseable {
         }
     }
 
-    /** Not by its URL, which would open the jar again and check the signatures that shading has made void. */
+    /** Not by its URL, which would open the jar again and keep it open for good. */
     @Override
     public @Nullable InputStream getResourceAsStream(String name) {
         JarEntry entry = getParent().getResource(name) == null ? jar.getJarEntry(name) : null;

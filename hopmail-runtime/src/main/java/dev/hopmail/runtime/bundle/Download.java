@@ -5,19 +5,28 @@ import dev.hopmail.core.roster.Bundle;
 import dev.hopmail.core.roster.RosterAnswer;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
+import org.slf4j.LoggerFactory;
 
 /** Brings one bundle to a host, a piece at a time, and loads it only if it is the jar that was deployed. */
 final class Download {
     // Every host hears of a deploy at once. Each waits a random time of up to this before each further piece, which
     // holds it to about 2 MiB/s and keeps hosts out of step. A jar of one piece is not delayed.
     private static final int MOST_PAUSE_MILLIS = 250;
+    private static final Pattern SIGNATURE = Pattern.compile("(?i)META-INF/[^/]+\\.SF");
 
     /** Blocks until it has a piece, or throws. */
     interface Source {
@@ -44,8 +53,30 @@ final class Download {
         if (!sha256.equals(bundle.sha256())) {
             throw new IOException("its SHA-256 is " + sha256 + ", not " + bundle.sha256());
         }
+        removeSignatures(file);
         // The jar is closed once its classes have been collected.
         return new BundleLoader(file).agents(bundle.agentTypes()::contains);
+    }
+
+    /** Shading makes a library's signature void, and a {@code jar:} URL would then open no resource. */
+    private static void removeSignatures(Path file) throws IOException {
+        List<String> signatures;
+        try (ZipFile jar = new ZipFile(file.toFile())) {
+            signatures = jar.stream()
+                    .map(ZipEntry::getName)
+                    .filter(SIGNATURE.asMatchPredicate())
+                    .toList();
+        }
+        if (signatures.isEmpty()) {
+            return;
+        }
+        try (FileSystem jar = FileSystems.newFileSystem(file)) {
+            for (String name : signatures) {
+                Files.deleteIfExists(jar.getPath(name));
+            }
+        } catch (ZipException e) {
+            LoggerFactory.getLogger(Download.class).warn("cannot remove the bundle's signatures: {}", e.toString());
+        }
     }
 
     static void pause(long millis) {

@@ -1,8 +1,7 @@
 package dev.hopmail.runtime.cluster;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.hopmail.runtime.Jvm;
-import java.lang.management.ManagementFactory;
+import dev.hopmail.runtime.MachineMemory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,7 +108,7 @@ public final class Launch<G extends ProcessGroup<?>> {
                 : List.of("host");
         List<String> jvm = new ArrayList<>(hostJvm);
         if (hostProfile == Jvm.Profile.HOST && hosts > 1) {
-            jvm.addFirst("-XX:MaxRAMPercentage=" + heapPercentOfEach(hosts, machineBytes()));
+            jvm.addFirst("-XX:MaxRAMPercentage=" + heapPercentOfEach(hosts, MachineMemory.bytes()));
         }
         return commandLine(name, hostProfile, jvm, command, hostArguments);
     }
@@ -117,11 +116,6 @@ public final class Launch<G extends ProcessGroup<?>> {
     /** Hosts share the half that one would take, but each keeps enough for the largest agent. */
     private static long heapPercentOfEach(long hosts, long machineBytes) {
         return Math.clamp(Math.ceilDiv(100 * LEAST_HOST_HEAP_BYTES, machineBytes), Math.max(1, 50 / hosts), 50);
-    }
-
-    /** Or its container's. */
-    private static long machineBytes() {
-        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     }
 
     private List<String> commandLine(

@@ -20,6 +20,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,26 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class BundleCodeTest {
+    // The two files that jarsigner made for another jar.
+    private static final String SIGNED = """
+            U2lnbmF0dXJlLVZlcnNpb246IDEuMA0KQ3JlYXRlZC1CeTogMjUuMC4zIChFY2xpcHNlIEFkb3B0aXVtKQ0KU0hBLTI1Ni1EaWdl
+            c3QtTWFuaWZlc3Q6IDBwNlp2M2p3QjZBUXFMbW1ybVJXMWxmQzBMRVhzR0V3UFJwWEpLdjBhRGM9DQpTSEEtMjU2LURpZ2VzdC1N
+            YW5pZmVzdC1NYWluLUF0dHJpYnV0ZXM6IHpkT05RS3pCaDQ0ZmVzbmNQRTU1QUxickZQY21DcVkNCiA0R01EVVB0WFYwTXM9DQoN
+            Ck5hbWU6IGENClNIQS0yNTYtRGlnZXN0OiBIOEhMc1M3RHBabUlLVnZIdnJ3bjc3dnFrMlFnRTFJbjFMQSt2SFdpbVpNPQ0KDQo=
+            """;
+    private static final String SIGNATURE = """
+            MIICrgYJKoZIhvcNAQcCoIICnzCCApsCAQExDzANBglghkgBZQMEAgIFADALBgkqhkiG9w0BBwGgggE/MIIBOzCB46ADAgECAghY
+            hgQGPrtuQjAKBggqhkjOPQQDAzASMRAwDgYDVQQDEwdsaWJyYXJ5MCAXDTI3MDEwODEzNDA1NVoYDzIxMjYxMjE1MTM0MDU1WjAS
+            MRAwDgYDVQQDEwdsaWJyYXJ5MFkwEwYHKoZIzj0CAQYIKoZIzj0DAQcDQgAEwP9D2qMcfFsY3QBOWCgVuXjm2PzShEnnTxTPiWbZ
+            syRofR+k5Q8iTqyxOVI5p9HKpdQhh3quXBr3jcR0zmIBqqMhMB8wHQYDVR0OBBYEFD4r5fPGM9pbMfxL3zE+3ysBpKajMAoGCCqG
+            SM49BAMDA0cAMEQCIDOHMlINNjZISQ36lZWR8aXM95UrZxGkidvkNrZL4/UFAiA9HbU6ERhRpRO2DaehKAlmMQWaI18fXmHzkkSe
+            3KgnOTGCATMwggEvAgEBMB4wEjEQMA4GA1UEAxMHbGlicmFyeQIIWIYEBj67bkIwDQYJYIZIAWUDBAICBQCggaUwGAYJKoZIhvcN
+            AQkDMQsGCSqGSIb3DQEHATAcBgkqhkiG9w0BCQUxDxcNMjcwMTA4MTM0MDU2WjAqBgkqhkiG9w0BCTQxHTAbMA0GCWCGSAFlAwQC
+            AgUAoQoGCCqGSM49BAMDMD8GCSqGSIb3DQEJBDEyBDBP+T50aiTaq2v1mn+CGDCs9Mtm/hzVsh+0GSW4hGOr0XRG8HFcP5D0wxkP
+            sE1UKDMwCgYIKoZIzj0EAwMERzBFAiB0bqQ0mHqA/narPOr+KAP4q5n0X59WjOenU0pa5AZzSQIhALDLzKk8fF+VXnE07lBnxMr4
+            Xy+dXMKV/cEkZGttjsTH
+            """;
+
     private final List<Long> fetches = new CopyOnWriteArrayList<>();
     private byte[] bytes;
     private Path jar;
@@ -114,6 +135,26 @@ class BundleCodeTest {
                         .getLocation()
                         .toURI()))
                 .hasBinaryContent(bytes);
+    }
+
+    @Test
+    void signaturesThatShadingHasMadeVoidHideNoResource() throws Exception {
+        try (FileSystem shaded = FileSystems.newFileSystem(jar)) {
+            Path meta = Files.createDirectory(shaded.getPath("META-INF"));
+            Files.writeString(meta.resolve("MANIFEST.MF"), "Manifest-Version: 1.0\r\n\r\n");
+            Files.write(meta.resolve("LIBRARY.SF"), Base64.getMimeDecoder().decode(SIGNED));
+            Files.write(meta.resolve("LIBRARY.EC"), Base64.getMimeDecoder().decode(SIGNATURE));
+        }
+        bytes = Files.readAllBytes(jar);
+        sha256 = Jars.sha256(jar);
+        BundleCode code = new BundleCode(new BuiltInCode(), kept, (version, _) -> piece(version, bytes));
+        require(code, 1).join();
+
+        // As ServiceLoader and ResourceBundle read theirs.
+        try (InputStream resource =
+                code.instantiate("Relay").getClass().getResource("Sample.class").openStream()) {
+            assertThat(resource.readAllBytes()).startsWith(0xCA, 0xFE);
+        }
     }
 
     @Test
