@@ -41,6 +41,7 @@ final class Processes implements AutoCloseable {
     private final Set<String> stopped = ConcurrentHashMap.newKeySet();
     private final Map<String, Mirror> oldDisks = new ConcurrentHashMap<>();
     private final Impairments impairments = new Impairments();
+    private final Starvation starvation = new Starvation(this::wakeUnlessStopped);
     private final Traps traps = new Traps();
     private final ProcessMeter meter = new ProcessMeter();
 
@@ -116,7 +117,12 @@ final class Processes implements AutoCloseable {
             case Task.Revive(var names, var disk) -> revive(own(names), disk);
             case Task.SaveDisks(boolean rehearsal) -> saveDisks(rehearsal);
             case Task.Impair impair -> impairments.impair(impair);
-            case Task.Heal(int occurrence) -> impairments.heal(occurrence);
+            case Task.Starve(int occurrence, var names, var frozen) ->
+                starvation.begin(occurrence, own(names), frozen.value());
+            case Task.Heal(int occurrence) -> {
+                impairments.heal(occurrence);
+                starvation.end(occurrence);
+            }
             case Task.Afflict afflict -> afflict(afflict);
             case Task.NoticeDraining(var hosts, boolean draining) ->
                 hosts.forEach(host -> board.setDraining(host, draining));
@@ -150,6 +156,12 @@ final class Processes implements AutoCloseable {
                             default -> CompletableFuture.runAsync(process::kill, Thread::startVirtualThread);
                         })
                         .toList()));
+    }
+
+    private synchronized void wakeUnlessStopped(Puppet process) {
+        if (!stopped.contains(process.name())) {
+            process.resume();
+        }
     }
 
     private void revive(List<Puppet> processes, WorkloadEvent.Disk disk) throws IOException {
@@ -216,6 +228,7 @@ final class Processes implements AutoCloseable {
     }
 
     void halt() {
+        starvation.endAll();
         stopped.addAll(started.keySet());
         if (orderly) {
             cluster.stop(START);

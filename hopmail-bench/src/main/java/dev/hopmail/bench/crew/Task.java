@@ -95,7 +95,11 @@ public sealed interface Task {
     @Tag(28)
     record Release(int occurrence) implements Fault {}
 
-    /** Adds a spare server to the cluster, and starts it. */
+    /** Adds a server to the cluster, which gives it a share of the groups, and starts it. */
     @Tag(29)
     record StartSpare(ClusterMap.Server server) implements Fault {}
+
+    /** Freezes processes for that share of the time, until the occurrence's {@link Heal}. */
+    @Tag(30)
+    record Starve(int occurrence, List<String> processes, Real frozen) implements Fault {}
 }

@@ -24,6 +24,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -63,6 +64,13 @@ final class Actions {
                 afflict(occurrence);
                 yield () -> afflict(occurrence);
             }
+            case STARVE -> starve(occurrence);
+            case ADD_SERVER -> {
+                for (String server : occurrence.target().servers()) {
+                    addServerBeside(server);
+                }
+                yield () -> {};
+            }
             case DRAIN -> {
                 drain(occurrence, true);
                 yield () -> drain(occurrence, false);
@@ -91,24 +99,32 @@ final class Actions {
         };
     }
 
+    private Ending starve(Occurrence occurrence) throws InterruptedException {
+        List<String> victims = occurrence.target().processes();
+        Set<Integer> told = roll.participantsOf(victims);
+        stage.crew().tell(told, new Task.Starve(occurrence.number(), victims, occurrence.event().frozen()));
+        return () -> stage.crew().tell(told, new Task.Heal(occurrence.number()));
+    }
+
     private void replace(List<String> lost) throws InterruptedException {
         for (String server : new EventTarget(lost, "").servers()) {
-            ClusterMap.Server spare;
-            try {
-                spare = roll.spareFor(server);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-            stage.crew()
-                    .ask(
-                            roll.participantsOf(List.of(spare.name())),
-                            new Task.StartSpare(spare),
-                            Reply.Done.class,
-                            ROSTER_WAIT);
-            tellRoster(new RosterRequest.RemoveServer(server, spare.name()));
+            tellRoster(new RosterRequest.RemoveServer(server, addServerBeside(server)));
             var current = (ServerAnswer.CurrentMap) tellRoster(new RosterRequest.ReadMap());
             stage.groups().setTopology(new Topology(current.map()));
         }
+    }
+
+    /** Gives the new server's name. */
+    private String addServerBeside(String server) throws InterruptedException {
+        ClusterMap.Server added;
+        try {
+            added = roll.spareFor(server);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        stage.crew()
+                .ask(roll.participantsOf(List.of(added.name())), new Task.StartSpare(added), Reply.Done.class, ROSTER_WAIT);
+        return added.name();
     }
 
     private Answer tellRoster(RosterRequest request) throws InterruptedException {

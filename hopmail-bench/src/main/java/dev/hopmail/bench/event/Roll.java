@@ -95,7 +95,7 @@ final class Roll {
         processes.forEach(stopped::remove);
     }
 
-    /** Plans a new server in a lost one's region and on its machine. */
+    /** Plans a new server in another's region and on its machine. */
     synchronized ClusterMap.Server spareFor(String lost) throws IOException {
         ClusterMap.Server like = servers.stream()
                 .filter(server -> server.name().equals(lost))

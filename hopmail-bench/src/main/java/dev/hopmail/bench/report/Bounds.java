@@ -68,13 +68,24 @@ public final class Bounds {
                         expect,
                         bound.getKey(),
                         bound.getValue().value(),
-                        measure(evidence, expect, 2 * i, bound.getKey())));
+                        measure(evidence, expect, 2 * i, bound.getKey()),
+ bound.getKey() == Expect.Bound.SLOWDOWN ? faultsBefore(evidence, expect) : ""));
             }
         }
         return verdicts;
     }
 
-    private static BenchReport.Verdict verdict(Expect expect, Expect.Bound bound, double limit, double measured) {
+    /** A baseline that a fault has slowed makes any slowdown look small. A standing condition is part of both windows. */
+    private static String faultsBefore(RunEvidence evidence, Expect expect) {
+        List<String> faults = evidence.occurrences().stream()
+                .filter(occurrence -> occurrence.event().timing().timed() && occurrence.overlaps(0, expect.from()))
+                .map(occurrence -> occurrence.event().describe())
+                .distinct()
+                .toList();
+        return faults.isEmpty() ? "" : "; its baseline contains " + String.join(", ", faults);
+    }
+
+    private static BenchReport.Verdict verdict(Expect expect, Expect.Bound bound, double limit, double measured, String caveat) {
         String unit = switch (bound) {
             case P99, P999, MAX, RECOVER, DRAIN -> "ms";
             case HOST_MEMORY -> "MiB";
@@ -82,7 +93,7 @@ public final class Bounds {
         };
         double scale = unit.isEmpty() ? 1 : unit.equals("ms") ? 1e3 : 1 << 20;
         String scope = (expect.of().isEmpty() ? "all" : expect.of()) + (expect.bystanders() ? " bystanders" : "") + ", "
-                + ReportText.number(expect.from() / 1e6) + " to " + ReportText.number(expect.to() / 1e6) + " s";
+                + ReportText.number(expect.from() / 1e6) + " to " + ReportText.number(expect.to() / 1e6) + " s" + caveat;
         // NaN, which is nothing to measure, passes neither comparison.
         return new BenchReport.Verdict(
                 Units.word(bound),

@@ -2,11 +2,13 @@ package dev.hopmail.bench.watch;
 
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerAnswer.MemberStatus;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.node.Link;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -17,6 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +59,24 @@ public final class Groups {
         return topology;
     }
 
-    public void setTopology(Topology newer) {
-        topology = newer;
+    public synchronized void setTopology(Topology newer) {
+        if (newer.map().version() > topology.map().version()) {
+            topology = newer;
+        }
+    }
+
+    /** Members move by themselves, off a weak server or to a new one. The answer serves a later refresh. */
+    private void askForMap() {
+        List<ClusterMap.Server> servers = topology.map().servers();
+        String server = servers.get(ThreadLocalRandom.current().nextInt(servers.size())).name();
+        if (!stopped.contains(server)) {
+            var _ = client.callMember(server, Link.SUPERVISOR, new ServerRequest.GetMap(topology.map().version()))
+                    .thenAccept(answer -> {
+                        if (answer instanceof ServerAnswer.CurrentMap(ClusterMap map)) {
+                            setTopology(new Topology(map));
+                        }
+                    });
+        }
     }
 
     /** Stopped processes are not asked. */
@@ -80,6 +99,7 @@ public final class Groups {
     }
 
     public Leaders refresh() {
+        askForMap();
         List<CompletableFuture<@Nullable Answer>> answers = new ArrayList<>();
         for (ClusterMap.Group group : topology.map().groups()) {
             for (String server : group.members()) {

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param peer null for everything outside {@code on}
  * @param mbit 0 for no cap
+ * @param frozen the share of the time for which {@code starve} stops a process
  */
 public record WorkloadEvent(
         Action action,
@@ -21,6 +22,7 @@ public record WorkloadEvent(
         Real mbit,
         long skew,
         Real drift,
+        Real frozen,
         Timing timing) {
 
     /** The values of {@code do}. */
@@ -32,9 +34,11 @@ public record WorkloadEvent(
         ONE_WAY,
         LINK,
         SLOW_DISK,
+        STARVE,
         CLOCK,
         DRAIN,
-        FAULT;
+        FAULT,
+        ADD_SERVER;
 
         public boolean stops() {
             return this == KILL || this == BLACKOUT || this == PAUSE;

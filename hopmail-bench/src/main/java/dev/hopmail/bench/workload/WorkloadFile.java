@@ -28,6 +28,7 @@ public final class WorkloadFile {
     private static final int STATE_BYTES = Limits.STATE_BYTES - (1 << 20);
     private static final int MOST_AGENTS = 50_000_000;
     private static final int MOST_OCCURRENCES = 10_000_000;
+    private static final double USUALLY_FROZEN = 0.7;
 
     private final Section top;
     private final long warmup;
@@ -220,6 +221,7 @@ public final class WorkloadFile {
                 table.has("mbit") ? table.number("mbit", 0, 0.001, 1e9) : Real.of(0),
                 table.text("skew", "0ms", Units::signedTime),
                 table.number("drift", 0, -0.99, 100),
+                table.number("frozen", USUALLY_FROZEN, 0.01, 0.99),
                 timing(table));
         table.finish();
         onlyFor(table, event, "count", event.count() != size, Action.FAULT);
@@ -230,6 +232,11 @@ public final class WorkloadFile {
         onlyFor(table, event, "loss", event.loss().value() != 0, Action.LINK);
         onlyFor(table, event, "mbit", event.mbit().value() != 0, Action.LINK);
         onlyFor(table, event, "skew", event.skew() != 0, Action.CLOCK);
+        onlyFor(table, event, "frozen", event.frozen().value() != USUALLY_FROZEN, Action.STARVE);
+        table.require(
+                action != Action.ADD_SERVER || on.kind().maySelectServers(),
+                "on",
+                "add_server adds one beside each selected server, and " + on.text() + " selects only hosts");
         onlyFor(table, event, "drift", event.drift().value() != 0, Action.CLOCK);
         table.require(
                 on.kind().selectsHosts() || (action != Action.DRAIN && action != Action.FAULT),
