@@ -18,6 +18,7 @@ const CLUSTER_ALERTS = [
   "overloaded",
   "mail-held",
   "out-of-reach",
+  "weak-server",
   "senders-held",
   "memory",
 ];
