@@ -2,51 +2,59 @@
 
 ## The problem
 
-In `weak-region.toml` one server's line falls to 1 Mbit/s. It still answers, so it keeps what it leads. In 0.2.0, mail behind the line waited
-39 s, and some mail between healthy regions 11 s, since a home's leader was there. But load alone must depose nobody.
+On 5,000 hosts, a hypervisor withheld half of two servers' cores, and p99.9 went from 212 ms to 17 s. No leader left them. Up to 0.4.0 a line was judged against its own
+best, and every ping for 1.6 s had to be late. A starved server has quick pings too, a line that was always slow never counted, and a group went back to its first member whatever
+its state. A separate rule in the log watched the disk. But load alone must depose nobody.
 
 ## The options
 
-The first three were rejected by reasoning, and not built.
-
-| Signal | Why not |
+| Signal | Verdict |
 |---|---|
-| The leader's commit time | It rises with load as well, and no follower can say that it would do better |
-| Round trips between members | They include the wait for a busy leader's thread |
-| Leading from the member with the nearest majority | On a healthy WAN that takes a depot away from its hosts |
-| **Round trips between supervisors, against each line's own best** | Chosen. Their threads and links carry no load |
+| The leader's commit time, or round trips between members | Not built. Both rise with load, and no follower can say that it would do better |
+| Round trips between supervisors, against each line's own best | The rule of 0.3.0 and 0.4.0, with the holes above |
+| Round trips and stalls against the other members', and nothing else | A sketch. It mended the starved server, but deposed leaders whose own load had filled a line, and would take a depot from its hosts on an uneven WAN |
+| **Line, stalls and disk against the other members', with the hosts' distance** | Chosen. One measure, `Slowness`, decides leaving, returning and who stands back in an election |
 
-A line that load has filled looks the same as a thin one. The difference is in what changed, so delay is excused while the server's logs take an eighth more
-bytes than they did before it began, and for 10 s after they took half as much again. The first version had only the second test, and lost its leaders on a line that
-the usual load had already two thirds filled.
+A leader leaves when its slowness has been over twice a follower's plus 5 ms for 2 s, and a first member returns at one and a half times plus 3 ms. A slow interval
+outweighs four quick ones, so a server that is slow on and off counts as slow. The leader tries a handover first, and steps down at once if that fails or its line is full.
 
-An ordinary transfer of leadership waits until the successor has been sent everything, which on a full line is never. So the leader steps down at once, with a frame that
-passes its entries. It then has the longest log and would win again, so it does not stand for 2.6 s. The first version held back only while its line measured slow, and won again up to three times running, since
-the line drains as soon as it stops leading. In the simulator the group has no leader for 0.8 to 0.9 s, when the chosen successor's log proves the shorter.
+One exception remains, `Surge`. A leader's own load can fill its line while its followers' lines look idle, and that queue would follow it. So a queue is excused if it came
+with more load, unless most other servers' logs are taking half as much again.
 
-## Each part by itself
+## What each part is for
 
-`SlowServerTest`, in the simulator, with 1.6 Mbit/s of log. Both parts were removed together, for one run of the first version.
+Each row is a failure in the simulator without that part, in `SlowServerTest`, `StarvedServerTest` or `SlowerPathTest`, unless it says otherwise.
 
-| Part | Case | With | Without |
-|---|---|---|---|
-| Longer rests after each relapse | A line of 2.5 Mbit/s bears a follower but not a leader, for 150 s | Term 12 | Term 56 |
-| The narrow window | Pings of a follower at 0.5 Mbit/s: mean and worst | 241 and 585 ms | 341 and 456 ms |
+| Part | Without it |
+|---|---|
+| Stalls as the upper quartile of 40 wake-ups | With a trimmed mean, the leader stayed in two of four patterns of being starved on and off |
+| A lenient reading for the member on trial, and a strict one for the other | With one reading, three evenly starved servers held 5 elections in 120 s |
+| A strict reading never keeps a first member away | It did at first, and a line that was two thirds used got 3 tries for 4 |
+| A queue of up to 20 ms is ordinary load | A leader left a line that was two thirds used, at 13 ms against 2 |
+| A line's usual delay follows a lasting spell | With its best ever, a line that grew longer before load began was excused for good. With the least of 3 s, the last row failed again |
+| Disks count only beyond twice the group's median | With two slow disks of three, 4 elections in 40 s |
+| Syncs are timed in punctual ticks | An overloaded leader took itself for a disk of 50 ms, and left |
+| Lost pings count | On real processes a leader stayed on a line with 5% loss for all 25 s, with a p99 of 1,078 ms |
+| Longer rests after each relapse | Term 56 for 12, on a line that bears a follower but not a leader. Measured for 0.3.0 |
 
-The narrow window gains little here, because simulated links already limit what they have in flight. It is meant for real sockets, whose buffers do not.
+The distance to hosts and the sharing out of heirs have tests, but were not measured by removing them.
 
 ## On real processes
 
-One run of `weak-region.toml` with the first version, on 32 cores that other work kept 95 to 100% busy. The leaders of a home and a depot left, and came back: 4 elections.
+Single runs on six cores of a busy machine, in ms. The figures for 0.4.0 are from earlier runs, and were not taken alternately with these.
 
-| Bound | Limit | Measured |
+| Case | 0.4.0 | Now |
 |---|---|---|
-| Worst wait between healthy regions | 1 s | 338 ms |
-| Their slowdown | 1.5 | 1.02 |
-| p99 behind the thin line | 2 s | 141 ms |
-| p99 once it is mended | 40 ms | **194 ms: missed.** It was 108 to 230 ms in each of the ten seconds before the fault |
+| `faults/operations/half-speed-server`: p99.9, steady | 79 | 85 |
+| One server of five frozen 70% of the time | 393 | 71 |
+| Frozen 92% | 10,732 | 78 |
+| `thin-server.toml`: p99 behind the line | 28,500 | 56 |
+| `thin-line.toml`: p99 of outside calls, with [weak votes moved](weak-votes.md) | | 192 |
+
+All but the last had this change alone.
 
 ## Limits
 
-- A server that starts on a long line takes that for its best.
-- A line that turns slow just as the load rises is excused until the load has fallen again.
+- A thin line is excused while only its own server has load, since nobody shows that they can carry more.
+- A server whose cores are slower, but never withheld, is not noticed.
+- Where every line loses about one packet in a hundred, one server may seem the worse for a while. That cost an election in one of three simulated runs of two minutes.

@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 final class LineMonitor {
     private static final long WAKE_NANOS = 50_000_000;
     private static final int WAKES = 40;
+    private static final int LOSSY = 4;
 
     private final Env env;
     private final String server;
@@ -64,19 +65,22 @@ final class LineMonitor {
         long now = env.nanos();
         groups.forEach(group -> members.status(group, status -> env.execute(() -> surge.heard(group, status))));
         surge.beat(groups, fellows.values());
-        Map<String, Long> roundTrips = new HashMap<>();
-        Map<String, Long> unloaded = new HashMap<>();
+        // Any line loses a packet now and then.
+        boolean lossy = fellows.values().stream().mapToInt(trips -> trips.losses.lately(now)).sum() >= LOSSY * Math.max(1, fellows.size() / 2);
+        Map<String, Long> lenient = new HashMap<>();
+        Map<String, Long> strict = new HashMap<>();
         fellows.forEach((name, trips) -> trips.latelyNanos().ifPresent(nanos -> {
-            roundTrips.put(name, nanos);
-            unloaded.put(name, trips.muchLonger(nanos) && !surge.excuses() ? nanos : trips.usualNanos());
+            long repeat = lossy && trips.losses.lately(now) > 0 ? Losses.REPEAT_NANOS : 0;
+            lenient.put(name, surge.excuses() ? trips.usualNanos() : (trips.muchLonger(nanos) ? nanos : trips.usualNanos()) + repeat);
+            strict.put(name, nanos + (trips.losses.any() ? Losses.REPEAT_NANOS : 0));
         }));
         members.linesMeasured(new LineQuality(
                 fellows.entrySet().stream()
                         .filter(fellow -> fellow.getValue().congested(now))
                         .map(Map.Entry::getKey)
                         .collect(Collectors.toUnmodifiableSet()),
-                new LineQuality.Reading(unloaded, lateness.quantile(0.75)),
-                new LineQuality.Reading(roundTrips, lateness.quantile(0.9)),
+                new LineQuality.Reading(lenient, lateness.quantile(0.75)),
+                new LineQuality.Reading(strict, lateness.quantile(0.9)),
                 gathering.review(fellows.values(), surge.bytesPerSecond())));
         peers.tick(peers::closed);
         fellows.forEach((name, trips) -> {
@@ -86,14 +90,16 @@ final class LineMonitor {
     }
 
     void pinged(Link link, RosterFrame.Ping ping) {
-        link.send(new RosterFrame.Pong(ping.sentAt(), surge.bytesPerSecond()));
+        RoundTrips trips = fellows.get(link.peer().name());
+        int losses = trips == null ? 0 : trips.losses.ownLately(env.nanos());
+        link.send(new RosterFrame.Pong(ping.sentAt(), surge.bytesPerSecond(), lateness.quantile(1), losses));
     }
 
     void answered(Link link, RosterFrame.Pong pong) {
         peers.heard(link);
         RoundTrips trips = fellows.get(link.peer().name());
         if (trips != null) {
-            trips.answered(pong, env.nanos());
+            trips.answered(pong, lateness.quantile(1), env.nanos());
         }
     }
 

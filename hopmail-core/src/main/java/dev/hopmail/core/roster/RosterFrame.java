@@ -44,7 +44,13 @@ public sealed interface RosterFrame extends Frame {
     @Tag(115)
     record Ping(long sentAt) implements RosterFrame, Control {}
 
-    /** {@code logBytes} is what the answering server's logs have lately taken in a second. */
+    /**
+     * The answer, with what its server has lately seen.
+     *
+     * @param logBytes what its logs take in a second
+     * @param stallNanos its worst stall
+     * @param losses how many of its own pings on this line were lost
+     */
     @Tag(116)
-    record Pong(long sentAt, long logBytes) implements RosterFrame, Control {}
+    record Pong(long sentAt, long logBytes, long stallNanos, int losses) implements RosterFrame, Control {}
 }

@@ -16,6 +16,7 @@ final class RoundTrips {
     private static final long MEMORY_NANOS = 10_000_000_000L;
     private static final int LATELY = 5;
 
+    final Losses losses = new Losses();
     private final ArrayDeque<Sample> recent = new ArrayDeque<>();
     private long usualNanos = Long.MAX_VALUE / 4;
     private @Nullable Long usualSince;
@@ -48,12 +49,14 @@ final class RoundTrips {
         }
     }
 
-    void answered(RosterFrame.Pong pong, long now) {
+    /** {@code stallNanos} is this server's worst of late. */
+    void answered(RosterFrame.Pong pong, long stallNanos, long now) {
         long nanos = now - pong.sentAt();
         fellowsBytes = pong.logBytes();
         recent.add(new Sample(now, nanos));
         waiting = false;
         usualNanos = Math.min(usualNanos, nanos);
+        losses.answered(nanos - usualNanos, Math.max(stallNanos, pong.stallNanos()), pong.losses(), now);
         delayedSince = delayed ? delayedSince : now;
         delayed = muchLonger(nanos);
     }

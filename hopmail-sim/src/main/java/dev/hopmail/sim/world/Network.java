@@ -64,6 +64,7 @@ public final class Network {
     private final Set<SimLink> stalled = new LinkedHashSet<>();
     private final Map<SimMachine, Long> detours = new HashMap<>();
     private final Map<String, Long> regionDetours = new HashMap<>();
+    private final Map<SimMachine, Double> losses = new HashMap<>();
     private final List<Tap> taps = new ArrayList<>();
     private final List<Hold> holds = new ArrayList<>();
     private final Map<String, SimMachine> servers = new HashMap<>();
@@ -113,6 +114,11 @@ public final class Network {
     /** Adds a delay, each way, to all that a region exchanges with others. */
     public void lengthen(String region, long nanos) {
         regionDetours.merge(region, nanos, Long::sum);
+    }
+
+    /** Loses that share of the packets on a machine's line. Each comes 200 ms late, when its stream repeats it. */
+    public void lose(SimMachine machine, double share) {
+        losses.put(machine, share);
     }
 
     public void tap(Tap tap) {
@@ -216,6 +222,10 @@ public final class Network {
         long detour = from.equals(to) ? 0 : detours.getOrDefault(from, 0L) + detours.getOrDefault(to, 0L);
         if (!from.region().equals(to.region())) {
             detour += regionDetours.getOrDefault(from.region(), 0L) + regionDetours.getOrDefault(to.region(), 0L);
+        }
+        double loss = from.equals(to) ? 0 : Math.max(losses.getOrDefault(from, 0.0), losses.getOrDefault(to, 0.0));
+        if (loss > 0 && dice.chance(loss)) {
+            late += 200 * World.MILLI;
         }
         return base + dice.between(0, base / 2) + late + detour;
     }

@@ -110,6 +110,21 @@ class StarvedServerTest {
         assertThat(terms()).isEqualTo(terms);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 0.05, 1", "3, 0.05, 0", "3, 0.01, 0", "3, 0.002, 0"})
+    void aLeaderLeavesALossyLineUnlessAllLinesAreLossy(int lossyServers, double loss, int elections) {
+        load(100);
+        fleet.start();
+        int depot = fleet.depotOf("host-1");
+        fleet.cluster.servers().stream()
+                .limit(lossyServers)
+                .forEach(server -> fleet.cluster.network().lose(server.machine(), loss));
+        fleet.runTo(8);
+        assertThat(termOf(depot)).isEqualTo(1 + elections);
+        fleet.runTo(120);
+        assertThat(termOf(depot)).isEqualTo(1 + elections);
+    }
+
     @Test
     void aStarvedServersDepotsAreSharedOut() {
         fleet = new Fleet(3, 24, Capacity.UNLIMITED);

@@ -1,0 +1,52 @@
+package dev.hopmail.core.roster;
+
+import java.util.ArrayDeque;
+
+/**
+ * The packets that one line has lost. A stream sends a lost ping again, so it shows as one late answer between quick ones,
+ * while neither end was stalled.
+ */
+final class Losses {
+    /** About the least time after which TCP sends again. */
+    static final long REPEAT_NANOS = 200_000_000;
+
+    private static final long LATE_NANOS = REPEAT_NANOS / 2;
+    private static final long LATELY_NANOS = 10_000_000_000L;
+    private static final long MEMORY_NANOS = 60_000_000_000L;
+
+    private final ArrayDeque<Long> times = new ArrayDeque<>();
+    private int lateAnswers;
+    private boolean stalled;
+    private int fellowsCount;
+
+    /** {@code excessNanos} is how much longer than usual the answer took, and {@code stallNanos} either end's worst of late. */
+    void answered(long excessNanos, long stallNanos, int fellowsLately, long now) {
+        fellowsCount = fellowsLately;
+        times.removeIf(at -> now - at > MEMORY_NANOS);
+        if (excessNanos > LATE_NANOS) {
+            lateAnswers++;
+            stalled |= stallNanos > LATE_NANOS / 2;
+            return;
+        }
+        // A longer run of late answers was a queue.
+        if (lateAnswers > 0 && lateAnswers <= 2 && !stalled && stallNanos <= LATE_NANOS / 2) {
+            times.add(now);
+        }
+        lateAnswers = 0;
+        stalled = false;
+    }
+
+    /** Of this server's own pings, in the last few seconds. */
+    int ownLately(long now) {
+        return (int) times.stream().filter(at -> now - at <= LATELY_NANOS).count();
+    }
+
+    /** Of both ends' pings. */
+    int lately(long now) {
+        return ownLately(now) + fellowsCount;
+    }
+
+    boolean any() {
+        return !times.isEmpty() || fellowsCount > 0;
+    }
+}

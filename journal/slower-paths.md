@@ -1,0 +1,37 @@
+# A slower path is no queue
+
+## The problem
+
+In `server-faults.toml`, 100 ms is added to a majority's syncs. On 0.4.0 goodput fell from 18,200 to 3,500 a second and p99 was 6.9 s, with the cores idle. A load window aims for
+the quickest delay that it has seen plus 18 ms. It halved to its least size, took the new delay as its base only there, and then grew by 18% in each round trip, while
+the jitter of the syncs kept cutting it again.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Allow twice the delay that remains at the least window | A sketch. A flood's own queue at that window counts too: 232 ms at the depot in `WindowTest`, for at most 90 |
+| The depot tells hosts how slow its disks and lines are | Not built. A disk that is saturated looks slow too, and it covers neither clients nor a host's own line |
+| **Watch whether the delay follows what is under way** | Chosen (`flow/SlowPath`) |
+
+At over twice its target, every source halves its window in each round trip, so a queue must shorten. If a source has a third less under way and nine tenths of the delay
+are still there, the delay is the path's. The window then returns to its former size, and allows one and a half times that delay. It counts all of a host's turns, since mail
+can keep a queue long after timers have stopped.
+
+## What it gains alone
+
+`SlowerPathTest`, in the simulator, at 6,000 messages a second. The worst second's p99, in ms:
+
+| Change | Without | With |
+|---|---|---|
+| Every sync takes 100 ms | 5,799 | 614 |
+| Every server is 20 ms further away | 2,658 | 354 |
+| Every server is frozen 92% of the time | 348 | 348 |
+
+In one run of `server-faults.toml` on six cores, p99 over the fault's 20 s was 798 ms, the median that followed about 295, and the worst wait 1,403.
+
+## The price
+
+A queue can hide in the allowance. When an overload of 3.4 times the peak began on slow disks that were then mended, about 50,000 messages gathered in outboxes, against
+17,000 with no slow disk. At first the allowance faded only at a cut, and 54,000 were still there after 12 s. It now fades whenever the window is full too, which left
+38,000, and falling. Goodput stayed at the peak.
