@@ -34,6 +34,7 @@ Each row is a failure in the simulator without that part, in `SlowServerTest`, `
 | A line's usual delay follows a lasting spell | With its best ever, a line that grew longer before load began was excused for good. With the least of 3 s, the last row failed again |
 | Disks count only beyond twice the group's median | With two slow disks of three, 4 elections in 40 s |
 | Syncs are timed in punctual ticks | An overloaded leader took itself for a disk of 50 ms, and left |
+| A leader's disk is forgiven 30 ms | On real processes that shared a disk, a home's leader left for 20 ms against 0 |
 | Lost pings count | On real processes a leader stayed on a line with 5% loss for all 25 s, with a p99 of 1,078 ms |
 | Longer rests after each relapse | Term 56 for 12, on a line that bears a follower but not a leader. Measured for 0.3.0 |
 

@@ -11,6 +11,8 @@ final class SlownessGauge {
     // A quick sync may be heard of this late.
     private static final int QUICK_TICKS = 2;
     private static final long PUNCTUAL_NANOS = GroupContext.TICK_NANOS * 5 / 4;
+    // Commits do without a leader's own disk, and a shared disk holds up one writer and not another for this long.
+    private static final long FORGIVEN_DISK_NANOS = 30_000_000;
     // An idle log cannot show that its disk has been mended.
     private static final int FORGETTING_TICKS = 1_000;
 
@@ -75,21 +77,25 @@ final class SlownessGauge {
     }
 
     Slowness strict() {
-        return of(lines.strict());
+        return of(lines.strict(), diskNanos(1));
     }
 
     Slowness lenient() {
-        return of(lines.lenient());
+        return of(lines.lenient(), Math.max(0, diskNanos(0) - FORGIVEN_DISK_NANOS));
     }
 
-    private Slowness of(LineQuality.Reading reading) {
+    private long diskNanos(double quantile) {
+        return Math.max(syncs.quantile(quantile), waitedNanos());
+    }
+
+    private Slowness of(LineQuality.Reading reading, long diskNanos) {
         // Until a host has answered, it may be at any distance.
         boolean depot = context.group() != ClusterMap.ROSTER
                 && !context.topology().homes().contains(context.group());
         return new Slowness(
                 reading.majorityNanos(context.topology().members(context.group())),
                 reading.stallNanos(),
-                Math.max(syncs.quantile(0.5), waitedNanos()),
+                diskNanos,
                 depot && hostTrips.isEmpty() ? Long.MAX_VALUE : hostTrips.quantile(0.5));
     }
 }
