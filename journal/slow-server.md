@@ -35,6 +35,7 @@ Each row is a failure in the simulator without that part, in `SlowServerTest`, `
 | Disks count only beyond twice the group's median | With two slow disks of three, 4 elections in 40 s |
 | Syncs are timed in punctual ticks | An overloaded leader took itself for a disk of 50 ms, and left |
 | A leader's disk is forgiven 30 ms | On real processes that shared a disk, a home's leader left for 20 ms against 0 |
+| Pings go at random moments | In step with a periodic load, they kept a well server from its lead for 39 s |
 | Lost pings count | On real processes a leader stayed on a line with 5% loss for all 25 s, with a p99 of 1,078 ms |
 | Longer rests after each relapse | Term 56 for 12, on a line that bears a follower but not a leader. Measured for 0.3.0 |
 
@@ -58,4 +59,5 @@ All but the last had this change alone.
 
 - A thin line is excused while only its own server has load, since nobody shows that they can carry more.
 - A server whose cores are slower, but never withheld, is not noticed.
-- Where every line loses about one packet in a hundred, one server may seem the worse for a while. That cost an election in one of three simulated runs of two minutes.
+- When every line begins to lose one packet in a hundred, one server may seem the worse at first. That cost an election in two of six simulated runs. Waiting for twice the evidence would take 6 s on a line that loses 5%.
+- On a line that is only a fifth too thin, windows keep the queue near 20 ms, and leaving took from 3 to 40 s.

@@ -40,7 +40,9 @@ final class Starvation {
         try {
             while (true) {
                 long awake = System.nanoTime();
-                sleep(MEAN_FREEZE_NANOS * (1 / frozen - 1) * ThreadLocalRandom.current().nextDouble(0.5, 1.5));
+                sleep(MEAN_FREEZE_NANOS
+                        * (1 / frozen - 1)
+                        * ThreadLocalRandom.current().nextDouble(0.5, 1.5));
                 process.pause();
                 // Signals take time too, so the freeze is fitted to how long it really ran.
                 sleep((System.nanoTime() - awake) * frozen / (1 - frozen));

@@ -102,7 +102,11 @@ final class Actions {
     private Ending starve(Occurrence occurrence) throws InterruptedException {
         List<String> victims = occurrence.target().processes();
         Set<Integer> told = roll.participantsOf(victims);
-        stage.crew().tell(told, new Task.Starve(occurrence.number(), victims, occurrence.event().frozen()));
+        stage.crew()
+                .tell(
+                        told,
+                        new Task.Starve(
+                                occurrence.number(), victims, occurrence.event().frozen()));
         return () -> stage.crew().tell(told, new Task.Heal(occurrence.number()));
     }
 
@@ -123,7 +127,11 @@ final class Actions {
             throw new UncheckedIOException(e);
         }
         stage.crew()
-                .ask(roll.participantsOf(List.of(added.name())), new Task.StartSpare(added), Reply.Done.class, ROSTER_WAIT);
+                .ask(
+                        roll.participantsOf(List.of(added.name())),
+                        new Task.StartSpare(added),
+                        Reply.Done.class,
+                        ROSTER_WAIT);
         return added.name();
     }
 

@@ -69,7 +69,7 @@ public final class Bounds {
                         bound.getKey(),
                         bound.getValue().value(),
                         measure(evidence, expect, 2 * i, bound.getKey()),
- bound.getKey() == Expect.Bound.SLOWDOWN ? faultsBefore(evidence, expect) : ""));
+                        bound.getKey() == Expect.Bound.SLOWDOWN ? faultsBefore(evidence, expect) : ""));
             }
         }
         return verdicts;
@@ -85,7 +85,8 @@ public final class Bounds {
         return faults.isEmpty() ? "" : "; its baseline contains " + String.join(", ", faults);
     }
 
-    private static BenchReport.Verdict verdict(Expect expect, Expect.Bound bound, double limit, double measured, String caveat) {
+    private static BenchReport.Verdict verdict(
+            Expect expect, Expect.Bound bound, double limit, double measured, String caveat) {
         String unit = switch (bound) {
             case P99, P999, MAX, RECOVER, DRAIN -> "ms";
             case HOST_MEMORY -> "MiB";
@@ -93,7 +94,8 @@ public final class Bounds {
         };
         double scale = unit.isEmpty() ? 1 : unit.equals("ms") ? 1e3 : 1 << 20;
         String scope = (expect.of().isEmpty() ? "all" : expect.of()) + (expect.bystanders() ? " bystanders" : "") + ", "
-                + ReportText.number(expect.from() / 1e6) + " to " + ReportText.number(expect.to() / 1e6) + " s" + caveat;
+                + ReportText.number(expect.from() / 1e6) + " to " + ReportText.number(expect.to() / 1e6) + " s"
+                + caveat;
         // NaN, which is nothing to measure, passes neither comparison.
         return new BenchReport.Verdict(
                 Units.word(bound),

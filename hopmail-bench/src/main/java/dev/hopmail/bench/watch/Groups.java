@@ -68,9 +68,13 @@ public final class Groups {
     /** Members move by themselves, off a weak server or to a new one. The answer serves a later refresh. */
     private void askForMap() {
         List<ClusterMap.Server> servers = topology.map().servers();
-        String server = servers.get(ThreadLocalRandom.current().nextInt(servers.size())).name();
+        String server =
+                servers.get(ThreadLocalRandom.current().nextInt(servers.size())).name();
         if (!stopped.contains(server)) {
-            var _ = client.callMember(server, Link.SUPERVISOR, new ServerRequest.GetMap(topology.map().version()))
+            var _ = client.callMember(
+                            server,
+                            Link.SUPERVISOR,
+                            new ServerRequest.GetMap(topology.map().version()))
                     .thenAccept(answer -> {
                         if (answer instanceof ServerAnswer.CurrentMap(ClusterMap map)) {
                             setTopology(new Topology(map));

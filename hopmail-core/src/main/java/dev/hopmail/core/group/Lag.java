@@ -17,9 +17,13 @@ final class Lag {
 
     /** Called once in each {@link Succession#INTERVAL_NANOS}, with the last entries that it and the best of the others have synced. */
     void review(long ownIndex, long othersIndex, boolean outclassed) {
+        if (othersIndex == 0) {
+            // Reports come unevenly over a full line.
+            return;
+        }
         othersIndexes.add(othersIndex);
         boolean behind = ownIndex < othersIndexes.quantile(0);
-        hasKeptUp |= othersIndex > 0 && ownIndex >= othersIndex;
+        hasKeptUp |= !behind;
         int patience = hasKeptUp ? PATIENCE : NEWCOMERS_PATIENCE;
         score = Math.clamp(score + (behind && outclassed ? 1L : -1L), 0, patience);
         lasting = score == patience || (lasting && score > 0);

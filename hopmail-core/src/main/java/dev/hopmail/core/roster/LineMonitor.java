@@ -66,12 +66,19 @@ final class LineMonitor {
         groups.forEach(group -> members.status(group, status -> env.execute(() -> surge.heard(group, status))));
         surge.beat(groups, fellows.values());
         // Any line loses a packet now and then.
-        boolean lossy = fellows.values().stream().mapToInt(trips -> trips.losses.lately(now)).sum() >= LOSSY * Math.max(1, fellows.size() / 2);
+        boolean lossy = fellows.values().stream()
+                        .mapToInt(trips -> trips.losses.lately(now))
+                        .sum()
+                >= LOSSY * Math.max(1, fellows.size() / 2);
         Map<String, Long> lenient = new HashMap<>();
         Map<String, Long> strict = new HashMap<>();
         fellows.forEach((name, trips) -> trips.latelyNanos().ifPresent(nanos -> {
             long repeat = lossy && trips.losses.lately(now) > 0 ? Losses.REPEAT_NANOS : 0;
-            lenient.put(name, surge.excuses() ? trips.usualNanos() : (trips.muchLonger(nanos) ? nanos : trips.usualNanos()) + repeat);
+            lenient.put(
+                    name,
+                    surge.excuses()
+                            ? trips.usualNanos()
+                            : (trips.muchLonger(nanos) ? nanos : trips.usualNanos()) + repeat);
             strict.put(name, nanos + (trips.losses.any() ? Losses.REPEAT_NANOS : 0));
         }));
         members.linesMeasured(new LineQuality(
@@ -83,6 +90,12 @@ final class LineMonitor {
                 new LineQuality.Reading(strict, lateness.quantile(0.9)),
                 gathering.review(fellows.values(), surge.bytesPerSecond())));
         peers.tick(peers::closed);
+        // Pings that kept step with a periodic load would always meet its queue, or never.
+        env.schedule(env.random().nextLong(WAKE_NANOS), this::ping);
+    }
+
+    private void ping() {
+        long now = env.nanos();
         fellows.forEach((name, trips) -> {
             trips.sent(now, surge.excuses());
             peers.send(peers.peer(name, Link.SUPERVISOR), new RosterFrame.Ping(now));

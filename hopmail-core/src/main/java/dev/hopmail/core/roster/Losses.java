@@ -11,11 +11,13 @@ final class Losses {
     static final long REPEAT_NANOS = 200_000_000;
 
     private static final long LATE_NANOS = REPEAT_NANOS / 2;
+    private static final long QUICK_NANOS = 20_000_000;
     private static final long LATELY_NANOS = 10_000_000_000L;
     private static final long MEMORY_NANOS = 60_000_000_000L;
 
     private final ArrayDeque<Long> times = new ArrayDeque<>();
     private int lateAnswers;
+    private long worstNanos;
     private boolean stalled;
     private int fellowsCount;
 
@@ -23,16 +25,18 @@ final class Losses {
     void answered(long excessNanos, long stallNanos, int fellowsLately, long now) {
         fellowsCount = fellowsLately;
         times.removeIf(at -> now - at > MEMORY_NANOS);
-        if (excessNanos > LATE_NANOS) {
+        stalled |= stallNanos > LATE_NANOS / 2;
+        if (excessNanos > QUICK_NANOS) {
             lateAnswers++;
-            stalled |= stallNanos > LATE_NANOS / 2;
+            worstNanos = Math.max(worstNanos, excessNanos);
             return;
         }
         // A longer run of late answers was a queue.
-        if (lateAnswers > 0 && lateAnswers <= 2 && !stalled && stallNanos <= LATE_NANOS / 2) {
+        if (worstNanos > LATE_NANOS && lateAnswers <= 2 && !stalled) {
             times.add(now);
         }
         lateAnswers = 0;
+        worstNanos = 0;
         stalled = false;
     }
 

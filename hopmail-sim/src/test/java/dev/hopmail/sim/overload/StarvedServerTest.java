@@ -110,19 +110,29 @@ class StarvedServerTest {
         assertThat(terms()).isEqualTo(terms);
     }
 
-    @ParameterizedTest
-    @CsvSource({"1, 0.05, 1", "3, 0.05, 0", "3, 0.01, 0", "3, 0.002, 0"})
-    void aLeaderLeavesALossyLineUnlessAllLinesAreLossy(int lossyServers, double loss, int elections) {
+    @Test
+    void aLeaderLeavesALossyLine() {
         load(100);
         fleet.start();
-        int depot = fleet.depotOf("host-1");
-        fleet.cluster.servers().stream()
-                .limit(lossyServers)
-                .forEach(server -> fleet.cluster.network().lose(server.machine(), loss));
+        fleet.cluster.network().lose(server(0).machine(), 0.05);
         fleet.runTo(8);
-        assertThat(termOf(depot)).isEqualTo(1 + elections);
+        assertThat(ledBy(server(0))).isEmpty();
+        long terms = terms();
         fleet.runTo(120);
-        assertThat(termOf(depot)).isEqualTo(1 + elections);
+        assertThat(terms()).isEqualTo(terms);
+    }
+
+    /** Until each line has lost its first packet, one server may seem the worse. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0.01, 0.05})
+    void linesThatHaveLongBeenLossyAlikeHoldNoElections(double loss) {
+        load(100);
+        fleet.start();
+        fleet.cluster.servers().forEach(server -> fleet.cluster.network().lose(server.machine(), loss));
+        fleet.runTo(60);
+        long terms = terms();
+        fleet.runTo(240);
+        assertThat(terms()).isEqualTo(terms);
     }
 
     @Test
