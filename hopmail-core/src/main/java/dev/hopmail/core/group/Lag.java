@@ -10,6 +10,9 @@ final class Lag {
     // One that has just started or joined may still be fetching the log, which fills any line.
     private static final int NEWCOMERS_PATIENCE = 600;
 
+    // One that is sent snapshots catches up for a moment with each.
+    private static final int WEIGHT = 3;
+
     private final Samples othersIndexes = new Samples(TRAIL);
     private boolean hasKeptUp;
     private int score;
@@ -24,8 +27,8 @@ final class Lag {
         othersIndexes.add(othersIndex);
         boolean behind = ownIndex < othersIndexes.quantile(0);
         hasKeptUp |= !behind;
-        int patience = hasKeptUp ? PATIENCE : NEWCOMERS_PATIENCE;
-        score = Math.clamp(score + (behind && outclassed ? 1L : -1L), 0, patience);
+        int patience = WEIGHT * (hasKeptUp ? PATIENCE : NEWCOMERS_PATIENCE);
+        score = Math.clamp(score + (behind && outclassed ? (long) WEIGHT : -1L), 0, patience);
         lasting = score == patience || (lasting && score > 0);
     }
 
