@@ -33,6 +33,7 @@ Each figure is one run of `chains.toml` at 270,000 messages a second, as [the ma
 | First | 13.9, 24 ms | 24.9, **1,063** | 32.2, **4,092** |
 | With marked mail delivered | 13.9, 27 | **45.8**, 93, and unfinished after 20 s | 18.5, 36 |
 | With the newest snapshot and a pace above the log's rate. A busier machine, and the backup in memory | 24.1, 52 | 28.3, 49 | 22.3, 40 |
+| The same, on a quiet machine and the servers' disk | 14.8, 49 | 18.9, 53 | |
 
 A depot's leader takes envelopes only as bytes, and dropped one that came decoded inside a marked frame. Its sender repeated it a second later, so 400 simulated
 seeds saw nothing wrong. Only the bench did. `BackupTest.mailThatCarriesANumberNeedsNoRepeat` now covers it.

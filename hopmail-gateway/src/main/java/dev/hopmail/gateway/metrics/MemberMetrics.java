@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
@@ -189,12 +190,10 @@ final class MemberMetrics {
                 rosters,
                 ServerAnswer.RosterStatus::unreportedHosts);
         Map<Labels, ServerAnswer.BackupAge> backups = new LinkedHashMap<>();
-        rosters.forEach((labels, roster) -> {
-            if (roster.backup() != null) {
-                backups.put(labels, roster.backup());
-            }
-        });
-        gauge("backup_age_seconds", "The age of the newest cut of any backup", backups, age -> (double) age.seconds());
+        rosters.forEach((labels, roster) ->
+                backups.put(labels, Objects.requireNonNullElse(roster.backup(), new ServerAnswer.BackupAge(-1, 0))));
+        gauge("backup_age_seconds", "The age of the newest cut of any backup, or -1", backups, age ->
+                (double) age.seconds());
         gauge("backup_alert_age_seconds", "The age at which it is too old, or 0", backups, age ->
                 (double) age.alertAfterSeconds());
     }
