@@ -41,4 +41,4 @@ seeds saw nothing wrong. Only the bench did. `BackupTest.mailThatCarriesANumberN
 The first pace was 100 MB a second in all, which is just the rate at which that workload's logs grow. The likely result was a lost race with members' snapshots and then
 an unpaced burst, though that was not traced. Now only what a read gains on the log is charged, and the follower with the newest snapshot is chosen. The two were not measured apart.
 
-Four mutants outlived 150 seeds: a number that is told only once, an entry that stays open as the number rises, a cut at the lowest number, and a read of uncommitted entries. Each has a scripted test.
+Four mutants outlived 150 seeds: a number that is told only once, an entry that stays open as the number rises, a cut at the lowest number, and a read of uncommitted entries. Scripted tests catch all but the second, which nothing catches yet.
