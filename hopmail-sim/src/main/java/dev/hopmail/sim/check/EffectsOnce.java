@@ -45,6 +45,7 @@ public final class EffectsOnce extends Checker implements Observer {
         boolean withdrawn;
         boolean handedOver;
         boolean acted;
+        boolean resolved;
         boolean ruledOut;
         /** It was unfinished in a backup, so hosts of the lost future may have had it. */
         boolean doubted;
@@ -158,6 +159,7 @@ public final class EffectsOnce extends Checker implements Observer {
             queue(agent, entry.recorded).remove(entry);
         }
         if (byOperator) {
+            entry.resolved = true;
             entry.ruledOut = status == Outcome.Status.REFUSED;
             return;
         }
@@ -266,10 +268,14 @@ public final class EffectsOnce extends Checker implements Observer {
         }
     }
 
+    /** Before the backup's turns are told again, since an operator's word must not pass for a device's in them. */
+    void inheritResolutions(EffectsOnce earlier) {
+        resolving.addAll(earlier.resolving);
+    }
+
     /** A restore takes back no device's deed. */
     void inherit(EffectsOnce earlier) {
         restored = true;
-        resolving.addAll(earlier.resolving);
         earlier.choices.forEach((agent, chosen) -> choices(agent).inherit(chosen));
         effects.forEach((id, entry) -> {
             Entry known = Objects.requireNonNull(earlier.effects.get(id));
@@ -277,7 +283,7 @@ public final class EffectsOnce extends Checker implements Observer {
             entry.withdrawn = known.withdrawn;
             entry.handedOver = known.handedOver;
             entry.acted = known.acted;
-            entry.doubted = entry.outcome == null || entry.outcome == Outcome.Status.UNKNOWN;
+            entry.doubted = entry.outcome == null || (entry.outcome == Outcome.Status.UNKNOWN && !entry.resolved);
         });
     }
 

@@ -104,6 +104,7 @@ public final class Ledger implements Observer {
         Checkers earlier = checkers;
         checkers = new Checkers();
         checkers.neverLost.inherit(earlier.neverLost);
+        checkers.effectsOnce.inheritResolutions(earlier.effectsOnce);
         checkers.all.forEach(checker -> checker.muted = true);
         unborn.forEach((agent, host) -> checkers.effectsOnce.placed(agent, 0, 0, host));
         events.forEach(event -> event.tell().run());
