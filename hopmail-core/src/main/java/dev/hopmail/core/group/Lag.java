@@ -17,6 +17,7 @@ final class Lag {
     private boolean hasKeptUp;
     private int score;
     private boolean lasting;
+    private boolean behind;
 
     /** Called once in each {@link Succession#INTERVAL_NANOS}, with the last entries that it and the best of the others have synced. */
     void review(long ownIndex, long othersIndex, boolean outclassed) {
@@ -25,14 +26,15 @@ final class Lag {
             return;
         }
         othersIndexes.add(othersIndex);
-        boolean behind = ownIndex < othersIndexes.quantile(0);
+        behind = ownIndex < othersIndexes.quantile(0);
         hasKeptUp |= !behind;
         int patience = WEIGHT * (hasKeptUp ? PATIENCE : NEWCOMERS_PATIENCE);
         score = Math.clamp(score + (behind && outclassed ? (long) WEIGHT : -1L), 0, patience);
         lasting = score == patience || (lasting && score > 0);
     }
 
+    /** Whether it has long been behind, and still is. */
     boolean lasting() {
-        return lasting;
+        return lasting && behind;
     }
 }
