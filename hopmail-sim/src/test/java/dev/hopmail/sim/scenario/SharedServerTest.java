@@ -42,6 +42,10 @@ class SharedServerTest {
     void aServerIsSentTheLargeValuesOfItsSnapshotsAFewAtATime() {
         Rig rig = new Rig(6, 1, Tuning.DEFAULT);
         SimServer absent = storeWhileOneIsDown(rig);
+        // A snapshot that began just before the value was applied leaves it in the log. This write brings another.
+        rig.on("pad", (turn, _) -> turn.set(StateKey.bytes("pad"), new byte[MIB / 2]));
+        Shape.numberedHosts(6).forEach(host -> rig.await(rig.sender.ask(host, "pad")));
+        rig.runSeconds(5);
         List<Integer> counts = new ArrayList<>();
         int[] ended = {0};
         rig.network.tap((_, _, frame, _) -> {
