@@ -11,6 +11,14 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [The replicated log](replicated-log.md) |
 | | [A restart of the process alone](restart-evidence.md) |
 | | [A server that is up but slow](slow-server.md) |
+| | [A slower path, or a queue?](slower-paths.md) |
+| | [Votes on weak servers](weak-votes.md) |
+| | [Backing up a running cluster](backup-cuts.md) |
+| | [A restore makes a new cluster](restore.md) |
+| | [Eras](eras.md) |
+| | [Locked devices](locked-devices.md) |
+| | [The steady clock](steady-clock.md) |
+| | [One loop reviews changed agents](one-review-loop.md) |
 | | [The control plane](control-plane.md) |
 | **Trade-offs, measured on both sides** | [District size](district-size.md) |
 | | [Spreading load over servers](load-spreading.md) |
@@ -76,9 +84,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [The order of hash tables](order-of-hash-tables.md) |
 | | [Past the memory limits](past-the-memory-limits.md) |
 | | [Waiting creations fill a client's heap](waiting-creations-end-client.md) |
-| | [A late report of memory](bugs/late-memory-report.md) |
 | | [A second upgrade after an older backup](second-upgrade-after-older-backup.md) |
-| | [A hopping agent's missing alert](bugs/hopper-hides-unknown-receiver.md) |
 | | [Replies that fill a small server](replies-that-fill-memory.md) |
 | | [Two seeds that read an agent too soon](recalled-creations.md) |
 | | [Stuck, or only slow?](stuck-or-slow.md) |
@@ -92,6 +98,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Agents from before commands were bound](upgrading-unbound-agents.md) |
 | **The product** | [Bundles](bundles.md) |
 | | [Values that come back as written](values.md) |
+| | [Values are declared, not guessed](declared-values.md) |
 | | [Connectors](connectors.md) |
 | | [Binding an effect to its host](bound-effects.md) |
 | | [Caveats that were wrong answers](safe-defaults.md) |
