@@ -53,7 +53,8 @@ public final class InitCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         ClusterFolder old = like == null ? null : ClusterFolder.open(like);
         ClusterFile file = old == null ? planAnew() : MachinesFile.like(machines, old.read(), old.nextServerNumber());
-        List<String> apiNames = MachinesFile.apiNames(machines);
+        List<String> apiNames = MachinesFile.apiNames(
+                machines, old == null ? List.of() : old.authority().apiNames());
         Connectors.open(file.connectors());
         ClusterMap map = file.map();
         Map<String, List<String>> devices = MachinesFile.devices(machines, map);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.DevicesFile;
+import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +34,35 @@ class InitCommandTest {
 
         assertThat(ClusterFolder.open(edge).credentialNames()).containsExactly("host-0");
         assertThat(Run.in(office, "init", machines).failed()).contains("holds a cluster already");
+    }
+
+    @Test
+    void newServersOfAClusterKeepItsApiNamesUnlessOthersAreGiven(@TempDir Path temp) throws Exception {
+        String text = """
+                machine = [
+                  { name = "a", address = "10.0.0.1", region = "north" },
+                  { name = "b", address = "10.0.0.2", region = "north" },
+                  { name = "c", address = "10.0.0.3", region = "north" },
+                  %s
+                ]
+                """;
+        Path machines = temp.resolve("machines.toml");
+        Path office = temp.resolve("office");
+        Files.writeString(
+                machines,
+                "api_names = ['api.example']\n" + text.formatted("{ name = 'mill', region = 'north', hosts = 1 }"));
+        Run.in(office, "init", machines.toString()).succeeded();
+
+        for (String setting : List.of("", "api_names = ['other.example']\n")) {
+            String name = setting.isEmpty() ? "api.example" : "other.example";
+            Files.writeString(machines, setting + text.formatted(""));
+            Run.in(temp.resolve(name), "init", machines.toString(), "--like", office.toString())
+                    .succeeded();
+
+            Path server = ClusterFolder.open(temp.resolve(name)).credentials("server-3");
+            assertThat(Credentials.certificateIn(server).getSubjectAlternativeNames())
+                    .containsExactlyInAnyOrder(List.of(7, "10.0.0.1"), List.of(2, name));
+        }
     }
 
     @Test
