@@ -41,12 +41,16 @@ the line says.
 
 - **That equal counts mean that every repeat has come.** `RandomRestoresTest` first unlocked each lock as soon as as many commands had been
   withheld as lost, and a step acted twice in 3 of 8 seeds. A retry of a command that the backup had under way was counted, and no longer is.
-  5 of 30 seeds still failed, none of them while a device was locked: any new command counts too, and nothing can tell it from a repeat. So the count
-  only guards against unlocking too early, and the manual says to compare the lists. The test's operator now waits until an agent is past the lost steps.
+  5 of 30 seeds still failed, none of them while a device was locked, since any new command counted too. So `unlock` now pairs each lost command with
+  a withheld one of the same agent, device and digest, and the test's operator unlocks the moment that the roster allows it. New work that is the very same
+  still passes for a repeat. The repeat then acts in its place, so the device gets no more of that command than was meant.
+- **That a record which was written without an error is whole.** A hung disk takes its one write in the end, and lacks the commands that went meanwhile.
+  So does the write that mends a failed disk. A restore just then left those devices unlocked. Now only a write that commands wait for vouches for the
+  record, and an empty one is queued behind a write that hangs.
 - **That a host needs to check only once.** A disk that turns read-only is usually mended by a reboot, after which its record looks whole.
   The roster therefore keeps the gap until a later process has moved the record's beginning.
 
 ## What cannot be seen
 
-A host's folder that goes back with the servers' looks like one that never sent the commands. So does a read-only disk, if the backup is older
+A host's folder that goes back with the servers' looks like one that never sent the commands. So does a read-only or hung disk, if the backup is older
 than its failure and the restore comes before the rebooted host has reached the roster. Both are among the [assumptions](../docs/promises.md#what-they-assume).

@@ -93,7 +93,7 @@ function lockCard(caller: Caller, lock: Lock): HTMLElement {
       "div",
       "title",
       el("strong", "", name),
-      lock.balanced ? badge("role", "As many withheld as lost") : badge("device-locked", "A repeat may still come"),
+      lock.balanced ? badge("role", "Each repeat was withheld") : badge("device-locked", "A repeat may still come"),
       el("div", "buttons", unlockButton(caller, lock)),
     ),
     el(
@@ -128,7 +128,7 @@ function unlockButton(caller: Caller, lock: Lock): HTMLElement {
     balanced ? "Unlock" : "Write off and unlock",
     (order = orderer(STATUS_PATH)) => ({
       question: balanced
-        ? `A withheld command may be new work, so check that each lost one has had its repeat. Let commands reach ${label(lock)} again? Those that were withheld are not sent.`
+        ? `Each lost command has had its repeat withheld. Let commands reach ${label(lock)} again? Those that were withheld are not sent.`
         : `An agent may yet send one of the lost commands again, and it would then be carried out twice. Unlock ${label(lock)} all the same?`,
       danger: !balanced,
       perform: async () => {

@@ -34,7 +34,7 @@ public final class LocksCommand extends OperatorCommand {
         for (Lock lock : locks.locks()) {
             show(this, lock);
             output.line((lock.balanced()
-                            ? "If each lost command has had its repeat: "
+                            ? "Each lost command has had its repeat withheld: "
                             : "A repeat may still come. If you are sure that none will: ")
                     + unlocking(lock));
             output.line("");

@@ -31,7 +31,7 @@ public final class UnlockCommand extends OperatorCommand {
     @Option(
             names = "--write-off",
             description =
-                    "Even if fewer commands were withheld than lost, or the lost are not known. An agent may then send one of them again.")
+                    "Even if a lost command has had no repeat withheld, or the lost are not known. An agent may then send one of them again.")
     private boolean writeOff;
 
     record Unlocked(List<Lock> unlocked, List<String> unreported) {}

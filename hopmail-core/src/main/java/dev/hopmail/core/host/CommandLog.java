@@ -172,7 +172,8 @@ final class CommandLog {
     private List<Line> everything() {
         List<Line> lines = new ArrayList<>();
         Moment since = history.since();
-        if (since != null) {
+        // Commands do not wait for this write, so it cannot vouch for them.
+        if (since != null && !broken) {
             lines.add(new CommandStore.Since(since));
         }
         history.all().forEach(lines::add);
@@ -237,6 +238,8 @@ final class CommandLog {
             if (writing != null && env.nanos() - writeBeganNanos >= HUNG_NANOS) {
                 List<Runnable> unsynced = writing;
                 writing = List.of();
+                // Next in line, so that whoever reads the file does not take it for whole.
+                var _ = store.write(List.of(), true);
                 breakDown(unsynced, "its disk has not answered for 5 s");
             } else {
                 watch();

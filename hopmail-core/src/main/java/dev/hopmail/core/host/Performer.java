@@ -7,6 +7,7 @@ import dev.hopmail.api.Effect;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.lock.CommandNote;
+import dev.hopmail.core.mail.Digests;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
@@ -190,7 +191,8 @@ final class Performer {
                     effect.device(),
                     order.agent(),
                     attempt.id(),
-                    CommandNote.summaryOf(effect.command()));
+                    CommandNote.summaryOf(effect.command()),
+                    Digests.ofBytes(effect.command()));
             interlock.judge(note, order.cut(), verdict -> obey(verdict, attempt, command, connector));
         }
     }

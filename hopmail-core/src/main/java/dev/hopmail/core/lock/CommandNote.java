@@ -8,9 +8,17 @@ import dev.hopmail.api.Payload;
  *
  * @param micros when its turn recorded it
  * @param shared whether its connector is
+ * @param digest of the whole command, of which the summary may show only a part
  */
 public record CommandNote(
-        long micros, String connector, boolean shared, String device, String agent, String id, String summary) {
+        long micros,
+        String connector,
+        boolean shared,
+        String device,
+        String agent,
+        String id,
+        String summary,
+        long digest) {
     private static final int SUMMARY_CHARS = 100;
     private static final int MOST_SUMMARISED_BYTES = 4 << 10;
 
@@ -22,6 +30,11 @@ public record CommandNote(
         return text.codePointCount(0, text.length()) <= SUMMARY_CHARS
                 ? text
                 : text.substring(0, text.offsetByCodePoints(0, SUMMARY_CHARS - 1)) + "…";
+    }
+
+    /** Whether the same agent tells the same device the very same thing in both. */
+    boolean isLike(CommandNote other) {
+        return digest == other.digest && agent.equals(other.agent) && device.equals(other.device);
     }
 
     /** The narrowest lock that covers it, if that host performs it. */

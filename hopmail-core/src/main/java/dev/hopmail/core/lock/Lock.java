@@ -1,5 +1,6 @@
 package dev.hopmail.core.lock;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -9,7 +10,7 @@ import java.util.stream.Stream;
  *
  * @param lostKnown whether {@code lostCount} counts every command that was sent and that the cluster has forgotten
  * @param lost the latest of those, oldest first
- * @param withheld the latest of the commands that it has kept back, oldest first
+ * @param withheld the repeats of those and the latest of the other commands that it has kept back, oldest first
  * @param except the devices of a whole host that have been unlocked one by one
  */
 public record Lock(
@@ -27,9 +28,25 @@ public record Lock(
         return new Lock(target, lostKnown, lostCount, latest(lost, List.of()), 0, List.of(), List.of());
     }
 
-    /** Whether as many commands were withheld as lost, so that each lost one may have had its repeat. */
+    /** Whether each lost command has had a repeat of its own withheld. Counts cannot tell, since new work is withheld too. */
     public boolean balanced() {
-        return lostKnown && withheldCount >= lostCount;
+        return lostKnown && withoutRepeat() == 0;
+    }
+
+    private long withoutRepeat() {
+        return lostCount - repeatsAmong(withheld).size();
+    }
+
+    /** At most one for each lost command that it shows. */
+    private List<CommandNote> repeatsAmong(List<CommandNote> commands) {
+        List<CommandNote> repeats = new ArrayList<>();
+        for (CommandNote command : commands) {
+            if (repeats.stream().filter(command::isLike).count()
+                    < lost.stream().filter(command::isLike).count()) {
+                repeats.add(command);
+            }
+        }
+        return repeats;
     }
 
     /** Whether an order to unlock that would end this lock, or take a device out of it. */
@@ -56,8 +73,13 @@ public record Lock(
     }
 
     public Lock withholding(CommandNote command) {
-        return new Lock(
-                target, lostKnown, lostCount, lost, withheldCount + 1, latest(withheld, List.of(command)), except);
+        List<CommandNote> shown = inOrder(withheld, List.of(command));
+        if (shown.size() > NOTES) {
+            List<CommandNote> others = new ArrayList<>(shown);
+            repeatsAmong(shown).forEach(others::remove);
+            shown.remove(others.getFirst());
+        }
+        return new Lock(target, lostKnown, lostCount, lost, withheldCount + 1, List.copyOf(shown), except);
     }
 
     public Lock sparing(String device) {
@@ -77,13 +99,22 @@ public record Lock(
         return (lostKnown
                         ? count + " lost"
                         : lostCount == 0 ? "it is not known which commands were lost" : "at least " + count + " lost")
-                + ", and " + withheldCount + " withheld";
+                + ", and " + withheldCount + " withheld"
+                + (lostKnown && withheldCount >= lostCount && !balanced()
+                        ? ", but " + withoutRepeat() + " of the lost " + (withoutRepeat() == 1 ? "has" : "have")
+                                + " had no repeat"
+                        : "");
     }
 
     private static List<CommandNote> latest(List<CommandNote> some, List<CommandNote> more) {
-        List<CommandNote> all = Stream.concat(some.stream(), more.stream())
-                .sorted(Comparator.comparingLong(CommandNote::micros))
-                .toList();
+        List<CommandNote> all = inOrder(some, more);
         return List.copyOf(all.subList(Math.max(0, all.size() - NOTES), all.size()));
+    }
+
+    private static List<CommandNote> inOrder(List<CommandNote> some, List<CommandNote> more) {
+        List<CommandNote> all = new ArrayList<>(some);
+        all.addAll(more);
+        all.sort(Comparator.comparingLong(CommandNote::micros));
+        return all;
     }
 }

@@ -24,7 +24,8 @@ class CommandFileTest {
     private Path folder;
 
     private static Line sent(String id) {
-        return new CommandStore.Sent(new Moment(1, 3), new CommandNote(7, "rtu", false, "breaker", "crew", id, "trip"));
+        return new CommandStore.Sent(
+                new Moment(1, 3), new CommandNote(7, "rtu", false, "breaker", "crew", id, "trip", 0));
     }
 
     private List<Line> load(String owner) {

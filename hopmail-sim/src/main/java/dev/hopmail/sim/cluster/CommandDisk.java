@@ -4,7 +4,9 @@ import dev.hopmail.core.host.CommandStore;
 import dev.hopmail.sim.world.SimProcess;
 import dev.hopmail.sim.world.World;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -43,37 +45,61 @@ public final class CommandDisk {
     }
 
     CommandStore openIn(SimProcess process) {
-        return new CommandStore() {
-            private boolean failed;
-            private long busyUntil;
+        return new Store(process);
+    }
 
-            @Override
-            public List<Line> load() {
-                // Writes of the last era's host may be under way, whose commands it will not send.
-                return synced.stream()
-                        .filter(line -> !((readOnly || failed) && line instanceof Since))
-                        .toList();
+    private record Write(List<CommandStore.Line> lines, boolean replacing, CompletableFuture<Void> done) {
+        void applyTo(List<CommandStore.Line> file) {
+            if (replacing) {
+                file.clear();
             }
+            file.addAll(lines);
+        }
+    }
 
-            @Override
-            public CompletableFuture<?> write(List<Line> lines, boolean replacing) {
-                CompletableFuture<Void> done = new CompletableFuture<>();
-                busyUntil = Math.max(busyUntil, world.now()) + world.dice().between(syncNanos / 10, syncNanos);
-                process.background(busyUntil - world.now(), () -> {
-                    failed = readOnly || (failed && !replacing);
-                    if (readOnly) {
-                        done.completeExceptionally(new IOException("Read-only file system"));
-                        return;
-                    }
-                    if (replacing) {
-                        synced.clear();
-                    }
-                    synced.addAll(lines);
+    private final class Store implements CommandStore {
+        private final SimProcess process;
+        private final Deque<Write> queue = new ArrayDeque<>();
+        private boolean failed;
+
+        Store(SimProcess process) {
+            this.process = process;
+        }
+
+        @Override
+        public List<Line> load() {
+            // A real one waits for the writes of the last era's host.
+            List<Line> file = new ArrayList<>(synced);
+            queue.stream().filter(_ -> !readOnly).forEach(write -> write.applyTo(file));
+            file.removeIf(line -> (readOnly || failed) && line instanceof Since);
+            return file;
+        }
+
+        @Override
+        public CompletableFuture<?> write(List<Line> lines, boolean replacing) {
+            Write write = new Write(lines, replacing, new CompletableFuture<>());
+            queue.add(write);
+            if (queue.size() == 1) {
+                beginNext();
+            }
+            return write.done();
+        }
+
+        private void beginNext() {
+            process.background(world.dice().between(syncNanos / 10, syncNanos), () -> {
+                Write write = queue.removeFirst();
+                if (!queue.isEmpty()) {
+                    beginNext();
+                }
+                failed = readOnly || (failed && !write.replacing());
+                if (readOnly) {
+                    write.done().completeExceptionally(new IOException("Read-only file system"));
+                } else {
+                    write.applyTo(synced);
                     writes++;
-                    done.complete(null);
-                });
-                return done;
-            }
-        };
+                    write.done().complete(null);
+                }
+            });
+        }
     }
 }

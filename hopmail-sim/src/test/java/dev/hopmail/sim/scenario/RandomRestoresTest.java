@@ -74,10 +74,10 @@ class RandomRestoresTest {
     private final Set<String> storedIds = new HashSet<>();
     private final Set<String> damagedHosts = new HashSet<>();
 
-    /** {@code recordedNanos} is the world's time. */
-    public record Order(int step, long recordedNanos) {}
+    /** By each command's id, the world's time. */
+    private final Map<String, Long> recordedNanos = new HashMap<>();
 
-    private record Act(String patrol, Order order, Target device) {}
+    private record Act(String patrol, int step, long recordedNanos, Target device) {}
 
     private record Cut(Backup backup, long beganNanos, long endedNanos) {}
 
@@ -165,9 +165,7 @@ class RandomRestoresTest {
             default -> {}
         }
         Set<Target> commanded = new HashSet<>();
-        acts.stream()
-                .filter(act -> act.order().recordedNanos() > cut.endedNanos())
-                .forEach(act -> commanded.add(act.device()));
+        acts.stream().filter(act -> act.recordedNanos() > cut.endedNanos()).forEach(act -> commanded.add(act.device()));
 
         cut.backup().restore();
         Map<Target, Long> releasedBefore = Map.copyOf(lastReleased);
@@ -199,10 +197,10 @@ class RandomRestoresTest {
         return (RosterAnswer.Locks) await(client.call(ClusterMap.ROSTER, new RosterRequest.ListLocks("")));
     }
 
-    /** Unlocks a device once its patrol is past the steps that have acted. Counts cannot tell that, since new steps count too. */
+    /** Unlocks a device as soon as the roster allows it, and writes off any other once its patrol is past the steps that have acted. */
     private void workThroughTheLocks() {
         Map<String, Integer> furthest = new HashMap<>();
-        acts.forEach(act -> furthest.merge(act.patrol(), act.order().step(), Math::max));
+        acts.forEach(act -> furthest.merge(act.patrol(), act.step(), Math::max));
         for (int visit = 0; locks().total() > 0 || visit < 3; visit++) {
             assertThat(visit).as("visits before every lock has ended").isLessThan(1_000);
             if (visit < 3) {
@@ -218,8 +216,8 @@ class RandomRestoresTest {
                 String device = lock.target().device();
                 boolean safe = past.size() == PATROLS.size()
                         || past.stream().anyMatch(patrol -> device.startsWith(patrol + "/"));
-                if (safe && locks().locks().contains(lock)) {
-                    await(client.call(ClusterMap.ROSTER, new RosterRequest.Unlock(lock.target(), true)));
+                if ((safe || lock.balanced()) && locks().locks().contains(lock)) {
+                    await(client.call(ClusterMap.ROSTER, new RosterRequest.Unlock(lock.target(), safe)));
                 }
             }
         }
@@ -258,11 +256,9 @@ class RandomRestoresTest {
             if (!host.equals(turn.host())) {
                 turn.hop(host);
             }
-            turn.effect(Effect.of(
-                            number % 2 == 0 ? "gateway" : "unit",
-                            turn.self() + "/" + step % 5,
-                            new Order(step, world.now()))
+            String id = turn.effect(Effect.of(number % 2 == 0 ? "gateway" : "unit", turn.self() + "/" + step % 5, step)
                     .at(host));
+            recordedNanos.put(id, world.now());
         }
 
         @Override
@@ -291,10 +287,12 @@ class RandomRestoresTest {
         public CompletableFuture<Result> perform(Command command) {
             if (!storesIds || storedIds.add(command.id())) {
                 Act act = new Act(
-                        command.agent(), command.payload().as(Order.class), Target.oneDevice(host, command.device()));
+                        command.agent(),
+                        command.payload().as(Integer.class),
+                        recordedNanos.get(command.id()),
+                        Target.oneDevice(host, command.device()));
                 acts.stream()
-                        .filter(earlier -> earlier.patrol().equals(act.patrol())
-                                && earlier.order().step() == act.order().step())
+                        .filter(earlier -> earlier.patrol().equals(act.patrol()) && earlier.step() == act.step())
                         .forEach(earlier -> world.fail(new AssertionError(act + " repeats " + earlier)));
                 acts.add(act);
             }

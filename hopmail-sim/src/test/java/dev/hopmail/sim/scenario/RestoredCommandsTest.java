@@ -395,6 +395,75 @@ class RestoredCommandsTest {
     }
 
     @Test
+    void oneThatStillHangsAtTheRestoreLocksAllItsDevices() {
+        Backup backup = new Backup(grid.cluster);
+        disk().syncWithin(1_000 * World.SECOND);
+        order(RestoredCommandsTest::stepTap);
+        grid.runSeconds(4);
+        tripAgain();
+        assertThat(grid.operated).hasSize(2);
+        restore(backup);
+        assertThat(locked()).containsExactly(HOST);
+    }
+
+    /** The write that mends the record lacks the commands that went while it was under way. */
+    @Test
+    void soDoesOneThatHasYetToCatchUp() {
+        Backup backup = new Backup(grid.cluster);
+        disk().readOnly(true);
+        order(RestoredCommandsTest::stepTap);
+        disk().readOnly(false);
+        disk().syncWithin(40 * World.SECOND);
+        grid.runSeconds(7.5);
+        long writes = disk().writes();
+        tripAgain();
+        grid.world.runUntil(() -> disk().writes() > writes, 60 * World.SECOND);
+        grid.cluster.host("host-1").machine().cutPower();
+        disk().syncWithin(World.MILLI);
+        restore(backup);
+        grid.restart("host-1");
+        grid.runSeconds(5);
+        assertThat(grid.operated).hasSize(2);
+        assertThat(locked()).containsExactly(HOST);
+    }
+
+    @Test
+    void otherCommandsDoNotPassForARepeatNorPushOneOutOfSight() {
+        String same = "x".repeat(200);
+        Backup backup = new Backup(grid.cluster);
+        order(turn -> turn.effect(Effect.of(GATEWAY, "breaker-7", same + "trip")));
+        restore(backup);
+        withhold(same + "close");
+        assertThatThrownBy(() -> unlock(BREAKER, false))
+                .hasMessageContaining("1 withheld, but 1 of the lost has had no repeat");
+
+        withhold(same + "trip");
+        for (int i = 0; i < Lock.NOTES; i++) {
+            withhold("close");
+        }
+        assertThat(listing().locks().getFirst().withheld()).hasSize(Lock.NOTES);
+        unlock(BREAKER, false);
+        assertThat(grid.operated).hasSize(1);
+    }
+
+    @Test
+    void oneRepeatDoesNotStandForTwoLostCommands() {
+        Backup backup = loseATrip();
+        tripAgain();
+        restore(backup);
+        withhold("trip");
+        withhold("close");
+        assertThatThrownBy(() -> unlock(BREAKER, false)).hasMessageContaining("1 of the lost has had no repeat");
+        withhold("trip");
+        unlock(BREAKER, false);
+    }
+
+    private void withhold(String command) {
+        order(turn -> turn.effect(Effect.of(GATEWAY, "breaker-7", command)));
+        resolveAsActed();
+    }
+
+    @Test
     void aSharedConnectorIsLockedWholeOnEveryHostUntilItIsUnlocked() {
         grid.shared = true;
         grid.cluster.hosts().forEach(host -> host.machine().kill());
@@ -477,7 +546,7 @@ class RestoredCommandsTest {
 
     @Test
     void withoutARestoreAHostThatLiesLocksOnlyItself() {
-        CommandNote note = new CommandNote(0, GATEWAY, true, "breaker-7", CREW, "id", "trip");
+        CommandNote note = new CommandNote(0, GATEWAY, true, "breaker-7", CREW, "id", "trip", 0);
         for (Target claimed : List.of(BREAKER, Target.shared(GATEWAY))) {
             Losses losses = new Losses(new Moment(7, 0), List.of(Lock.of(claimed, true, 1, List.of(note))));
             grid.cluster
