@@ -12,3 +12,6 @@ Keeping only the last was considered. A killer whose arrival ends every second h
 **Test.** `BlameTest.anAgentIsNotPausedForLossesDuringDifferentInputs` and `aKillerDoesNotEscapeByDyingOnAnotherInputInBetween`.
 
 **Cost.** A list in an agent's health, in format 5. A killer ends one more host for each further input that is deadly.
+
+**A second fault.** An agent that spreads 20 deadly timers anew at each arrival began with another each time, and was not paused after nine hosts.
+Deaths during four inputs, of which none has passed, now pause it too. In the test it ends seven hosts.

@@ -326,4 +326,27 @@ class BlameTest {
 
         assertThat(killed).hasSizeLessThanOrEqualTo(5);
     }
+
+    /** As one that polls many devices, with timers that it spreads anew on each host. */
+    @Test
+    void aKillerWithManyDeadlyTimersIsPausedThoughAnotherIsFirstEachTime() {
+        rig.allowBlocking();
+        int timers = 20;
+        rig.on("arrival", (turn, _) -> {
+            for (int i = 0; i < timers; i++) {
+                turn.setTimer("poll-" + (i + killed.size()) % timers, Duration.ofMillis(10 + 10 * i));
+            }
+        });
+        for (int i = 0; i < timers; i++) {
+            rig.on("timer poll-" + i, (_, host) -> {
+                Fiber.sleep(200 * World.MILLI);
+                kill(host);
+            });
+        }
+        rig.create("bad", "host-1");
+        rig.until(() -> paused("bad") || killed.size() > 8);
+
+        assertThat(killed).hasSizeLessThanOrEqualTo(7);
+        assertThat(rig.inspect("bad").problem()).contains("4 different inputs");
+    }
 }

@@ -35,6 +35,7 @@ public record Health(
     private static final int MAX_ATTEMPTS = 3;
     private static final int SUSPECT_LOSSES = 2;
     private static final int MAX_STRIKES = 2;
+    private static final int MAX_STRUCK_INPUTS = 4;
 
     public @SuppressWarnings("ReferenceEquality") // Nearly every agent has the constant, which then need not be read.
     boolean fine() {
@@ -111,14 +112,21 @@ public record Health(
         return new Health(paused, attempts, failed, losses, input, strikes, suspicion, awaited, struck);
     }
 
-    /** Only a second death during the same input pauses it, so deaths that merely met it at work do not add up. */
+    /**
+     * A second death during the same input pauses it. Deaths that merely met it at work do not add up, since each input
+     * is cleared as it passes. But a killer may begin with another input each time, so only a few may be left unpassed.
+     */
     Health afterHostLoss() {
         if (starting == null || suspects().contains(starting)) {
             return afterHostLossCountingAnyInput();
         }
         List<Input> all =
                 Stream.concat(suspects().stream(), Stream.of(starting)).toList();
-        return new Health(paused, attempts, starting, losses + 1, null, all.size(), suspicion, awaited, all);
+        String why = all.size() < MAX_STRUCK_INPUTS
+                ? paused
+                : "its host died while it handled each of " + all.size() + " different inputs, last "
+                        + starting.describe();
+        return new Health(why, attempts, starting, losses + 1, null, all.size(), suspicion, awaited, all);
     }
 
     /** The inputs during which a host has died. Before format 5 only the last was kept. */
