@@ -169,21 +169,130 @@ def unknown_long_before_an_election(excused):
                                               dict(t="skew", begin=1000, end=4000, offsets={"server-1" if excused else "server-2": 7200})]
 
 
-def expires_early(why):
-    """It has a minute, and ends after a second."""
-    return agent("a-0", dict(outs=[["fx", "k", "k", "ids", "d0", 62_000, ""]]), dict(kind="outcome", id="k", src="EXPIRED", info=why))
+def expires_early(why, at):
+    """It has a minute."""
+    return agent("a-0", dict(outs=[["fx", "k", "k", "ids", "d0", 62_000, ""]]), dict(kind="outcome", id="k", src="EXPIRED", info=why, at=at))
+
+
+def expires_while_clocks_jump(seconds, excused):
+    """Its only excuse is that the minute has truly passed."""
+    events = expires_early("its deadline passed", 62_000 if excused else 3000)
+    return events + [dict(t="skew", begin=2100, end=2900, offsets={"server-0": 7200, "server-1": seconds, "server-2": -7200})]
 
 
 @breaks(judge.DEADLINE, "EXPIRED")
 def expires_while_most_clocks_are_wrong_by_too_little(excused):
-    return expires_early("its deadline passed") + [
-        dict(t="skew", begin=2100, end=2900, offsets={"server-0": 7200, "server-1": 130 if excused else 25, "server-2": -7200})]
+    return expires_while_clocks_jump(25, excused)
+
+
+@breaks(judge.AHEAD, "59000 ms early")
+def expires_when_most_clocks_show_its_deadline(excused):
+    return expires_while_clocks_jump(130, excused)
+
+
+def loses_its_age(*restarts, how="SIGKILL"):
+    """The servers start again at those times."""
+    return expires_early("its deadline may have passed: its depot has restarted", 40_000) + [
+        dict(t="proc", what=what, name=f"server-{i}", t1=(at - before) * MILLI) for i, at in enumerate(restarts) for what, before in ((how, 100), ("start", 0))]
 
 
 @breaks(judge.DEADLINE, "EXPIRED")
 def loses_its_age_while_a_server_runs_on(excused):
-    return expires_early("its deadline may have passed: its depot has restarted") + [
-        dict(t="proc", what="start", name=f"server-{i}", t1=2500 * MILLI) for i in range(3 if excused else 2)]
+    return loses_its_age(*[2500] * (3 if excused else 2))
+
+
+@breaks(judge.DEADLINE, "EXPIRED")
+def loses_its_age_while_only_a_host_is_cut_off(excused):
+    return loses_its_age(2500, 2500) + [dict(t="proc", what="start", name="server-2", t1=-10**12),
+                                        dict(t="cut", flows=[["server-0" if excused else "host-0", "server-2"]], **span(2000, 3000))]
+
+
+@breaks(judge.DEADLINE, "EXPIRED")
+def loses_its_age_in_a_rolling_restart(excused):
+    return loses_its_age(2500, 4500, 6500, how="SIGKILL" if excused else "exit")
+
+
+@breaks(judge.DEADLINE, "EXPIRED")
+def loses_its_age_to_restarts_far_apart(excused):
+    return loses_its_age(2500, 3500, 4500) if excused else loses_its_age(2500, 17_000, 32_000)
+
+
+@breaks(judge.FIRST, "came before the first message")
+def creation_is_passed_after_its_creators_mail_was_discarded(excused):
+    early, first = "rc-1#2#2#0", "rc-1#3#3#0"
+    creator = agent("rc-1", dict(outs=[["send", early, "a-0", 1]]), dict(outs=[["create", first, "a-0", 1, "host-0"]]))
+    born = agent("a-0", dict(at=5000), dict(id=first + ".0", src="rc-1"))[:-1]
+    return creator + born + order("rc-1", "recall", 3500 if excused else 2500, dict(discard=True), audit="discard")
+
+
+@breaks(judge.ONCE, "applied 2 times")
+def double_that_only_an_opening_acknowledged(excused):
+    return agent("a-0", *[dict(id="m", src="@w")] * (1 if excused else 2)) + opening("a-0") + send("a-0", 500, "m", outcome="unknown") + opening("a-0", 9000, 2)
+
+
+@breaks(judge.LATE, "obeyed after a later one")
+def late_order_is_obeyed(excused):
+    return [dict(t="late_order", status=412 if excused else 204)]
+
+
+@breaks(judge.CUTS, "a backup failed")
+def backup_fails_with_only_hosts_down(excused):
+    return [dict(t="backup", cut=None, rc=1, **span(1000)), dict(t="fault", name="kill_all" if excused else "host_kill", t1=0)]
+
+
+@breaks(judge.NO_ALARM, "a false alarm")
+def device_is_locked_with_no_restore(excused):
+    return [dict(t="alerts", alerts=[dict(kind="device-locked")], restored=excused)]
+
+
+def restore(began, kept, *turns, **more):
+    """The backup began then, and its cut has the turns that are kept. Others follow the restore."""
+    old = [e for e in kept if e["t"] == "entry"]
+    new = [e for e in agent("a-0", *[{}] * (len(old) - 1), *turns) if e["t"] == "entry"][len(old):]
+    for e, last in zip(new, old[-1:] + new):
+        e.update(nonce=f"new{e['n']}", prev=last["nonce"])
+    after = [dict(t="restore", cut=1), dict(t="rested"), *old, *new, *(dict(event, t=kind) for kind, event in more.items())]
+    return [dict(t="backup", cut=1, rc=0, **span(began))] + [dict(e, restored=True) for e in after]
+
+
+@breaks(judge.RESTORED, "the restore lost m")
+def cut_lacks_acknowledged_mail(excused):
+    before = agent("a-0", dict(at=9000, id="m", src="@w"))
+    return before + opening("a-0") + send("a-0", 3100 if excused else 2900, "m") + restore(3000, before[:1])
+
+
+@breaks(judge.RESTORED, "lacks a turn")
+def cut_lacks_a_turn_that_was_read(excused):
+    before = agent("a-0", hop("host-1"))
+    return before + restore(1900 if excused else 2100, before[:1])
+
+
+@breaks(judge.RESTORED, "handled twice")
+def mail_in_the_cut_is_handled_again(excused):
+    before = agent("a-0", dict(id="m", src="@w"))
+    return before + opening("a-0") + send("a-0", 500, "m") + restore(1500, before[:1 if excused else 2], dict(id="m", src="@w"))
+
+
+def commands(mark, *ends):
+    return [dict(outs=[["fx", mark, mark, "lplain", "d0", 0, "host-0"]]), *(end(mark, status) for status in ends)]
+
+
+def operated(mark, device="d0"):
+    return call(mark, 2100, connector="lplain", site="host-0", device=device, acted=True, status=200)
+
+
+@breaks(judge.LOCKS, "commanded again")
+def lost_command_is_repeated_under_a_new_id(excused):
+    lost, again = "a-0#2#2#0", "a-0#2#new2#0"
+    before = agent("a-0", *commands(lost, "CONFIRMED"))
+    return before + operated(lost) + restore(1500, before[:1], *commands(again, "CONFIRMED"), device=operated(again, "d1" if excused else "d0")[0])
+
+
+@breaks(judge.LOCKS, "acted 1 times")
+def command_that_acted_after_the_cut_is_called_refused(excused):
+    mark = "a-0#2#2#0"
+    before = agent("a-0", *commands(mark, "CONFIRMED"))
+    return before + operated(mark) + restore(1500, before[:2], end(mark, "UNKNOWN" if excused else "REFUSED"))
 
 
 @breaks(judge.AUDIT, "resolve-acted")
