@@ -4,6 +4,7 @@ import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.sim.check.DeviceKind;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimServer;
@@ -38,6 +39,8 @@ public final class Devices {
     private final Stage stage;
     /** By host, or under no name for the shared one. */
     private final Map<String, Gateway> gateways = new HashMap<>();
+    /** By host, when it was last told the time while its depot had those members. */
+    private final Map<String, Map<List<SimMachine>, Long>> toldTheTime = new HashMap<>();
 
     private @Nullable SimCluster cluster;
 
@@ -49,6 +52,14 @@ public final class Devices {
     public void serve(SimCluster served) {
         cluster = served;
         stage.locks.watch(served);
+        served.network().tap((_, to, frame, _) -> {
+            if (frame instanceof DepotFrame.Time) {
+                toldTheTime
+                        .computeIfAbsent(to.name(), _ -> new HashMap<>())
+                        .put(membersFor(to.name()), stage.world.now());
+            }
+            return true;
+        });
         stage.ledger
                 .effectsOnce()
                 .deadlines()
@@ -57,9 +68,20 @@ public final class Devices {
 
     /** The host's own clock, unless most of all the clocks, its own and its depot's members', were behind it together, now or lately. */
     private long deadlineMicros(SimMachine host) {
-        List<SimMachine> members = membersFor(host.name());
         long since = stage.world.now() - CLOCK_NEWS_NANOS;
-        long overruling = Stream.concat(
+        Stream<List<SimMachine>> lately = toldTheTime.getOrDefault(host.name(), Map.of()).entrySet().stream()
+                .filter(told -> told.getValue() >= since)
+                .map(Map.Entry::getKey);
+        long overruling = Stream.concat(Stream.of(membersFor(host.name())), lately)
+                .filter(members -> members.size() > 2)
+                .mapToLong(members -> overrulingSkew(members, since))
+                .min()
+                .orElseThrow();
+        return Math.min(host.micros(), SimMachine.trueMicros(stage.world) + overruling);
+    }
+
+    private static long overrulingSkew(List<SimMachine> members, long since) {
+        return Stream.concat(
                         Stream.of(Long.MAX_VALUE),
                         members.stream().flatMap(member -> member.clockSetSince(since).stream()))
                 .mapToLong(moment -> members.stream()
@@ -68,7 +90,6 @@ public final class Devices {
                         .toArray()[members.size() / 2 + 1])
                 .min()
                 .orElseThrow();
-        return Math.min(host.micros(), SimMachine.trueMicros(stage.world) + overruling);
     }
 
     private List<SimMachine> membersFor(String host) {
@@ -77,8 +98,8 @@ public final class Devices {
                 .map(SimServer::map)
                 .max(Comparator.comparingLong(ClusterMap::version))
                 .orElseThrow());
-        List<String> names =
-                newest.members(Objects.requireNonNull(newest.host(host)).depot());
+        ClusterMap.Host known = newest.host(host);
+        List<String> names = known == null ? List.of() : newest.members(known.depot());
         return servers.stream()
                 .map(SimServer::machine)
                 .filter(machine -> names.contains(machine.name()))
