@@ -128,6 +128,16 @@ class VerdictTest {
     }
 
     @Test
+    void aCreationKeepsItsPlaceBehindItsCreatorsMail() {
+        SampleRun run = new SampleRun();
+        String earlier = run.act(Verb.SEND, "b");
+        String creation = run.act(Verb.CREATE, "b");
+        run.take("b", Cause.MAIL, earlier, "a");
+        run.take("b", Cause.MAIL, creation, "a");
+        assertThat(with(Result.HOLDS, run.evidence())).contains(FIRST_MESSAGE, ORDER);
+    }
+
+    @Test
     void anUnknownSendMayBeAppliedOrNot() {
         SampleRun run = new SampleRun();
         run.send(Via.SENDER, "a", Status.UNKNOWN);
@@ -210,6 +220,11 @@ class VerdictTest {
                 breaks(ORDER, "an agent's mail is swapped", run -> {
                     String first = run.act(Verb.SEND, "b");
                     run.take("b", Cause.MAIL, run.act(Verb.SEND, "b"), "a");
+                    run.take("b", Cause.MAIL, first, "a");
+                }),
+                breaks(ORDER, "a creation overtakes its creator's mail", run -> {
+                    String first = run.act(Verb.SEND, "b");
+                    run.take("b", Cause.MAIL, run.act(Verb.CREATE, "b"), "a");
                     run.take("b", Cause.MAIL, first, "a");
                 }),
                 breaks(AGENT_MAIL, "lost between agents", run -> run.act(Verb.SEND, "b")),

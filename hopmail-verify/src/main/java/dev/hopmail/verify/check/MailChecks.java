@@ -12,6 +12,7 @@ import dev.hopmail.verify.evidence.Evidence.Guard;
 import dev.hopmail.verify.evidence.Evidence.Send;
 import dev.hopmail.verify.evidence.Evidence.Trial;
 import dev.hopmail.verify.evidence.Evidence.Via;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,11 +66,24 @@ final class MailChecks {
                 comesFirst(ledger, verdict, send.errand().id(), "from clients");
             }
         }
+        Map<List<String>, List<Output>> sentBefore = new HashMap<>();
         for (Output mail : ledger.outputs.values()) {
-            if (mail.act().verb() == Verb.CREATE) {
-                comesFirst(ledger, verdict, mail.token(), "from agents");
+            if (mail.isMail()) {
+                List<Output> ahead = sentBefore.computeIfAbsent(
+                        List.of(mail.agent(), mail.act().target()), _ -> new ArrayList<>());
+                // Behind its creator's waiting mail it keeps its place, which the check of order judges.
+                if (mail.act().verb() == Verb.CREATE
+                        && ahead.stream().allMatch(each -> cameBackBy(ledger, each, mail.step()))) {
+                    comesFirst(ledger, verdict, mail.token(), "from agents");
+                }
+                ahead.add(mail);
             }
         }
+    }
+
+    private static boolean cameBackBy(Ledger ledger, Output mail, Step step) {
+        return ledger.steps(Cause.RETURNED, mail.token()).stream()
+                .anyMatch(back -> back.step().number() <= step.number());
     }
 
     private static void comesFirst(Ledger ledger, Verdict verdict, String errand, String kind) {
@@ -123,12 +137,7 @@ final class MailChecks {
         record Posted(String kind, String sender, long order) {}
         Map<String, Posted> posted = new HashMap<>();
         ledger.sends.forEach((id, send) -> posted.put(id, new Posted("from outside", send.sender(), send.order())));
-        ledger.outputs.forEach((id, mail) -> {
-            // A creation's message is checked to be ahead of all others.
-            if (mail.act().verb() != Verb.CREATE) {
-                posted.put(id, new Posted("from agents", mail.agent(), mail.order()));
-            }
-        });
+        ledger.outputs.forEach((id, mail) -> posted.put(id, new Posted("from agents", mail.agent(), mail.order())));
         ledger.histories.forEach((agent, steps) -> {
             Map<String, Posted> lastFrom = new HashMap<>();
             for (Step step : steps) {
