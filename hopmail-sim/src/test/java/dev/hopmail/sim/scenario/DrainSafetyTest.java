@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Effect;
+import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Turn;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.sim.cluster.SimServer;
@@ -21,6 +22,8 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -195,6 +198,39 @@ class DrainSafetyTest {
         grid.runSeconds(15);
 
         assertThat(grid.host()).isNotEqualTo("host-1");
+    }
+
+    /** Its commands were never sent, so they are retried until their deadlines, and the agent keeps recording more. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "5, false", "0, true", "5, true"})
+    void devicesThatAreSwitchedOffDoNotHoldADrain(int connectSeconds, boolean hopWaits) {
+        grid.nextAttempt = _ -> findNoConnection(connectSeconds);
+        AtomicInteger meters = new AtomicInteger();
+        Consumer<Turn> poll = turn -> {
+            turn.effect(Effect.of(Substations.UNIT, "meter-" + meters.incrementAndGet(), "reset"));
+            turn.setTimer("poll", Duration.ofMillis(700));
+        };
+        grid.on("timer", poll);
+        grid.run(poll);
+        grid.runSeconds(10);
+        if (hopWaits) {
+            grid.run(turn -> turn.hop("host-5"));
+            grid.runSeconds(3);
+            assertThat(grid.host()).isEqualTo("host-1");
+        }
+        drain(true);
+        grid.runSeconds(15);
+
+        assertThat(grid.host()).isNotEqualTo("host-1");
+        assertThat(grid.statuses()).doesNotContain(Outcome.Status.UNKNOWN);
+    }
+
+    private CompletableFuture<Connector.Result> findNoConnection(int seconds) {
+        grid.nextAttempt = _ -> findNoConnection(seconds);
+        CompletableFuture<Connector.Result> answer = new CompletableFuture<>();
+        grid.world.after(
+                seconds * World.SECOND, () -> answer.completeExceptionally(AttemptException.notSent("no connection")));
+        return answer;
     }
 
     @Test
