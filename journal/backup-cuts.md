@@ -22,6 +22,7 @@ restoring them lost mail in silence. The goal was one consistent cut at full loa
 - **Logs are appended to, and a manifest names a prefix.** Files that are written once would be one for each group and second under `--follow`.
 - **`latest` names the newest manifest.** Otherwise losing that would silently verify an older cut.
 - **Single backups and earlier eras are never pruned.** A `--follow` that was pointed at a year of nightly cuts, or that went on after a restore, would delete them in ten seconds.
+- **`verify` does not check mail between groups.** Checksums already tie each file to its cut, so only a bug could make lanes disagree, and the simulator checks every letter. A false alarm would block a restore.
 - **Members hold nothing for a backup.** A copy that falls behind starts again, and after two such losses it drops its pace.
 
 ## What went wrong
@@ -41,4 +42,4 @@ seeds saw nothing wrong. Only the bench did. `BackupTest.mailThatCarriesANumberN
 The first pace was 100 MB a second in all, which is just the rate at which that workload's logs grow. The likely result was a lost race with members' snapshots and then
 an unpaced burst, though that was not traced. Now only what a read gains on the log is charged, and the follower with the newest snapshot is chosen. The two were not measured apart.
 
-Four mutants outlived 150 seeds: a number that is told only once, an entry that stays open as the number rises, a cut at the lowest number, and a read of uncommitted entries. Scripted tests catch all but the second, which nothing catches yet.
+Four mutants outlived 150 seeds: a number that is told only once, an entry that stays open as the number rises, a cut at the lowest number, and a read of uncommitted entries. Each has a scripted test.

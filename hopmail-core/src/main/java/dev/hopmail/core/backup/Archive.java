@@ -62,6 +62,32 @@ final class Archive {
         }
     }
 
+    /** A restore takes the numbers back, but in one folder a number names one cut. */
+    long leastNumber(long era) {
+        return catalog.cuts().stream()
+                .filter(id -> id.era() < era)
+                .mapToLong(id -> id.cut() + 1)
+                .max()
+                .orElse(0);
+    }
+
+    /**
+     * Why that cut may not be added, or empty. Every group passes a cut's number before that cut is written. A cluster that
+     * has not, or that has begun afresh, has lost data, and its cuts would hide, overwrite or prune the ones that have it.
+     */
+    String objectionTo(Catalog.Id next, long founding) {
+        List<Catalog.Id> cuts = catalog.cuts();
+        if (cuts.isEmpty()) {
+            return "";
+        }
+        boolean later = Catalog.Id.OLDEST_FIRST.compare(next, cuts.getLast()) > 0;
+        boolean afresh = manifests.values().stream().anyMatch(cut -> cut.era() == next.era() && cut.founding() != founding);
+        return later && !afresh
+                ? ""
+                : "the cluster has gone back behind cut " + cuts.getLast().cut()
+                        + ", as when its servers have lost their data. Restore it, or use another folder";
+    }
+
     /** The start of the names of a new copy's files. */
     String newStem(ClusterMap.Group group) {
         return group.label().replace(' ', '-') + "-" + HexFormat.of().toHexDigits(random.nextLong());
@@ -112,7 +138,7 @@ final class Archive {
     /** An earlier era's cuts stay, since they may be all that is left of what a restore gave up. */
     void prune(Manifest newest, Retention retention) {
         List<Manifest> candidates = new ArrayList<>(manifests.values());
-        candidates.removeIf(each -> !each.prunable() || each.era() != newest.era() || each.cut() > newest.cut());
+        candidates.removeIf(each -> !each.prunable() || each.era() != newest.era());
         for (Manifest expired : retention.expired(candidates)) {
             store.delete(Catalog.Id.of(expired).file());
             forget(expired);

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +31,11 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>Copy each group's snapshot, and its log until that has caught up.
  *   <li>Have each depot and home commit an entry. The highest of their cut numbers is {@code n}, so cut {@code n} has
- *       those snapshots, and all that has been acknowledged.
+ *       those snapshots, and all that has been acknowledged. It must be later than every cut in the store.
  *   <li>Have each commit an entry with {@code n + 1}, which ends its part of the cut.
- *   <li>Have the roster commit one last, since a group may rest on any map up to now. If the map has a group that is not
- *       being copied, start again.
- *   <li>Copy the logs through those entries, and write the manifest.
+ *   <li>Have the roster commit one last, since a group may rest on any map up to now.
+ *   <li>Copy the logs through those entries. If the map then has another era, or a group that is not being copied, start
+ *       again. Otherwise write the manifest.
  * </ol>
  */
 public final class BackupJob {
@@ -104,6 +105,10 @@ public final class BackupJob {
     private @Nullable Topology topology;
     private boolean cutting;
     private long roundNanos;
+    /** Rises to void the steps that are under way. */
+    private int round;
+    /** Why the archive has refused the cluster's next cut, or empty. Nothing is copied meanwhile. */
+    private String objection = "";
 
     private BackupJob(ClientNode client, BackupStore store, Settings settings, Listener listener) {
         this.session = new Session(client, this::fail);
@@ -133,8 +138,10 @@ public final class BackupJob {
     }
 
     private void round() {
+        round++;
         roundNanos = env.nanos();
         cutting = true;
+        unanswered.clear();
         readMap(this::copy);
     }
 
@@ -147,14 +154,17 @@ public final class BackupJob {
     }
 
     private void copy(ClusterMap map) {
-        if (topology != null && topology.map().era() != map.era()) {
-            copies.values().forEach(GroupCopy::close);
-            copies.clear();
+        if (topology != null && (topology.map().era() != map.era() || copies.size() > map.groups().size())) {
+            dropCopies();
         }
         topology = new Topology(map);
+        if (!objection.isEmpty()) {
+            readNumber(map, number -> admit(map, number, _ -> copy(map)));
+            return;
+        }
         for (ClusterMap.Group group : map.groups()) {
             copies.computeIfAbsent(group.id(), id -> {
-                Source source = new Source(session, id, () -> topology().members(id));
+                Source source = new Source(session, id, () -> membersOf(group));
                 return new GroupCopy(paced -> new LogCopy(session, archive(), source, pace, group, paced));
             });
         }
@@ -164,7 +174,58 @@ public final class BackupJob {
                     return copies.values().stream()
                             .allMatch(copy -> copy.current().caughtUp());
                 },
-                () -> new Cut(map).readNumbers());
+                () -> new Cut(map).take());
+    }
+
+    /** A cluster that has been restored or emptied may lack the group. */
+    private List<String> membersOf(ClusterMap.Group group) {
+        List<String> members = topology().members(group.id());
+        return members.isEmpty() ? group.members() : members;
+    }
+
+    private void dropCopies() {
+        copies.values().forEach(GroupCopy::close);
+        copies.clear();
+    }
+
+    private static List<Integer> depotsAndHomes(ClusterMap map) {
+        return map.groups().stream()
+                .map(ClusterMap.Group::id)
+                .filter(group -> group != ClusterMap.ROSTER)
+                .toList();
+    }
+
+    private void readNumber(ClusterMap map, LongConsumer then) {
+        askLeaders(
+                depotsAndHomes(map),
+                new BackupRequest.RaiseCut(archive().leastNumber(map.era())),
+                answers -> then.accept(answers.values().stream()
+                        .mapToLong(answer -> ((BackupAnswer.Raised) answer).cut())
+                        .max()
+                        .orElseThrow()));
+    }
+
+    /**
+     * Gives the roster's founding if the cluster is still that map's, and the archive would take that cut of it. Otherwise
+     * it starts again. A client never returns to an era, so all that it has read until then is of the map's.
+     */
+    private void admit(ClusterMap map, long number, LongConsumer then) {
+        askLeaders(List.of(ClusterMap.ROSTER), new BackupRequest.RaiseCut(0), answers -> readMap(later -> {
+            if (later.era() != map.era() || later.groups().size() != map.groups().size()) {
+                copy(later);
+                return;
+            }
+            long founding = ((BackupAnswer.Raised) Objects.requireNonNull(answers.get(ClusterMap.ROSTER))).founding();
+            objection = archive().objectionTo(new Catalog.Id(map.era(), number), founding);
+            if (objection.isEmpty()) {
+                then.accept(founding);
+            } else if (settings.every() == null) {
+                throw new BackupException("no cut was taken, since " + objection);
+            } else {
+                dropCopies();
+                later(REPORT_NANOS, () -> readMap(this::copy));
+            }
+        }));
     }
 
     /** One attempt, with the copies as they were when it began. */
@@ -172,25 +233,22 @@ public final class BackupJob {
         private final ClusterMap map;
         private final long beganMicros = env.micros();
         private final long beganNanos = env.nanos();
-        private final List<Integer> others;
         private final Map<Integer, Long> through = new TreeMap<>();
         private final Map<Integer, Long> copiedBefore = new TreeMap<>();
         private long number;
 
         Cut(ClusterMap map) {
             this.map = map;
-            this.others = copies.keySet().stream()
-                    .filter(group -> group != ClusterMap.ROSTER)
-                    .toList();
             copies.forEach(
                     (group, copy) -> copiedBefore.put(group, copy.current().lastIndex()));
         }
 
-        void readNumbers() {
+        void take() {
             listener.cutting();
-            askLeaders(others, new BackupRequest.RaiseCut(0), answers -> {
-                answers.values().forEach(answer -> number = Math.max(number, ((BackupAnswer.Raised) answer).cut()));
-                seal(others, number + 1, () -> seal(List.of(ClusterMap.ROSTER), 0, () -> readMap(this::finish)));
+            readNumber(map, highest -> {
+                number = highest;
+                // Also beforehand, so that a refused cut raises no number.
+                admit(map, number, _ -> seal(depotsAndHomes(map), number + 1, () -> seal(List.of(ClusterMap.ROSTER), 0, this::awaitLogs)));
             });
         }
 
@@ -210,30 +268,34 @@ public final class BackupJob {
             });
         }
 
-        private void finish(ClusterMap later) {
-            BooleanSupplier spoilt = () -> later.era() != map.era()
-                    || later.groups().size() != map.groups().size()
-                    || through.keySet().stream().anyMatch(group -> copyOf(group).lost());
-            await(
-                    () -> spoilt.getAsBoolean()
-                            || through.entrySet().stream()
-                                    .allMatch(end -> copyOf(end.getKey()).lastIndex() >= end.getValue()),
-                    () -> {
-                        if (spoilt.getAsBoolean()) {
-                            copy(later);
-                        } else {
-                            publish(manifest(), beganNanos);
-                        }
-                    });
+        private boolean lost() {
+            return through.keySet().stream().anyMatch(group -> copyOf(group).lost());
         }
 
-        private Manifest manifest() {
+        private void awaitLogs() {
+            await(
+                    () -> lost()
+                            || through.entrySet().stream()
+                                    .allMatch(end -> copyOf(end.getKey()).lastIndex() >= end.getValue()),
+                    () -> admit(map, number, this::finish));
+        }
+
+        private void finish(long founding) {
+            if (lost()) {
+                readMap(BackupJob.this::copy);
+            } else {
+                publish(manifest(founding), beganNanos);
+            }
+        }
+
+        private Manifest manifest(long founding) {
             List<Manifest.Part> parts = new ArrayList<>();
             through.forEach((group, index) -> parts.add(copyOf(group).part(index)));
             return new Manifest(
                     map.cluster(),
                     settings.authority(),
                     map.era(),
+                    founding,
                     number,
                     Codec.FORMAT,
                     beganMicros,
@@ -292,17 +354,31 @@ public final class BackupJob {
     }
 
     private void askLeader(int group, Request request, Consumer<Answer> then) {
-        session.when(session.client.call(group, request), then, refusal -> {
+        session.when(session.client.call(group, request), inThisRound(then), inThisRound(refusal -> {
             unanswered.computeIfPresent(group, (_, call) -> new Unanswered(call.sinceNanos(), refusal));
-            session.after(RETRY_NANOS, () -> askLeader(group, request, then));
-        });
+            later(RETRY_NANOS, () -> askLeader(group, request, then));
+        }));
+    }
+
+    private <T> Consumer<T> inThisRound(Consumer<T> step) {
+        int planned = round;
+        return value -> {
+            if (round == planned) {
+                step.accept(value);
+            }
+        };
+    }
+
+    private void later(long nanos, Runnable step) {
+        Consumer<Runnable> unlessVoid = inThisRound(Runnable::run);
+        session.after(nanos, () -> unlessVoid.accept(step));
     }
 
     private void await(BooleanSupplier condition, Runnable then) {
         if (condition.getAsBoolean()) {
             then.run();
         } else {
-            session.after(CHECK_NANOS, () -> await(condition, then));
+            later(CHECK_NANOS, () -> await(condition, then));
         }
     }
 
@@ -312,28 +388,33 @@ public final class BackupJob {
             return;
         }
         List<LogCopy> all = copies.values().stream().map(GroupCopy::current).toList();
-        listener.progress(
-                (int) all.stream().filter(LogCopy::caughtUp).count(),
-                all.size(),
-                all.stream().mapToLong(LogCopy::bytes).sum());
+        if (objection.isEmpty()) {
+            listener.progress(
+                    (int) all.stream().filter(LogCopy::caughtUp).count(),
+                    all.size(),
+                    all.stream().mapToLong(LogCopy::bytes).sum());
+        }
         String hopeless = trouble(settings.patience().toNanos());
         if (settings.every() == null && !hopeless.isEmpty()) {
             throw new BackupException("no cut was taken, since " + hopeless);
         }
-        String trouble = trouble(TROUBLE_NANOS);
+        String trouble = objection.isEmpty() ? trouble(TROUBLE_NANOS) : objection;
         listener.trouble(trouble.isEmpty() ? "" : "the next cut waits, since " + trouble);
-        // Members may have moved.
-        session.when(
-                session.client.topology(),
-                newer -> {
-                    if (topology != null && newer.map().era() > topology.map().era()) {
-                        copies.values().forEach(copy -> copy.current().lose());
-                    } else if (topology != null
-                            && newer.map().version() > topology.map().version()) {
-                        topology = newer;
-                    }
-                },
-                _ -> {});
+        session.when(session.client.topology(), this::adopt, _ -> {});
+    }
+
+    /** Members may have moved. After a restore, the group that holds up this round may be gone. */
+    private void adopt(Topology newer) {
+        if (topology == null || !cutting) {
+            return;
+        }
+        if (newer.map().era() > topology.map().era()) {
+            topology = newer;
+            dropCopies();
+            round();
+        } else if (newer.map().version() > topology.map().version()) {
+            topology = newer;
+        }
     }
 
     /** What has held it up for that long, or empty. */

@@ -7,6 +7,7 @@ import dev.hopmail.core.codec.Out;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BinaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -52,11 +53,13 @@ public final class Catalog {
                 .toList();
     }
 
+    /** The file may be behind, after a kill or in a copy of the folder. */
     public Id latest() {
-        if (cuts().isEmpty() && !store.names().contains(LATEST)) {
+        List<Id> cuts = cuts();
+        if (cuts.isEmpty() && !store.names().contains(LATEST)) {
             throw new BackupException("it holds no finished backup");
         }
-        return read(LATEST, Id.class);
+        return cuts.stream().reduce(read(LATEST, Id.class), BinaryOperator.maxBy(Id.OLDEST_FIRST));
     }
 
     /** The cut with that number, in the newest era that has one. */

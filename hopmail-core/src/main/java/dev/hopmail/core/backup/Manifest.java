@@ -8,6 +8,7 @@ import java.util.stream.Stream;
  * One cut of a cluster, and the files that hold it.
  *
  * @param authority the id of the authority that issues the cluster's certificates, which tells it from others of its name
+ * @param founding the roster's, which tells the cluster from one that its servers began afresh on empty disks
  * @param cut it has just those entries of that era whose cut number is at most this
  * @param format the record format of the release that wrote it. Entries and chunks name their own, which may be older.
  * @param beganMicros by the backup's clock. It has all that was acknowledged before then.
@@ -18,6 +19,7 @@ public record Manifest(
         String cluster,
         String authority,
         long era,
+        long founding,
         long cut,
         int format,
         long beganMicros,

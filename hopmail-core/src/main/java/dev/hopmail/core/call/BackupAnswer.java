@@ -6,9 +6,9 @@ import java.util.List;
 
 /** Answers to a {@link BackupRequest}. */
 public sealed interface BackupAnswer extends Answer {
-    /** The entry at that index has that cut number, and committed after the request came. */
+    /** The entry at that index has that cut number, and committed after the request came. For {@code founding} see {@code ReplicatedLog}. */
     @Tag(100)
-    record Raised(long cut, long index) implements BackupAnswer {}
+    record Raised(long cut, long index, long founding) implements BackupAnswer {}
 
     /** What a member has: a snapshot, unless its index is 0, and the committed entries from there on. */
     @Tag(101)

@@ -181,6 +181,11 @@ public final class Raft implements ReplicatedLog {
     }
 
     @Override
+    public long founding() {
+        return new Seals(replica().log.roll().history().key()).seal(LogPosition.START, 0).seal();
+    }
+
+    @Override
     public boolean sealed(Landmark landmark) {
         return asLeader().sealed(landmark);
     }

@@ -94,6 +94,9 @@ public interface ReplicatedLog {
     /** Whether a leader of this group issued that landmark. */
     boolean sealed(Landmark landmark);
 
+    /** Tells this log from one that was begun afresh in its place. Only while leading. */
+    long founding();
+
     /** Appends a roll that halts the group for good, if it commits. */
     void halt(String reason);
 

@@ -12,7 +12,7 @@ final class RetentionTest {
     private static List<Long> kept(Retention retention, int everySeconds, int lastSecond) {
         List<Manifest> kept = new ArrayList<>();
         for (long second = 0; second <= lastSecond; second += everySeconds) {
-            kept.add(new Manifest("grid", "ours", 1, second, 5, second * 1_000_000, true, List.of()));
+            kept.add(new Manifest("grid", "ours", 1, 0, second, 5, second * 1_000_000, true, List.of()));
             kept.removeAll(retention.expired(kept));
         }
         return kept.stream().map(Manifest::cut).toList();

@@ -12,6 +12,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
@@ -122,6 +123,7 @@ public final class BackupFolder implements BackupStore {
         } catch (IOException e) {
             String cause = switch (e) {
                 case NoSuchFileException _ -> "there is no such folder";
+                case NotDirectoryException _ -> "it is not a folder";
                 case AccessDeniedException _ -> "permission is denied";
                 case FileSystemException refusal when refusal.getReason() != null -> refusal.getReason();
                 default -> e.getMessage();

@@ -22,7 +22,6 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.depot.state.AgentImages;
 import dev.hopmail.core.group.GroupFrame;
-import dev.hopmail.core.group.Member;
 import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.node.Frame;
@@ -171,17 +170,15 @@ final class BackupTest {
     @Test
     void aNumberThatRisesEndsTheOpenEntry() {
         Runnable mend = raiseOnlyTheSender();
-        // So much waits to commit that no further entry is proposed, and one stays open.
         int depot = rig.depotOf("host-3");
-        rig.onDisksOf(depot, disk -> disk.syncDelay(400 * World.MILLI, 400 * World.MILLI));
-        Member<?> leader = rig.leaderOf(depot).members().get(depot).member();
-        for (int entries = 0; entries < 130; entries++) {
-            rig.leaderOf(depot).members().get(depot).thread().execute(() -> leader.afterCommit(() -> {}));
-            rig.runSeconds(0.002);
+        SimServer.Running leader = rig.leaderOf(depot).members().get(depot);
+        // Mail for a paused agent is logged as it arrives. So often an entry is begun that one is open by then.
+        rig.await(rig.client.pause("b"));
+        for (long at = 0; at < 50 * World.MILLI; at += 5_000) {
+            rig.world.after(at, () -> leader.thread().execute(() -> leader.member().afterCommit(() -> {})));
         }
         rig.send("a", "ping");
-        rig.awaitDiary("b", 2);
-        rig.onDisksOf(depot, disk -> disk.syncDelay(World.MILLI, World.MILLI));
+        rig.until(() -> leader.member().appliedCut() == 2);
         mend.run();
 
         assertThat(turnsInTheCut()).containsEntry("a", 2L).containsEntry("b", 2L);
@@ -308,7 +305,7 @@ final class BackupTest {
         int depot = rig.depotOf(host);
         parts.set(depot, early.parts().get(depot));
         new Catalog(store)
-                .add(new Manifest(late.cluster(), "ours", late.era(), late.cut(), late.format(), 0, false, parts));
+                .add(new Manifest(late.cluster(), "ours", late.era(), late.founding(), late.cut(), late.format(), 0, false, parts));
         var _ = verify();
     }
 
