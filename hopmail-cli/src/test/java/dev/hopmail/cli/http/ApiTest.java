@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterAll;
@@ -428,12 +429,23 @@ class ApiTest {
                 !grid.run(grid.home, "bash", "-c", "command -v promtool || true")
                         .isEmpty(),
                 "needs promtool");
-        String scraped = await(() -> admin.get("/metrics").text(), seen -> seen.contains("hopmail_hosts{"));
-        Files.write(
-                grid.home.resolve("scraped"),
-                scraped.lines().filter(line -> line.contains("hopmail_")).toList());
-        assertThat(grid.run(grid.home, "bash", "-c", "promtool check metrics < scraped"))
-                .isEmpty();
+        List<Caller> servers = new ArrayList<>();
+        for (String gateway : grid.gateways()) {
+            servers.add(new Caller(gateway, grid.folder.credentials("admin")));
+        }
+        // As Prometheus does, since only a depot's leader has some metrics, and only the roster's has others.
+        List<String> pages = await(
+                () -> servers.stream().map(server -> server.get("/metrics").text()).toList(),
+                seen -> Stream.of("hopmail_hosts{", "hopmail_device_locks{")
+                        .allMatch(String.join("\n", seen)::contains));
+        for (String page : pages) {
+            Files.write(
+                    grid.home.resolve("scraped"),
+                    page.lines().filter(line -> line.contains("hopmail_")).toList());
+            assertThat(grid.run(grid.home, "bash", "-c", "promtool check metrics < scraped"))
+                    .isEmpty();
+        }
+        String scraped = String.join("\n", pages);
         Path rules = Path.of("../docs/alerts.yml").toAbsolutePath();
         assertThat(grid.run(grid.home, "promtool", "check", "rules", rules.toString()))
                 .contains("SUCCESS");
