@@ -435,7 +435,9 @@ class ApiTest {
         }
         // As Prometheus does, since only a depot's leader has some metrics, and only the roster's has others.
         List<String> pages = await(
-                () -> servers.stream().map(server -> server.get("/metrics").text()).toList(),
+                () -> servers.stream()
+                        .map(server -> server.get("/metrics").text())
+                        .toList(),
                 seen -> Stream.of("hopmail_hosts{", "hopmail_device_locks{")
                         .allMatch(String.join("\n", seen)::contains));
         for (String page : pages) {

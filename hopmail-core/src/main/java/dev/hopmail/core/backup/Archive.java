@@ -81,7 +81,8 @@ final class Archive {
             return "";
         }
         boolean later = Catalog.Id.OLDEST_FIRST.compare(next, cuts.getLast()) > 0;
-        boolean afresh = manifests.values().stream().anyMatch(cut -> cut.era() == next.era() && cut.founding() != founding);
+        boolean afresh =
+                manifests.values().stream().anyMatch(cut -> cut.era() == next.era() && cut.founding() != founding);
         return later && !afresh
                 ? ""
                 : "the cluster has gone back behind cut " + cuts.getLast().cut()

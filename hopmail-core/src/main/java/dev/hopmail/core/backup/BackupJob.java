@@ -154,12 +154,14 @@ public final class BackupJob {
     }
 
     private void copy(ClusterMap map) {
-        if (topology != null && (topology.map().era() != map.era() || copies.size() > map.groups().size())) {
+        if (topology != null
+                && (topology.map().era() != map.era()
+                        || copies.size() > map.groups().size())) {
             dropCopies();
         }
         topology = new Topology(map);
         if (!objection.isEmpty()) {
-            readNumber(map, number -> admit(map, number, _ -> copy(map)));
+            new Cut(map).propose(() -> copy(map));
             return;
         }
         for (ClusterMap.Group group : map.groups()) {
@@ -195,37 +197,32 @@ public final class BackupJob {
                 .toList();
     }
 
-    private void readNumber(ClusterMap map, LongConsumer then) {
-        askLeaders(
-                depotsAndHomes(map),
-                new BackupRequest.RaiseCut(archive().leastNumber(map.era())),
-                answers -> then.accept(answers.values().stream()
-                        .mapToLong(answer -> ((BackupAnswer.Raised) answer).cut())
-                        .max()
-                        .orElseThrow()));
-    }
-
     /**
      * Gives the roster's founding if the cluster is still that map's, and the archive would take that cut of it. Otherwise
      * it starts again. A client never returns to an era, so all that it has read until then is of the map's.
      */
     private void admit(ClusterMap map, long number, LongConsumer then) {
-        askLeaders(List.of(ClusterMap.ROSTER), new BackupRequest.RaiseCut(0), answers -> readMap(later -> {
-            if (later.era() != map.era() || later.groups().size() != map.groups().size()) {
-                copy(later);
-                return;
-            }
-            long founding = ((BackupAnswer.Raised) Objects.requireNonNull(answers.get(ClusterMap.ROSTER))).founding();
-            objection = archive().objectionTo(new Catalog.Id(map.era(), number), founding);
-            if (objection.isEmpty()) {
-                then.accept(founding);
-            } else if (settings.every() == null) {
-                throw new BackupException("no cut was taken, since " + objection);
-            } else {
-                dropCopies();
-                later(REPORT_NANOS, () -> readMap(this::copy));
-            }
-        }));
+        askLeaders(
+                List.of(ClusterMap.ROSTER),
+                new BackupRequest.RaiseCut(0),
+                answers -> readMap(later -> {
+                    if (later.era() != map.era()
+                            || later.groups().size() != map.groups().size()) {
+                        copy(later);
+                        return;
+                    }
+                    long founding =
+                            ((BackupAnswer.Raised) Objects.requireNonNull(answers.get(ClusterMap.ROSTER))).founding();
+                    objection = archive().objectionTo(new Catalog.Id(map.era(), number), founding);
+                    if (objection.isEmpty()) {
+                        then.accept(founding);
+                    } else if (settings.every() == null) {
+                        throw new BackupException("no cut was taken, since " + objection);
+                    } else {
+                        dropCopies();
+                        later(REPORT_NANOS, () -> readMap(this::copy));
+                    }
+                }));
     }
 
     /** One attempt, with the copies as they were when it began. */
@@ -243,13 +240,18 @@ public final class BackupJob {
                     (group, copy) -> copiedBefore.put(group, copy.current().lastIndex()));
         }
 
+        /** Finds its number, and goes on if the archive would take it. So a refused cut ends no group's part. */
+        void propose(Runnable then) {
+            askLeaders(depotsAndHomes(map), new BackupRequest.RaiseCut(archive().leastNumber(map.era())), answers -> {
+                answers.values().forEach(answer -> number = Math.max(number, ((BackupAnswer.Raised) answer).cut()));
+                admit(map, number, _ -> then.run());
+            });
+        }
+
         void take() {
             listener.cutting();
-            readNumber(map, highest -> {
-                number = highest;
-                // Also beforehand, so that a refused cut raises no number.
-                admit(map, number, _ -> seal(depotsAndHomes(map), number + 1, () -> seal(List.of(ClusterMap.ROSTER), 0, this::awaitLogs)));
-            });
+            propose(() ->
+                    seal(depotsAndHomes(map), number + 1, () -> seal(List.of(ClusterMap.ROSTER), 0, this::awaitLogs)));
         }
 
         private void seal(List<Integer> groups, long atLeast, Runnable then) {

@@ -182,7 +182,9 @@ public final class Raft implements ReplicatedLog {
 
     @Override
     public long founding() {
-        return new Seals(replica().log.roll().history().key()).seal(LogPosition.START, 0).seal();
+        return new Seals(replica().log.roll().history().key())
+                .seal(LogPosition.START, 0)
+                .seal();
     }
 
     @Override

@@ -175,7 +175,8 @@ final class BackupTest {
         // Mail for a paused agent is logged as it arrives. So often an entry is begun that one is open by then.
         rig.await(rig.client.pause("b"));
         for (long at = 0; at < 50 * World.MILLI; at += 5_000) {
-            rig.world.after(at, () -> leader.thread().execute(() -> leader.member().afterCommit(() -> {})));
+            rig.world.after(
+                    at, () -> leader.thread().execute(() -> leader.member().afterCommit(() -> {})));
         }
         rig.send("a", "ping");
         rig.until(() -> leader.member().appliedCut() == 2);
@@ -305,7 +306,16 @@ final class BackupTest {
         int depot = rig.depotOf(host);
         parts.set(depot, early.parts().get(depot));
         new Catalog(store)
-                .add(new Manifest(late.cluster(), "ours", late.era(), late.founding(), late.cut(), late.format(), 0, false, parts));
+                .add(new Manifest(
+                        late.cluster(),
+                        "ours",
+                        late.era(),
+                        late.founding(),
+                        late.cut(),
+                        late.format(),
+                        0,
+                        false,
+                        parts));
         var _ = verify();
     }
 

@@ -82,7 +82,9 @@ final class LastingBackupTest implements BackupJob.Listener {
 
     private void emptyEveryServer() {
         rig.cluster.servers().forEach(server -> server.machine().kill());
-        rig.cluster.servers().forEach(server -> server.swapFolder(server.folder().empty()));
+        rig.cluster
+                .servers()
+                .forEach(server -> server.swapFolder(server.folder().empty()));
         rig.cluster.servers().forEach(server -> rig.cluster.restart(server.machine()));
     }
 
