@@ -82,6 +82,20 @@ class OrdersTest {
     }
 
     @Test
+    void aRefusalByTheGatewayVoidsLateCopiesToo() {
+        String tag = admin.get("/v1/status").etag();
+        String region = "{\"region\":\"west\"}";
+        give("/v1/drain", region, tag).expect(400, "invalid");
+
+        // Had the refusal not been counted, any order under that tag would still act.
+        give("/v1/undrain", HOST, tag).expect(412, "stale-tag");
+
+        tag = admin.get("/v1/status").etag();
+        elsewhere.call("DELETE", "/v1/hosts/host-0", "", "If-Match", tag).expect(409, "conflict");
+        give("/v1/undrain", HOST, tag).expect(412, "stale-tag");
+    }
+
+    @Test
     void aTagFitsOnlyItsOwnSubject() {
         admin.meter("one");
         admin.meter("two");

@@ -245,6 +245,7 @@ public final class Roster implements Service<RosterRecord> {
             case RosterRequest.UnassignDevices unassign -> new DeviceChanges(decision).unassign(unassign.devices());
             case RosterRequest.PutToken token -> new AccessChanges(decision).put(token);
             case RosterRequest.Unlock unlock -> LockDesk.unlock(decision, unlock);
+            case RosterRequest.Decline decline -> throw new HopmailException(decline.problem(), decline.detail());
             case RosterRequest.Note note -> decision.audit(note.action(), note.subject(), note.detail());
             case RosterRequest.Deploy deploy -> new BundleChanges(decision).deploy(deploy);
             case RosterRequest.Activate activate -> new BundleChanges(decision).activate(activate.version());

@@ -1,5 +1,6 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.codec.Tag;
@@ -163,4 +164,8 @@ public sealed interface RosterRequest extends Request {
     /** Adds to the audit trail something that an operator did elsewhere. */
     @Tag(62)
     record Note(String action, String subject, String detail) implements Change {}
+
+    /** Refuses an order for a cause that its giver has found, so that no other copy of it acts. */
+    @Tag(63)
+    record Decline(Problem problem, String detail) implements Change {}
 }

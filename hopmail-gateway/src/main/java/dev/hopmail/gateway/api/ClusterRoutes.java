@@ -91,6 +91,9 @@ final class ClusterRoutes {
         Fields body = call.body("hosts", "region");
         body.require(body.has("hosts") != body.has("region"), "hosts", "given, or else region, but not both");
         Operator giver = call.operator(body.has("hosts") ? body.texts("hosts") : body.text("region"));
+        if (body.has("region")) {
+            giver.prepare(() -> giver.hostsOf(body.text("region")));
+        }
         List<String> hosts = body.has("hosts") ? body.texts("hosts") : giver.hostsOf(body.text("region"));
         body.require(!hosts.isEmpty(), "hosts", "a list of at least one host");
         giver.drain(hosts, draining);

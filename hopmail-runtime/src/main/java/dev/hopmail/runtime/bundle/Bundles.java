@@ -13,6 +13,7 @@ import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.runtime.operate.Operator;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,7 +46,7 @@ public final class Bundles {
         List<String> types = Jars.typesIn(jar, name);
         String sha256 = Jars.sha256(jar);
         int bytes = (int) Files.size(jar);
-        if (operator.orderMayAct()) {
+        operator.prepare(() -> {
             if (!dropTypes) {
                 // The roster decides. This only spares the upload.
                 list().requireActiveTypes(types, name);
@@ -54,8 +55,10 @@ public final class Bundles {
                 for (int index = 0; index < Math.ceilDiv(bytes, Bundle.PIECE_BYTES); index++) {
                     operator.ask(new RosterRequest.PutPiece(sha256, bytes, index, in.readNBytes(Bundle.PIECE_BYTES)));
                 }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
             }
-        }
+        });
         return change(new RosterRequest.Deploy(sha256, bytes, name, types, dropTypes));
     }
 

@@ -62,11 +62,23 @@ public final class Operator {
     }
 
     /**
-     * False if its order can only be a repeat, or too late. Nothing is then checked or prepared for it, since that could
-     * refuse what the roster has already obeyed.
+     * Checks or prepares its order, unless that can only be a repeat or too late: a check could then refuse what the roster has
+     * already obeyed. A refusal is recorded as the order's fate, or a copy that was held up could act once its cause had gone.
      */
-    public boolean orderMayAct() {
-        return given == null || await(client.rosterOrders()) <= given.after();
+    public void prepare(Runnable step) {
+        if (given == null) {
+            step.run();
+        } else if (await(client.rosterOrders()) <= given.after()) {
+            try {
+                step.run();
+            } catch (HopmailException | IllegalArgumentException refusal) {
+                Problem problem = refusal instanceof HopmailException known ? known.problem() : Problem.INVALID;
+                if (problem == Problem.TIMEOUT || problem == Problem.OVERLOADED) {
+                    throw refusal;
+                }
+                ask(new RosterRequest.Decline(problem, String.valueOf(refusal.getMessage())));
+            }
+        }
     }
 
     /** The roster's map. It needs the roster to have a majority. */
@@ -239,9 +251,7 @@ public final class Operator {
 
     /** Removes hosts that have been drained. */
     public void removeHosts(List<String> hosts) {
-        if (orderMayAct()) {
-            requireDrained(hosts);
-        }
+        prepare(() -> requireDrained(hosts));
         ask(new RosterRequest.RemoveHosts(hosts));
     }
 
