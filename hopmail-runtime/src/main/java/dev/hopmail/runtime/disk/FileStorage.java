@@ -144,7 +144,7 @@ public final class FileStorage implements Closeable {
             Recovery.Holding nothing = new Recovery.Holding();
             nothing.damage = damage;
             nothing.scars.addAll(scars);
-            return new MemberStorage(this, group, repairs.review(group, nothing));
+            return new MemberStorage(this, group, repairs.reviewAbsent(group, nothing));
         });
     }
 

@@ -14,6 +14,8 @@ import java.util.concurrent.ConcurrentHashMap;
  * that still counted as damaged for it would make a power cut wait for an operator.
  */
 final class Repairs {
+    private static final String PREFIX = "repaired-";
+
     private final Path folder;
     private final Map<Integer, List<String>> found = new ConcurrentHashMap<>();
 
@@ -26,12 +28,34 @@ final class Repairs {
         if (!holding.scars.isEmpty()) {
             found.put(group, holding.scars);
             FileStorage.attempt("read what has been repaired", () -> {
-                if (Files.exists(note(group)) && Files.readAllLines(note(group)).containsAll(holding.scars)) {
+                if (covers(note(group), holding)) {
                     holding.damage = "";
                 }
             });
         }
         return holding;
+    }
+
+    /**
+     * For a group that has nothing here, any other group's repair will do, and its disk counts as empty. Otherwise old damage
+     * on two servers would keep every new group on them from being founded.
+     */
+    Recovery.Holding reviewAbsent(int group, Recovery.Holding nothing) {
+        if (!review(group, nothing).damage.isEmpty()) {
+            FileStorage.attempt("take over another group's repair", () -> {
+                for (Path file : Disk.list(folder)) {
+                    if (file.getFileName().toString().matches(PREFIX + "[0-9]+") && covers(file, nothing)) {
+                        repaired(group);
+                        nothing.damage = "";
+                    }
+                }
+            });
+        }
+        return nothing;
+    }
+
+    private static boolean covers(Path note, Recovery.Holding holding) throws IOException {
+        return Files.exists(note) && Files.readAllLines(note).containsAll(holding.scars);
     }
 
     /** The group has vouched for this disk, as it was found at the start. */
@@ -43,6 +67,6 @@ final class Repairs {
     }
 
     private Path note(int group) {
-        return folder.resolve("repaired-" + group);
+        return folder.resolve(PREFIX + group);
     }
 }

@@ -328,6 +328,8 @@ class FileStorageTest {
         try (FileStorage files = open()) {
             TestLog log = new TestLog(files, 1).nextTerm().append(2).sync();
             assertThat(log.recovered.damage()).isNotEmpty();
+            TestLog other = new TestLog(files, 2).nextTerm().append(2).sync();
+            assertThat(other.recovered.damage()).isNotEmpty();
             log.storage.vouched();
         }
         try (FileStorage files = open()) {
@@ -337,6 +339,21 @@ class FileStorageTest {
         flip(segment, first);
         try (FileStorage files = open()) {
             assertThat(new TestLog(files, 1).recovered.damage()).isNotEmpty();
+        }
+    }
+
+    @Test
+    void damageThatWasRepairedDoesNotCountAgainstAGroupThatComesLater() throws IOException {
+        Path segment = writeThreeBatches();
+        flip(segment, offsetOf(segment, 2));
+        try (FileStorage files = open()) {
+            new TestLog(files, 1).nextTerm().append(2).sync().storage.vouched();
+        }
+        for (int start = 0; start < 2; start++) {
+            try (FileStorage files = open()) {
+                TestLog later = new TestLog(files, 2).nextTerm().append(2).sync();
+                assertThat(later.recovered.damage()).isEmpty();
+            }
         }
     }
 
