@@ -23,13 +23,17 @@ and the forgotten names stayed forgotten. So a group that has lost commits now s
 | Who needs a seal? | Hosts. Servers are believed | Sealing all. A group whose disks were all emptied has a new key |
 | What witnesses the roster? | Each server's landmark | A server's newer map: see below |
 | What does `trust-disk` do to witnesses? | Nothing | Letting `--accept-loss` void them, which is the old bug with a flag |
-| What waits after a cold election? | Parcels to a depot that has not answered, and all of a home's creations | Creating in the depots that have answered. No number is reused then, but a forgotten name that lives in the silent depot would be created twice |
+| What waits after a cold election? | Parcels to a depot that has not answered, and all of a home's creations if it has ever heard from that depot | Creating in the depots that have answered. No number is reused then, but a forgotten name that lives in the silent depot would be created twice |
+| How does a home know which depots have run? | Its roll lists each before any parcel goes there | Excusing only the election that founds the home, after which a power cut would wait for a district that never started. Asking the roster, which knows it only in its leader's memory |
+| What do two leaders of one term do? | Both halt, since most disks have lost their votes | Stopping the server on an invariant, which left the other leader serving |
 
 ## Wrong guesses
 
 - **A newer map as a witness.** `KeptDataTest` gives its servers new addresses by raising the version in the cluster file, and all four rosters halted. An operator could do the same.
 - **Damage as a lasting flaw.** A damaged file stays until it is recycled, and was reported at every start. 48 of the 300 seeds of `RaftSimulationTest` then ended with a group that waited,
   though only a minority had been bad at once. A group now notes the damage that it has repaired.
+- **Waiting for every depot in the map.** One region's missing servers then stopped all creations at a first start, and a district that never started stopped them after every power cut.
+- **Noting repairs for each group alone.** A group that came to a server later inherited its old damage, so two such servers could not found a new district. Any group's repair now counts for one that has nothing there.
 - **Trusting every disk.** Two trusted empty disks were a verified majority, and could have outvoted the one with the data. A trusted quorum now needs the vote of every member that answers.
 - **Only outsiders as witnesses.** In 2 of 600 seeds of `RollbackSimulationTest`, a member that had joined after the images stopped on a broken invariant when its leader replaced
   committed entries. It now keeps them and halts the group.
@@ -40,7 +44,9 @@ and the forgotten names stayed forgotten. So a group that has lost commits now s
 - A witness that has missed 128 elections is not judged.
 - A leader that is resumed with its memory keeps its term and boot, so it escapes if its log grows as far again before any witness is back.
 - Hosts witness only their depots. A depot commits an empty entry for each new map, so that its hosts notice the loss of that too. A lost change to the roster that leaves the map alone, such as a join token, has only servers as witnesses.
-- If a group goes back to before a change of members, a leader of the lost future may meet one that uses its term again. Its server then stops on a broken invariant, and returns as a follower.
+- A home that goes back to before it first heard from a depot does not wait for that depot. If the depot is silent and no other witness speaks, a name may be created twice before the home halts.
+- A follower of the lost future cannot tell a leader that uses its term again from its own, so it is no witness against that one.
+- Damage that 0.4.0 repaired, or that was found and repaired while the server ran, counts once more at the next start. If that is so on most of a group's servers at once, the group waits for `trust-disk`.
 - Damage at the very end of a log looks like a torn write, and so like a sound disk.
 
 ## Cost

@@ -38,7 +38,6 @@ public final class RollbackSimulation {
     private final World world;
     private final Dice dice;
     private int agents;
-    private boolean struck;
 
     /** Hops to the host that each message names. */
     private static final class Wanderer implements Agent {
@@ -55,17 +54,7 @@ public final class RollbackSimulation {
     }
 
     public Report run() {
-        return Report.of(seed, world, () -> {
-            try {
-                play(Plan.draw(dice));
-            } catch (IllegalStateException e) {
-                if (!struck || !String.valueOf(e.getMessage()).contains("a term has one leader")) {
-                    throw e;
-                }
-                // A leader of the lost future has met one that used its term again. It stops, and acknowledges nothing.
-                world.reach("two leaders of one term");
-            }
-        });
+        return Report.of(seed, world, () -> play(Plan.draw(dice)));
     }
 
     private void play(Plan plan) {
@@ -89,7 +78,6 @@ public final class RollbackSimulation {
         new NoFalseAlarm(cluster).check();
 
         rollback.strike();
-        struck = true;
         WitnessesHeard witnesses = new WitnessesHeard(cluster);
         cluster.network().onHandled(witnesses);
         cluster.machines()

@@ -38,6 +38,7 @@ public sealed interface ServerAnswer extends Answer {
      * @param depot present while it leads a depot
      * @param roster present while it leads the roster
      * @param passedOver while it leads, why the group's first member is too slow to, or else empty
+     * @param awaited while it leads a home, the depots for whose answer its creations wait
      */
     @Tag(5)
     record MemberStatus(
@@ -49,7 +50,8 @@ public sealed interface ServerAnswer extends Answer {
             long agents,
             @Nullable DepotStatus depot,
             @Nullable RosterStatus roster,
-            String passedOver)
+            String passedOver,
+            List<Integer> awaited)
             implements ServerAnswer {
         public MemberStatus(
                 int group,
@@ -59,7 +61,7 @@ public sealed interface ServerAnswer extends Answer {
                 Map<String, Long> counters,
                 long agents,
                 @Nullable DepotStatus depot) {
-            this(group, server, leading, log, counters, agents, depot, null, "");
+            this(group, server, leading, log, counters, agents, depot, null, "", List.of());
         }
     }
 

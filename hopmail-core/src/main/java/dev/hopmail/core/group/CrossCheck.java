@@ -8,15 +8,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * After a cold election, asks each depot for the last parcel that it took from this group. A group that went back would use
  * such a number again, and the depot would drop that agent as a repeat. The roll keeps who has answered, so an ordinary
  * failover asks nobody.
+ *
+ * <p>A home may also have forgotten names, so it creates nothing until the depots that it has ever heard from have answered.
+ * One that has never started, as in a new cluster or district, holds up only the agents that are meant for it.
  */
 final class CrossCheck {
     private static final long ASK_NANOS = 300_000_000;
     private static final long RECORD_NANOS = 1_000_000_000;
+    private static final long OVERDUE_NANOS = 3_000_000_000L;
 
     private final GroupContext<?> context;
     private final Leaders leaders;
@@ -24,6 +29,7 @@ final class CrossCheck {
     private final Set<Integer> passed = new TreeSet<>();
     private final Set<Integer> unchecked = new TreeSet<>();
     private final Map<Integer, Long> askAt = new HashMap<>();
+    private long ledSince;
     private long recordAt;
 
     CrossCheck(GroupContext<?> context, Leaders leaders, ReplicatedLog log) {
@@ -36,13 +42,36 @@ final class CrossCheck {
         passed.clear();
         passed.addAll(log.checks().passed());
         askAt.clear();
-        recordAt = context.env().nanos() + RECORD_NANOS;
+        ledSince = context.env().nanos();
+        recordAt = ledSince + RECORD_NANOS;
         review();
     }
 
     /** Only while leading, as are the rest. */
     Set<Integer> unchecked() {
         return unchecked;
+    }
+
+    /** The depots for which all of a home's creations wait. */
+    List<Integer> awaited() {
+        return unchecked.isEmpty()
+                ? List.of()
+                : unchecked.stream().filter(log.checks().met()::contains).toList();
+    }
+
+    /** As {@link #awaited}, once they have had time to answer. */
+    List<Integer> overdue() {
+        return context.env().nanos() - ledSince > OVERDUE_NANOS ? awaited() : List.of();
+    }
+
+    /** Before any parcel is sent to that depot. */
+    void meet(int depot) {
+        Checks checks = log.checks();
+        if (context.topology().homes().contains(context.group()) && !checks.met().contains(depot)) {
+            List<Integer> met =
+                    Stream.concat(checks.met().stream(), Stream.of(depot)).toList();
+            log.record(new Checks(checks.due(), checks.passed(), met));
+        }
     }
 
     /** Also when the map has changed. */
@@ -59,7 +88,7 @@ final class CrossCheck {
             }
         }
         if (unchecked.isEmpty()) {
-            log.record(Checks.DONE);
+            log.record(new Checks(false, List.of(), log.checks().met()));
         }
     }
 
@@ -76,7 +105,7 @@ final class CrossCheck {
         }
         if (now - recordAt >= 0 && passed.size() > log.checks().passed().size()) {
             recordAt = now + RECORD_NANOS;
-            log.record(new Checks(true, List.copyOf(passed)));
+            log.record(new Checks(true, List.copyOf(passed), log.checks().met()));
         }
     }
 

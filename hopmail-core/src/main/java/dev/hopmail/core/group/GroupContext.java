@@ -55,6 +55,11 @@ public interface GroupContext<R> {
         return Set.of();
     }
 
+    /** Those of them that may have an agent which this home has forgotten. */
+    default List<Integer> awaited() {
+        return List.of();
+    }
+
     /** Adds a record to the next batch. A batch commits whole or not at all. Only while leading. */
     void propose(R record);
 

@@ -214,6 +214,9 @@ public final class Member<R> implements Node, GroupContext<R> {
             case LogFrame logFrame -> {
                 if (peer.group == group) {
                     log.receive(peer.server, logFrame);
+                    if (leading && log.halting()) {
+                        serve(false);
+                    }
                 }
             }
             case GroupFrame.Hearing hearing -> tenure.heard(peer.server, hearing);
@@ -250,6 +253,7 @@ public final class Member<R> implements Node, GroupContext<R> {
             case GroupFrame.Leading announcement -> {
                 standbyLinks.answered(peer.group);
                 if (leaders.announced(peer, announcement) && leading) {
+                    crossCheck.meet(peer.group);
                     service.leaderChanged(peer.group);
                 }
             }
@@ -344,7 +348,8 @@ public final class Member<R> implements Node, GroupContext<R> {
                 service.agents(),
                 depot,
                 service.rosterStatus(),
-                tenure.passedOver());
+                tenure.passedOver(),
+                leading ? crossCheck.overdue() : List.of());
     }
 
     @Override
@@ -459,6 +464,11 @@ public final class Member<R> implements Node, GroupContext<R> {
     @Override
     public Set<Integer> unchecked() {
         return crossCheck.unchecked();
+    }
+
+    @Override
+    public List<Integer> awaited() {
+        return crossCheck.awaited();
     }
 
     @Override

@@ -60,13 +60,11 @@ final class Births {
             }
             return;
         }
-        if (!context.unchecked().isEmpty()) {
+        List<Integer> awaited = context.awaited();
+        if (!awaited.isEmpty()) {
             // Any of them may have an agent of this name, which this home has forgotten.
-            refused.accept(new ServerAnswer.Refused(
-                    Problem.OVERLOADED,
-                    "new agents must wait: depot "
-                            + context.unchecked().iterator().next()
-                            + " has not answered since the servers of this name's home were started"));
+            refused.accept(
+                    new ServerAnswer.Refused(Problem.OVERLOADED, "new agents must wait: " + silent(awaited.getFirst())));
             return;
         }
         ClusterMap.Host host =
@@ -118,8 +116,14 @@ final class Births {
         context.afterCommit(() -> create(wish, token, created, refused));
     }
 
+    private static String silent(int depot) {
+        return "depot " + depot + " has not answered since the servers of this name's home were started";
+    }
+
     private @Nullable String shortage(Newborn wish, ClusterMap.Host host) {
-        if (context.headroom().spare() < 0) {
+        if (context.unchecked().contains(host.depot())) {
+            return silent(host.depot());
+        } else if (context.headroom().spare() < 0) {
             return context.headroom().shortage();
         }
         return wish.footprint() > context.grantFrom(host.depot()).largestParcel()

@@ -7,8 +7,12 @@ import java.util.List;
  *
  * @param due whether any group remains to be asked
  * @param passed while so, those that have answered
+ * @param met the depots that a home has ever heard from. It has sent no agent to any other
  */
-public record Checks(boolean due, List<Integer> passed) {
-    public static final Checks DONE = new Checks(false, List.of());
-    static final Checks ALL_DUE = new Checks(true, List.of());
+public record Checks(boolean due, List<Integer> passed, List<Integer> met) {
+    static final Checks NONE = new Checks(false, List.of(), List.of());
+
+    Checks allDue() {
+        return new Checks(true, List.of(), met);
+    }
 }

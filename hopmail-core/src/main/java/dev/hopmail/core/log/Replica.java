@@ -6,7 +6,6 @@ import dev.hopmail.core.log.LogFrame.Poll;
 import dev.hopmail.core.log.LogFrame.SnapshotPiece;
 import dev.hopmail.core.log.LogFrame.VoteRequest;
 import dev.hopmail.core.node.Env;
-import dev.hopmail.core.node.Invariant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -221,9 +220,10 @@ final class Replica {
             }
         } else if (frame instanceof VoteRequest request) {
             voter.vote(member, request);
+        } else if (fromLeader && role instanceof Leader leader) {
+            leader.meetRival(member);
         } else {
             if (fromLeader && !member.equals(role.leader())) {
-                Invariant.check(!(role instanceof Leader), "a term has one leader");
                 become(new Follower(this, member));
             }
             role.receive(member, frame);

@@ -170,6 +170,9 @@ public record ClusterStatus(
             if (leader != null && hasMajority(leader, members)) {
                 confirmed.add(group.id());
             }
+            if (leader != null && !leader.awaited().isEmpty()) {
+                alerts.add(creationsWait(group, leader.awaited()));
+            }
             if (leader != null && leader.roster() != null) {
                 alerts.addAll(leader.roster().alerts());
             }
@@ -206,6 +209,15 @@ public record ClusterStatus(
                 && alerts.isEmpty();
         return new ClusterStatus(
                 map.cluster(), map.version(), map.trial(), healthy, map.bundle(), servers, groups, hosts, alerts);
+    }
+
+    private static DepotStatus.Alert creationsWait(ClusterMap.Group home, List<Integer> depots) {
+        String silent = depots.stream().map(id -> "depot " + id).collect(Collectors.joining(", "));
+        return new DepotStatus.Alert(
+                "creations-wait",
+                home.label(),
+                "it creates no agents until it has heard from " + silent
+                        + ", since its servers have all restarted and must rule out a loss");
     }
 
     /** Whether every group has a leader and all its members, and every host that is not draining is up. */

@@ -66,6 +66,19 @@ class ClusterStatusTest {
     }
 
     @Test
+    void aLeaderWhoseCreationsWaitNamesTheDepots() {
+        MemberStatus up = leader(true);
+        MemberStatus waiting =
+                new MemberStatus(1, "a", true, up.log(), Map.of(), 0, up.depot(), null, "", List.of(3, 4));
+        ClusterStatus status = status(waiting, follower("b"), follower("c"));
+        assertThat(status.healthy()).isFalse();
+        assertThat(status.alerts()).singleElement().satisfies(alert -> {
+            assertThat(alert.kind()).isEqualTo("creations-wait");
+            assertThat(alert.detail()).contains("depot 3, depot 4");
+        });
+    }
+
+    @Test
     void aMemberWhoseDiskFailsIsOutAndSaysWhy() {
         assertOut(status(leader(true), follower("b"), follower("c", 1, "a", "its disk fails")), "its disk fails");
     }

@@ -7,6 +7,7 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.group.GroupFrame;
+import dev.hopmail.core.group.Member;
 import dev.hopmail.core.log.Landmark;
 import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.log.LogPosition;
@@ -318,6 +319,26 @@ class WitnessTest {
         rejoin.run();
         rig.runSeconds(15);
         expectService();
+    }
+
+    /** One follower passes for a leader of the lost future, whose term is in use again. */
+    @Test
+    void aLeaderThatMeetsAnotherOfItsTermHaltsAndBearsWitnessToIt() {
+        saveFirstMail();
+        SimServer leader = rig.leaderOf(depot);
+        Member<?> member = leader.members().get(depot).member();
+        List<Landmark> shown = new ArrayList<>();
+        rig.network.forge((_, frame) -> {
+            if (frame instanceof LogFrame.Contradicted word) {
+                shown.add(word.seen());
+            }
+            return frame instanceof LogFrame.Ack ack && ack.applied() == member.logStatus().appliedIndex() && member.leading()
+                    ? new LogFrame.Heartbeat(ack.term(), 0)
+                    : frame;
+        });
+        long boot = member.landmark().boot();
+        expectHaltBy(leader.machine().name() + " and ");
+        assertThat(shown).extracting(Landmark::boot).contains(boot);
     }
 
     @Test

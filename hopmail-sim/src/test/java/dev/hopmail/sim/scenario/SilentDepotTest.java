@@ -1,0 +1,96 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.log.LogTuning;
+import dev.hopmail.core.node.Tuning;
+import dev.hopmail.sim.cluster.Shape;
+import dev.hopmail.sim.cluster.SimCluster;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.cluster.Software;
+import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Which creations wait, after a cold election, for a depot that does not answer. */
+class SilentDepotTest {
+    private final World world = new World(1);
+    private final SimCluster cluster = new SimCluster(
+            world,
+            new Shape(18, 3, 1, Shape.numberedHosts(2), 1, World.MILLI, 256 << 10, Tuning.DEFAULT, LogTuning.DEFAULT),
+            new Software(Map.of("Idle", _ -> (_, _) -> {}), _ -> Map.of()));
+    private final int home = cluster.founding().homes().getFirst();
+    private final int silent = cluster.founding().host("host-2").depot();
+    private final List<SimMachine> servers = cluster.servers().stream().map(SimServer::machine).toList();
+    private final List<SimMachine> others = cluster.machines().stream()
+            .filter(machine -> !cluster.founding().members(silent).contains(machine.name()))
+            .toList();
+
+    private void start(List<SimMachine> machines) {
+        machines.forEach(cluster::restart);
+        world.runFor(10 * World.SECOND);
+    }
+
+    private void cutPower() {
+        servers.stream().filter(SimMachine::up).forEach(SimMachine::cutPower);
+        start(others);
+    }
+
+    private <T> T await(CompletableFuture<T> answer) {
+        world.runFor(10 * World.SECOND);
+        assertThat(answer).isDone();
+        return answer.join();
+    }
+
+    private void create(String agent, String host) {
+        await(cluster.connect(cluster.addClientMachine(), Duration.ofSeconds(5)).create(agent, "Idle", host, null));
+    }
+
+    private List<Integer> awaited() {
+        String leader = cluster.leadingServer(home).orElseThrow().machine().name();
+        var status = await(cluster.connect(cluster.addClientMachine(), Duration.ofSeconds(5))
+                .callMember(leader, home, new ServerRequest.GetStatus()));
+        return ((ServerAnswer.MemberStatus) status).awaited();
+    }
+
+    @Test
+    void oneThatHasNeverStartedHoldsUpOnlyItsOwnAgents() {
+        start(others);
+        create("first", "host-1");
+        cutPower();
+        create("second", "host-1");
+        create("anywhere", "");
+        assertThat(awaited()).isEmpty();
+        assertThatThrownBy(() -> create("there", "host-2")).hasMessageContaining("depot " + silent + " has not answered");
+
+        start(servers);
+        create("there", "host-2");
+    }
+
+    @Test
+    void oneThatHasRunHoldsUpAllUntilItIsBackAndStatusNamesIt() {
+        start(cluster.machines());
+        cutPower();
+        assertThatThrownBy(() -> create("first", "host-1")).hasMessageContaining("depot " + silent + " has not answered");
+        assertThat(awaited()).containsExactly(silent);
+
+        start(servers);
+        create("first", "host-1");
+        assertThat(awaited()).isEmpty();
+    }
+
+    @Test
+    void aRestartOfAllProcessesWaitsForNone() {
+        start(cluster.machines());
+        servers.forEach(SimMachine::kill);
+        start(others);
+        create("first", "host-1");
+    }
+}
