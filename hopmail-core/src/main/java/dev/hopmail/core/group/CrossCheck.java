@@ -67,7 +67,8 @@ final class CrossCheck {
     /** Before any parcel is sent to that depot. */
     void meet(int depot) {
         Checks checks = log.checks();
-        if (context.topology().homes().contains(context.group()) && !checks.met().contains(depot)) {
+        if (context.topology().homes().contains(context.group())
+                && !checks.met().contains(depot)) {
             List<Integer> met =
                     Stream.concat(checks.met().stream(), Stream.of(depot)).toList();
             log.record(new Checks(checks.due(), checks.passed(), met));

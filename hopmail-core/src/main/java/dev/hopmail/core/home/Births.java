@@ -63,8 +63,8 @@ final class Births {
         List<Integer> awaited = context.awaited();
         if (!awaited.isEmpty()) {
             // Any of them may have an agent of this name, which this home has forgotten.
-            refused.accept(
-                    new ServerAnswer.Refused(Problem.OVERLOADED, "new agents must wait: " + silent(awaited.getFirst())));
+            refused.accept(new ServerAnswer.Refused(
+                    Problem.OVERLOADED, "new agents must wait: " + silent(awaited.getFirst())));
             return;
         }
         ClusterMap.Host host =

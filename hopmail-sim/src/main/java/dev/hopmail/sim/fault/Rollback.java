@@ -1,6 +1,7 @@
 package dev.hopmail.sim.fault;
 
 import dev.hopmail.core.log.MemoryStorage;
+import dev.hopmail.core.log.RestartEvidence;
 import dev.hopmail.sim.cluster.Folder;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimServer;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Puts any set of disks back to any moments, which is past what the promises assume. */
 public final class Rollback {
@@ -23,14 +25,27 @@ public final class Rollback {
 
     public void takeImages() {
         Map<SimServer, Folder> images = new LinkedHashMap<>();
-        cluster.servers().forEach(server -> images.put(server, server.folder().copyToAnotherMachine()));
+        cluster.servers().forEach(server -> images.put(server, withMemory(server.folder())));
         moments.add(images);
     }
 
-    /** Leaves the servers that it has struck without power. */
+    /** A snapshot of a machine has its restart evidence too, which lasts unless its power is cut. */
+    private static Folder withMemory(Folder folder) {
+        Folder image = folder.copyToAnotherMachine();
+        folder.disks().forEach((group, disk) -> {
+            RestartEvidence evidence = disk.evidence();
+            if (evidence != null) {
+                Objects.requireNonNull(image.disks().get(group)).leaveEvidence(evidence);
+            }
+        });
+        return image;
+    }
+
+    /** Leaves the servers that it has struck down. */
     public void strike() {
         double share = dice.oneOf(60, 90, 100) / 100.0;
         double known = dice.oneOf(0, 0, 30) / 100.0;
+        double resumed = dice.oneOf(0, 0, 50, 100) / 100.0;
         boolean even = dice.chance(0.5);
         boolean oneGroup = dice.chance(0.5);
         int group = dice.pick(cluster.founding().map().groups()).id();
@@ -40,7 +55,11 @@ public final class Rollback {
             if (image == null || !dice.chance(share)) {
                 continue;
             }
-            server.machine().cutPower();
+            if (dice.chance(resumed)) {
+                server.machine().kill();
+            } else {
+                server.machine().cutPower();
+            }
             Folder back = !dice.chance(known) ? image : dice.chance(0.5) ? image.copyFiles() : image.empty();
             if (!oneGroup) {
                 server.swapFolder(back);

@@ -28,7 +28,8 @@ class SilentDepotTest {
             new Software(Map.of("Idle", _ -> (_, _) -> {}), _ -> Map.of()));
     private final int home = cluster.founding().homes().getFirst();
     private final int silent = cluster.founding().host("host-2").depot();
-    private final List<SimMachine> servers = cluster.servers().stream().map(SimServer::machine).toList();
+    private final List<SimMachine> servers =
+            cluster.servers().stream().map(SimServer::machine).toList();
     private final List<SimMachine> others = cluster.machines().stream()
             .filter(machine -> !cluster.founding().members(silent).contains(machine.name()))
             .toList();
@@ -68,7 +69,8 @@ class SilentDepotTest {
         create("second", "host-1");
         create("anywhere", "");
         assertThat(awaited()).isEmpty();
-        assertThatThrownBy(() -> create("there", "host-2")).hasMessageContaining("depot " + silent + " has not answered");
+        assertThatThrownBy(() -> create("there", "host-2"))
+                .hasMessageContaining("depot " + silent + " has not answered");
 
         start(servers);
         create("there", "host-2");
@@ -78,7 +80,8 @@ class SilentDepotTest {
     void oneThatHasRunHoldsUpAllUntilItIsBackAndStatusNamesIt() {
         start(cluster.machines());
         cutPower();
-        assertThatThrownBy(() -> create("first", "host-1")).hasMessageContaining("depot " + silent + " has not answered");
+        assertThatThrownBy(() -> create("first", "host-1"))
+                .hasMessageContaining("depot " + silent + " has not answered");
         assertThat(awaited()).containsExactly(silent);
 
         start(servers);

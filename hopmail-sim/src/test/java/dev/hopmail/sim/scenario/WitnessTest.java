@@ -332,7 +332,9 @@ class WitnessTest {
             if (frame instanceof LogFrame.Contradicted word) {
                 shown.add(word.seen());
             }
-            return frame instanceof LogFrame.Ack ack && ack.applied() == member.logStatus().appliedIndex() && member.leading()
+            return frame instanceof LogFrame.Ack ack
+                            && ack.applied() == member.logStatus().appliedIndex()
+                            && member.leading()
                     ? new LogFrame.Heartbeat(ack.term(), 0)
                     : frame;
         });
