@@ -15,6 +15,8 @@ either in a process that begins afresh, or behind a link that is refused.
 | A roster that is founded with no era in its cluster file | Era 1 | The clock: a roster that had lost every disk would outrank its own cluster, and take its hosts |
 | A restored era in `cluster.toml` | Left out | Written: empty servers could found a cluster that passed for the restored one |
 | A host that shows a higher era | It is refused, and the next restore goes above it, if it is within 200 years | Believing it: one stolen key would stop every server |
+| A server that missed a restore, or is back on an older disk | It keeps its data in `before-ERA` and joins empty, which the log's rules for empty disks make safe | Stopping until a person empties it: that person could only do the same. It still stops if no restore began the higher era |
+| An admin's client that shows a higher era | It is refused | Believing it: a drill has the same authority, so one command with the wrong address would end the cluster in use |
 | A wrong clock | The era is the clock's or the highest known plus a random step of up to a minute | Plus one: two restores on separate machines would get the same number |
 
 **What is still patched.** A restored map's version starts at a thousand times its era. Hosts and clients keep a file of revoked servers

@@ -51,6 +51,11 @@ public final class Connection {
                 : seeds.stream().map(seed -> Names.checkAddress(seed.strip())).toList();
     }
 
+    /** As {@link #seeds}, without the file's DNS names, which may lead to another cluster of the same authority. */
+    public List<String> ownServers() {
+        return seeds.isEmpty() ? folder().map().seeds() : seeds();
+    }
+
     public Path credentials() {
         if (credentials != null) {
             return credentials;

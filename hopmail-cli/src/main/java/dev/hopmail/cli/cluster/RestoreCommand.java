@@ -102,7 +102,7 @@ public final class RestoreCommand implements Callable<Integer> {
         Credentials credentials = Credentials.load(connection.credentials());
         CopiedFolders copies = folders.isEmpty() ? null : new CopiedFolders(folders, output::progress);
         try (Backup backup = source == null || copies != null ? null : open(source);
-                RestoreClient client = new RestoreClient(connection.seeds(), credentials, connection.timeout())) {
+                RestoreClient client = new RestoreClient(connection.ownServers(), credentials, connection.timeout())) {
             ClusterFolder folder = connection.folder();
             output.progress("Asking the servers");
             Site site = client.site(folder.exists() ? folder.map() : null);
@@ -199,8 +199,8 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         if (!report.leftOut().isEmpty()) {
             output.line(
-                    Names.summary(report.leftOut()) + " did not answer, and got no groups. Start each on an empty data"
-                            + " folder and it takes its share, or run: hopmail servers remove");
+                    Names.summary(report.leftOut()) + " did not answer, and got no groups. Start each and it takes its share,"
+                            + " or run: hopmail servers remove");
         }
         output.line("Each server keeps its old data in before-" + report.era()
                 + " in its data folder, until you delete that.");

@@ -20,7 +20,7 @@ public final class Eras {
         TAKE,
         /** It sets its data aside, and goes on with what a restore has staged, or else with nothing. */
         SWITCH,
-        /** Its data may be the only record of what came after a backup, so a person decides. */
+        /** No restore began that era, so nobody chose to give up its data, and a person decides. */
         STOP
     }
 
@@ -41,7 +41,7 @@ public final class Eras {
         return own;
     }
 
-    /** The highest that a server or an admin has named, which is what a server's greeting names. */
+    /** The highest that a server or a restore has named, which is what a server's greeting names. */
     public Era highest() {
         return highest;
     }
@@ -53,7 +53,7 @@ public final class Eras {
 
     /** The same, unless that is only its first era, which it is about to take with its data. */
     public synchronized boolean stopped() {
-        return superseded() && stepTo(highest, false, false) != Step.TAKE;
+        return superseded() && stepTo(highest, false) != Step.TAKE;
     }
 
     /** The highest that any peer has shown, on whatever authority. A restore must go above it to win all hosts. */
@@ -94,7 +94,7 @@ public final class Eras {
         }
     }
 
-    /** Takes a server's or an admin's word that this era has begun. */
+    /** Takes a server's or a restore's word that this era has begun. */
     public synchronized void heard(Era era) {
         if (aside || era.number() <= own.number() || era.number() < highest.number()) {
             return;
@@ -110,14 +110,13 @@ public final class Eras {
     /**
      * What this server does about that higher era.
      *
-     * @param staged whether a restore has staged a folder for it
      * @param blank whether its logs are empty
      */
-    public Step stepTo(Era era, boolean staged, boolean blank) {
+    public Step stepTo(Era era, boolean blank) {
         if (own.none() && !era.restored()) {
             return Step.TAKE;
         }
-        return staged || blank ? Step.SWITCH : Step.STOP;
+        return era.restored() || blank ? Step.SWITCH : Step.STOP;
     }
 
     /** A server's verdict on a peer that has dialled it: why the link is refused, or nothing. */
@@ -126,7 +125,8 @@ public final class Eras {
         if (role == Identity.Role.ADMIN && standsAside) {
             return "";
         }
-        if (role == Identity.Role.SERVER || role == Identity.Role.ADMIN) {
+        // Not an admin's word either, which may come from a drill that was restored with the same authority.
+        if (role == Identity.Role.SERVER) {
             heard(theirs);
         } else if (role == Identity.Role.HOST && theirs.number() <= own.number() + MOST_AHEAD_MILLIS) {
             highestShown = Math.max(highestShown, theirs.number());

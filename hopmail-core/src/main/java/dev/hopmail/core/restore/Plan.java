@@ -10,6 +10,7 @@ import dev.hopmail.core.cluster.Restore;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.roster.RosterRewrite;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -49,6 +50,7 @@ public final class Plan {
                     + site.map().cluster());
         }
         site.learnFrom(contents);
+        requireNewNames(contents, site.map());
         ClusterMap wanted = order.layout().apply(site.map());
         map = place(contents, wanted);
         owed = site.silent().stream()
@@ -61,6 +63,22 @@ public final class Plan {
         }
         losses = Losses.of(contents, remains, census);
         rewrite = new Rewrite(remains, census, map, order.micros());
+    }
+
+    /** A name is revoked whole, so an old server would pass for its namesake. A trial's servers differ only by port. */
+    private static void requireNewNames(ClusterMap contents, ClusterMap site) {
+        if (site.trial() || !Collections.disjoint(contents.servers(), site.servers())) {
+            return;
+        }
+        List<String> used = site.servers().stream()
+                .map(ClusterMap.Server::name)
+                .filter(name -> contents.revokedServers().contains(name)
+                        || contents.servers().stream().anyMatch(old -> old.name().equals(name)))
+                .toList();
+        if (!used.isEmpty()) {
+            throw refusal("the backup's cluster has had other servers named " + Names.summary(used)
+                    + ". Run \"hopmail init --like\" on these servers' own cluster folder, which gives later names");
+        }
     }
 
     private ClusterMap place(ClusterMap contents, ClusterMap wanted) {

@@ -24,14 +24,14 @@ class ErasTest {
 
     @ParameterizedTest
     @EnumSource
-    void aLinkJoinsOneEraAndOnlyServersAndAdminsStopAServer(Role role) {
+    void aLinkJoinsOneEraAndOnlyServersStopAServer(Role role) {
         assertThat(admits(in(Role.SERVER, RESTORED), role, RESTORED)).isTrue();
         assertThat(admits(in(Role.SERVER, RESTORED), role, FIRST)).isFalse();
         assertThat(admits(in(Role.SERVER, RESTORED), role, Era.NONE)).isEqualTo(role != Role.SERVER);
 
         Eras server = in(Role.SERVER, FIRST);
         assertThat(admits(server, role, RESTORED)).isFalse();
-        boolean trusted = role == Role.SERVER || role == Role.ADMIN;
+        boolean trusted = role == Role.SERVER;
         assertThat(server.stopped()).isEqualTo(trusted);
         assertThat(admits(server, Role.HOST, FIRST)).isEqualTo(!trusted);
     }
@@ -62,12 +62,10 @@ class ErasTest {
     void dataWithNoEraTakesOneUnlessARestoreBeganIt() {
         Eras server = new Eras(Role.SERVER);
         assertThat(admits(server, Role.HOST, Era.NONE)).isFalse();
-        assertThat(server.stepTo(FIRST, false, false)).isEqualTo(Eras.Step.TAKE);
-        assertThat(server.stepTo(RESTORED, false, false)).isEqualTo(Eras.Step.STOP);
-        assertThat(server.stepTo(RESTORED, true, false)).isEqualTo(Eras.Step.SWITCH);
-        assertThat(server.stepTo(RESTORED, false, true)).isEqualTo(Eras.Step.SWITCH);
-        assertThat(in(Role.SERVER, FIRST).stepTo(new Era(300, false), false, false))
-                .isEqualTo(Eras.Step.STOP);
+        assertThat(server.stepTo(FIRST, false)).isEqualTo(Eras.Step.TAKE);
+        assertThat(server.stepTo(RESTORED, false)).isEqualTo(Eras.Step.SWITCH);
+        assertThat(in(Role.SERVER, FIRST).stepTo(new Era(300, false), true)).isEqualTo(Eras.Step.SWITCH);
+        assertThat(in(Role.SERVER, FIRST).stepTo(new Era(300, false), false)).isEqualTo(Eras.Step.STOP);
     }
 
     @Test

@@ -40,8 +40,16 @@ public final class EraFolders {
                 || Files.exists(staged(data, era).resolve(CLEARED));
     }
 
-    /** For a server that has nothing to lose, and that its peers will fill. */
+    /** For a server that the restore did not reach, or that is back on an older disk. Its peers will fill it. */
     public static void stageEmpty(Path data, long era) throws IOException {
+        // Old files may have been put back beside what an earlier switch to this era kept.
+        Path free = kept(data, era);
+        for (int copy = 1; Files.exists(free); copy++) {
+            free = data.resolve(KEPT + era + "-" + copy);
+        }
+        if (!free.equals(kept(data, era))) {
+            Files.move(kept(data, era), free, StandardCopyOption.ATOMIC_MOVE);
+        }
         Path staged = staged(data, era);
         if (Files.exists(staged)) {
             PrivateFiles.deleteTree(staged);

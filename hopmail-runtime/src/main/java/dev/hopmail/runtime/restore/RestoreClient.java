@@ -86,6 +86,11 @@ public final class RestoreClient implements Connection, AutoCloseable {
                     "the new era has begun, but does not serve yet: " + e.getMessage()
                             + ". A server that has stopped joins when it is started. If one is lost, run the restore again");
         }
+        long serving = network.eras().own().number();
+        if (serving != map.era()) {
+            throw new HopmailException(
+                    Problem.CONFLICT, "another restore has overtaken this one, and its era " + serving + " serves");
+        }
     }
 
     /** Until then it refuses links of that era, with a warning. One that has died shows in the status. */

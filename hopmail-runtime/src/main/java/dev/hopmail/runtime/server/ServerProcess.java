@@ -168,7 +168,7 @@ public final class ServerProcess implements AutoCloseable {
         if (files == null || !eras.superseded()) {
             return;
         }
-        Eras.Step step = stepTo(next, files);
+        Eras.Step step = eras.stepTo(next, files.blank());
         if (step == Eras.Step.TAKE) {
             LOG.info("{} takes era {}, the first of this cluster", name, next.number());
             files.adopt(next);
@@ -177,17 +177,14 @@ public final class ServerProcess implements AutoCloseable {
             Objects.requireNonNull(supervisor).close();
             Objects.requireNonNull(members).stopAll();
             // Asked again, since a log may have had its first entry meanwhile.
-            if (stepTo(next, files) == Eras.Step.SWITCH && !EraFolders.ready(settings.data(), next.number())) {
+            if (eras.stepTo(next, files.blank()) == Eras.Step.SWITCH && !EraFolders.ready(settings.data(), next.number())) {
+                LOG.warn("{} has no data of era {}, so it sets its own aside and joins empty", name, next.number());
                 EraFolders.stageEmpty(settings.data(), next.number());
             }
             files.noteNext(next);
             files.close();
             open();
         }
-    }
-
-    private Eras.Step stepTo(Era next, FileStorage files) {
-        return eras.stepTo(next, EraFolders.ready(settings.data(), next.number()), files.blank());
     }
 
     @Override

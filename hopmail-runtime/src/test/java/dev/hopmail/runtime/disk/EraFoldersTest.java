@@ -60,6 +60,19 @@ class EraFoldersTest {
         assertThat(data.resolve("map")).hasContent("old");
     }
 
+    @Test
+    void anEmptySwitchKeepsTheOldDataAndWhatAnEarlierOneKept() throws IOException {
+        Files.writeString(Files.createDirectories(kept.resolve("wal")).resolve("1.log"), "earlier");
+        EraFolders.stageEmpty(data, NEW.number());
+        announce();
+
+        assertThat(reopen()).isEqualTo(new IdentityFile(OWNER, NEW, Era.NONE));
+        assertThat(data.resolve("snapshots")).isEmptyDirectory();
+        assertThat(data.resolve("map")).doesNotExist();
+        assertThat(kept.resolve("wal/1.log")).hasContent("old");
+        assertThat(data.resolve(kept.getFileName() + "-1/wal/1.log")).hasContent("earlier");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
     void aStartFinishesASwitchThatWasKilledAfterThatManySteps(int steps) throws IOException {

@@ -131,7 +131,7 @@ public final class SimServer {
     /** A real server keeps its process, but nothing in it except its port. */
     private void follow(Eras eras, long stoppedFor) {
         Era next = eras.highest();
-        Eras.Step step = eras.stepTo(next, folder.staged.containsKey(next.number()), folder.blank());
+        Eras.Step step = eras.stepTo(next, folder.blank());
         if (!eras.superseded()) {
             return;
         } else if (step == Eras.Step.TAKE) {
@@ -150,11 +150,6 @@ public final class SimServer {
     /** Gives it a complete folder, to which it switches when it hears of that era. */
     public void stage(long era, Folder restored) {
         folder.staged.put(era, restored);
-    }
-
-    /** Whether it has data of an earlier era than one that it knows of, and so serves nothing. */
-    public boolean superseded() {
-        return folder.next.number() > folder.era.number();
     }
 
     /** The era of the data that it has. */

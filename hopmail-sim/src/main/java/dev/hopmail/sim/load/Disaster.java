@@ -72,7 +72,6 @@ public final class Disaster {
         if (cut == null) {
             return;
         }
-        world.repeat(500 * World.MILLI, () -> true, this::emptySupersededServers);
         for (int restores = dice.oneOf(1, 1, 1, 2); restores > 0; restores--) {
             world.runFor(dice.anyScale(10 * World.MILLI, 5 * World.SECOND));
             restore(cut);
@@ -184,17 +183,5 @@ public final class Disaster {
             }
         }
         return hosts;
-    }
-
-    /** As their logs tell the operator to. They were off during the restore, or have gone back to an old disk. */
-    private void emptySupersededServers() {
-        for (SimServer server : cluster.servers()) {
-            if (server.superseded() && server.machine().up()) {
-                world.reach("a superseded server was emptied");
-                server.machine().kill();
-                server.swapFolder(server.folder().empty());
-                cluster.restart(server.machine());
-            }
-        }
     }
 }

@@ -73,8 +73,6 @@ class DistrictAddedAgainTest {
 
         startOn(later);
 
-        assertThat(server.members()).isEmpty();
-        startOn(later.empty());
         assertServes();
     }
 

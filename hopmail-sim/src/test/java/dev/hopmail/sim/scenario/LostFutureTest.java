@@ -32,7 +32,7 @@ class LostFutureTest {
         "5, 1, 0, 1, true",
         "30, 20000, 0, 1, true"
     })
-    void itServesNothingAndItsPeersFillItOnceItIsEmpty(
+    void itsPeersRepairIt(
             int lost, int lostBytes, int later, int laterBytes, boolean restoredTwice) {
         rig.create("a", "host-1");
         rig.create("filler", "host-1");
@@ -59,12 +59,6 @@ class LostFutureTest {
         rig.cluster.restart(victim.machine());
         rig.runSeconds(30);
 
-        assertThat(victim.members()).isEmpty();
-        assertThat(rig.diary("a")).isEqualTo(List.of("copied", "new"));
-        victim.machine().kill();
-        victim.swapFolder(old.empty());
-        rig.cluster.restart(victim.machine());
-        rig.runSeconds(30);
         assertThat(rig.leaderOf(depot)).isEqualTo(victim);
         rig.await(after.ask("a", "last"));
         assertThat(rig.diary("a")).isEqualTo(List.of("copied", "new", "last"));

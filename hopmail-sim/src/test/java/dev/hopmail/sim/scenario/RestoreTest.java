@@ -111,7 +111,7 @@ class RestoreTest {
     }
 
     @Test
-    void aServerThatWasOffGetsNoGroupsAndTakesItsShareOnceItIsEmpty() {
+    void aServerThatWasOffGetsNoGroupsAndTakesItsShareWhenItIsBack() {
         Backup backup = backUpAndGoOn();
         SimServer off = servers.getFirst();
         off.machine().kill();
@@ -121,9 +121,31 @@ class RestoreTest {
         assertThat(map.groups()).noneMatch(group -> group.runsOn(off.machine().name()));
         rig.cluster.restart(off.machine());
         assertServesNewMail("copied");
-        assertThat(off.members()).isEmpty();
-        startOn(off, off.folder().empty());
         rig.until(() -> !off.members().isEmpty());
+        assertServesNewMail("copied", "new");
+    }
+
+    @Test
+    void mostOfAGroupOnDisksOfTheLostFutureLoseNothingOfTheNewEra() {
+        Backup backup = backUpAndGoOn();
+        List<Folder> old = servers.stream().map(server -> server.folder().copy()).toList();
+        backup.restore();
+        assertServesNewMail("copied");
+        rig.runSeconds(2);
+        List<SimServer> members = servers.stream()
+                .filter(server -> server.members().containsKey(rig.depotOf("host-1")))
+                .toList();
+        members.forEach(server -> server.machine().kill());
+        members.subList(0, 2).forEach(server -> startOn(server, old.get(servers.indexOf(server))));
+        rig.runSeconds(20);
+
+        assertThat(rig.cluster.leader(rig.depotOf("host-1"))).isEmpty();
+        rig.cluster.restart(members.getLast().machine());
+        rig.runSeconds(20);
+        assertThat(rig.cluster.leader(rig.depotOf("host-1")))
+                .as("bad disks are no quorum")
+                .isEmpty();
+        assertThat(Backup.salvage(rig.cluster).losses().lost()).isEmpty();
         assertServesNewMail("copied", "new");
     }
 
