@@ -14,6 +14,8 @@ import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.group.Chunks;
+import dev.hopmail.core.home.HomeItem;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Tuning;
@@ -363,6 +365,16 @@ class RestoreTest {
 
         assertServesNewMail("copied");
         assertThat(rig.sum(DepotStatus::pointers)).isZero();
+        List<HomeItem> items = new ArrayList<>();
+        rig.cluster
+                .leader(rig.home())
+                .orElseThrow()
+                .service()
+                .snapshot(1 << 20)
+                .forEachRemaining(chunk -> Chunks.unpack(HomeItem.class, chunk, items::add));
+        assertThat(items)
+                .anyMatch(item -> item instanceof HomeItem.Name name
+                        && name.location().host().equals("host-3"));
     }
 
     @Test
