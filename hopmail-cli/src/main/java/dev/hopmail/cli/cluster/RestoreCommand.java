@@ -198,9 +198,9 @@ public final class RestoreCommand implements Callable<Integer> {
                     + Names.summary(report.losses().lost()) + ".");
         }
         if (!report.leftOut().isEmpty()) {
-            output.line(
-                    Names.summary(report.leftOut()) + " did not answer, and got no groups. Start each and it takes its share,"
-                            + " or run: hopmail servers remove");
+            output.line(Names.summary(report.leftOut())
+                    + " did not answer, and got no groups. Start each and it takes its share,"
+                    + " or run: hopmail servers remove");
         }
         output.line("Each server keeps its old data in before-" + report.era()
                 + " in its data folder, until you delete that.");

@@ -73,7 +73,8 @@ public final class Plan {
         List<String> used = site.servers().stream()
                 .map(ClusterMap.Server::name)
                 .filter(name -> contents.revokedServers().contains(name)
-                        || contents.servers().stream().anyMatch(old -> old.name().equals(name)))
+                        || contents.servers().stream()
+                                .anyMatch(old -> old.name().equals(name)))
                 .toList();
         if (!used.isEmpty()) {
             throw refusal("the backup's cluster has had other servers named " + Names.summary(used)

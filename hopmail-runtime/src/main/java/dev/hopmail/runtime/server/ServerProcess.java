@@ -177,7 +177,8 @@ public final class ServerProcess implements AutoCloseable {
             Objects.requireNonNull(supervisor).close();
             Objects.requireNonNull(members).stopAll();
             // Asked again, since a log may have had its first entry meanwhile.
-            if (eras.stepTo(next, files.blank()) == Eras.Step.SWITCH && !EraFolders.ready(settings.data(), next.number())) {
+            if (eras.stepTo(next, files.blank()) == Eras.Step.SWITCH
+                    && !EraFolders.ready(settings.data(), next.number())) {
                 LOG.warn("{} has no data of era {}, so it sets its own aside and joins empty", name, next.number());
                 EraFolders.stageEmpty(settings.data(), next.number());
             }

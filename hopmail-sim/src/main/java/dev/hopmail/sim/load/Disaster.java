@@ -17,7 +17,6 @@ import dev.hopmail.sim.check.Ledger;
 import dev.hopmail.sim.check.Violation;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimRestore;
-import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.fault.Nemesis;
 import dev.hopmail.sim.world.Dice;
 import dev.hopmail.sim.world.SimMachine;

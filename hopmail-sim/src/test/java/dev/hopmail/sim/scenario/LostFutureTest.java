@@ -32,8 +32,7 @@ class LostFutureTest {
         "5, 1, 0, 1, true",
         "30, 20000, 0, 1, true"
     })
-    void itsPeersRepairIt(
-            int lost, int lostBytes, int later, int laterBytes, boolean restoredTwice) {
+    void itsPeersRepairIt(int lost, int lostBytes, int later, int laterBytes, boolean restoredTwice) {
         rig.create("a", "host-1");
         rig.create("filler", "host-1");
         rig.send("a", "copied");

@@ -130,7 +130,8 @@ class RestoreTest {
     @Test
     void mostOfAGroupOnDisksOfTheLostFutureLoseNothingOfTheNewEra() {
         Backup backup = backUpAndGoOn();
-        List<Folder> old = servers.stream().map(server -> server.folder().copy()).toList();
+        List<Folder> old =
+                servers.stream().map(server -> server.folder().copy()).toList();
         backup.restore();
         assertServesNewMail("copied");
         rig.runSeconds(2);
