@@ -39,6 +39,15 @@ public final class Occurrence {
         return all;
     }
 
+    /** The kinds of fault that were in force between time zero and then. A standing condition is none. */
+    public static List<String> faultsBefore(List<Occurrence> occurrences, long time) {
+        return occurrences.stream()
+                .filter(occurrence -> occurrence.event.timing().timed() && occurrence.overlaps(0, time))
+                .map(occurrence -> occurrence.event.describe())
+                .distinct()
+                .toList();
+    }
+
     public int number() {
         return number;
     }

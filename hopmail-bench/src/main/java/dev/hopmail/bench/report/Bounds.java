@@ -75,13 +75,9 @@ public final class Bounds {
         return verdicts;
     }
 
-    /** A baseline that a fault has slowed makes any slowdown look small. A standing condition is part of both windows. */
+    /** A baseline that a fault has slowed makes any slowdown look small. */
     private static String faultsBefore(RunEvidence evidence, Expect expect) {
-        List<String> faults = evidence.occurrences().stream()
-                .filter(occurrence -> occurrence.event().timing().timed() && occurrence.overlaps(0, expect.from()))
-                .map(occurrence -> occurrence.event().describe())
-                .distinct()
-                .toList();
+        List<String> faults = Occurrence.faultsBefore(evidence.occurrences(), expect.from());
         return faults.isEmpty() ? "" : "; its baseline contains " + String.join(", ", faults);
     }
 
