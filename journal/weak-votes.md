@@ -21,6 +21,17 @@ the run's end mended the line. Without the thin line it took 4.9 s. There were t
 | What stops a move back? | The audit trail, for a day | A relieved server looks well, and a leader's memory ends at its next election |
 | When is an agent placed again? | When its host does not answer for its copy in 1.5 s, doubled at each try | A sketch moved any agent that had not run. That restarts a slow first turn, and lets a deadly one outrun its blame |
 
+## Moves that nobody needed
+
+The first version made four, each seen in `WeakServerTest` or `ThinDestinationTest`.
+
+| Case | What happened | The rule now |
+|---|---|---|
+| Servers in two regions, where placement asks for no spread | All four groups were gathered in one region | A move leaves a group in no fewer regions |
+| A follower on 8 Mbit/s catches up after a cut or a pause of about 20 s | It lost three votes. Only a restart was forgiven | After 5 s out of touch it is a newcomer, until it has kept up for 2 s |
+| A jar of 20 MiB is deployed, with one of the roster's followers on 10 Mbit/s | It lost four votes | Being behind in the roster counts for nothing |
+| Agents go back to the host that they chose, and their copies are late | They were sent elsewhere | Only a host that an agent did not choose is given up |
+
 ## Results
 
 Single runs on six cores, with all three changes and [the new rule for leaders](slow-server.md). The parts were not measured alone.
@@ -29,6 +40,8 @@ Single runs on six cores, with all three changes and [the new rule for leaders](
 |---|---|---|---|
 | 3 servers | 16.1 s | 4.8 s | 5.3 s |
 | 4 servers | 18.6 s | 4.4 s | 4.6 s |
+
+`dark-drain.toml`, with no thin line, recovered in 3.9 s and drained in 4.3 s on 4 servers, in one run at `f5382e7a`.
 
 ## Limits
 

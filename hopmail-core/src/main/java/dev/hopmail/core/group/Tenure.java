@@ -84,6 +84,7 @@ final class Tenure {
         outclassed = !relief.isEmpty();
         String leader = log.leader();
         if (context.leading()) {
+            lag.leads(log.syncedIndex(), context.env().nanos());
             if (handover == null && !(outclassed && leave(relief, own))) {
                 leaving = "";
             }
@@ -98,10 +99,16 @@ final class Tenure {
 
     private void reportLag() {
         String why = succession.weakness(gauge.strict());
-        lag.review(log.syncedIndex(), succession.othersSyncedIndex(), !why.isEmpty());
-        if (lag.lasting() && !why.isEmpty()) {
-            context.topology().members(ClusterMap.ROSTER).stream()
-                    .filter(member -> context.group() != ClusterMap.ROSTER || !member.equals(context.server()))
+        lag.review(
+                log.syncedIndex(),
+                succession.othersSyncedIndex(),
+                !why.isEmpty(),
+                context.env().nanos());
+        // The roster's log comes in bursts, such as a deploy's jar, which say nothing of what a server can keep up
+        // with.
+        if (context.group() != ClusterMap.ROSTER && lag.lasting() && !why.isEmpty()) {
+            context.topology()
+                    .members(ClusterMap.ROSTER)
                     .forEach(member -> peers.send(peers.peer(member, ClusterMap.ROSTER), new GroupFrame.Lagging(why)));
         }
     }

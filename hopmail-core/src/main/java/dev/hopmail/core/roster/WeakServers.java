@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Moves members off servers that stay behind, since their groups would crawl after one failure. Such a server keeps only the
@@ -88,6 +89,7 @@ final class WeakServers {
         Set<String> unfit = unfit(decision);
         List<Server> pool = map.servers().stream()
                 .filter(each -> up.contains(each.name()) && !unfit.contains(each.name()))
+                .filter(each -> map.trial() || regions(others, each) >= regions(others, servers.server(server)))
                 .toList();
         for (Server heir : new Spreader(map.groups(), map.hosts()).ranked(pool, others)) {
             try {
@@ -99,6 +101,14 @@ final class WeakServers {
                 // The next may be better placed.
             }
         }
+    }
+
+    /** Placement asks for no spread where there are only two regions, but nobody asked for this move, so it gives none up. */
+    private static long regions(List<Server> others, Server member) {
+        return Stream.concat(others.stream(), Stream.of(member))
+                .map(Server::region)
+                .distinct()
+                .count();
     }
 
     /** A server looks well once it has been relieved, so the audit trail, which outlasts this leader, keeps it out. */

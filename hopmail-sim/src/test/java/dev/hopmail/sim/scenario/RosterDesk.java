@@ -5,9 +5,11 @@ import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.roster.Bundle;
 import dev.hopmail.core.roster.RosterRequest;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -23,12 +25,18 @@ record RosterDesk(Rig rig) {
 
     /** Deploys a jar of that one byte, which claims to have those types. */
     void deploy(int content, String... types) {
-        byte[] jar = {(byte) content};
+        deploy(new byte[] {(byte) content}, types);
+    }
+
+    void deploy(byte[] jar, String... types) {
         try {
             String digest = HexFormat.of()
                     .formatHex(MessageDigest.getInstance("SHA-256").digest(jar));
-            ask(new RosterRequest.PutPiece(digest, jar.length, 0, jar));
-            ask(new RosterRequest.Deploy(digest, 1, "app.jar", List.of(types), false));
+            for (int at = 0; at < jar.length; at += Bundle.PIECE_BYTES) {
+                byte[] piece = Arrays.copyOfRange(jar, at, Math.min(jar.length, at + Bundle.PIECE_BYTES));
+                ask(new RosterRequest.PutPiece(digest, jar.length, at / Bundle.PIECE_BYTES, piece));
+            }
+            ask(new RosterRequest.Deploy(digest, jar.length, "app.jar", List.of(types), false));
         } catch (NoSuchAlgorithmException e) {
             throw new AssertionError(e);
         }

@@ -12,6 +12,7 @@ import dev.hopmail.sim.world.World;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,6 +80,40 @@ final class ThinDestinationTest {
         rig.machine("host-1").kill();
         rig.runSeconds(8);
 
+        assertThat(rig.inspect("a0").trail()).hasSize(2);
+    }
+
+    @Test
+    void agentsThatGoBackToTheHostThatTheyChoseWaitForIt() {
+        List<String> agents = populate(40);
+        rig.machine("host-1").kill();
+        rig.runSeconds(2);
+        rig.cluster.restart(rig.machine("host-1"));
+        Runnable mend = rig.network.hold(frame -> frame instanceof DepotFrame.Load);
+        rig.runSeconds(20);
+        mend.run();
+        rig.runSeconds(1);
+
+        assertThat(agents)
+                .allSatisfy(agent -> assertThat(rig.inspect(agent).trail())
+                        .extracting(AgentInfo.Hop::host)
+                        .containsExactly("host-1", "host-2", "host-1"));
+    }
+
+    @Test
+    void anAgentThatOnlyWaitsForAJarStays() {
+        populate(1);
+        CompletableFuture<Void> fetched = new CompletableFuture<>();
+        rig.cluster.hosts().forEach(host -> host.holdCodeUntil(fetched));
+        new RosterDesk(rig).deploy(1, Rig.TYPE);
+        rig.runSeconds(1);
+        rig.machine("host-1").kill();
+        rig.runSeconds(12);
+        assertThat(running).isEmpty();
+        fetched.complete(null);
+        rig.runSeconds(1);
+
+        assertThat(running).containsExactly("a0");
         assertThat(rig.inspect("a0").trail()).hasSize(2);
     }
 }

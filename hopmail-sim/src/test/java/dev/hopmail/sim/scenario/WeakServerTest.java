@@ -9,19 +9,24 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Tuning;
+import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A follower behind a thin line. Of four servers, the first and the last share a region. */
 final class WeakServerTest {
     private static final long THIN = 500_000;
 
-    private final Rig rig = new Rig(4, 6, 2, Tuning.DEFAULT);
-    private final RosterDesk desk = new RosterDesk(rig);
-    private final int depot = rig.depotOf("host-3");
+    private Rig rig = new Rig(4, 6, 2, Tuning.DEFAULT);
+    private RosterDesk desk = new RosterDesk(rig);
+    private int depot = rig.depotOf("host-3");
     private int turns;
 
     private SimServer followerIn(String region) {
@@ -111,6 +116,84 @@ final class WeakServerTest {
         rig.cluster.restart(server.machine());
         rig.runSeconds(90);
 
+        assertThat(moves()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"killed", "cut off", "paused"})
+    void aServerThatCatchesUpAfterAnOutageKeepsItsVotes(String how) {
+        SimServer server = followerIn("region-0");
+        rig.on("grow", (turn, _) -> turn.set(StateKey.bytes("bulk"), new byte[900_000]));
+        rig.network.bandwidth(List.of(server.machine()), 16 * THIN);
+        Runnable mend = () -> {};
+        switch (how) {
+            case "killed" -> {
+                server.machine().kill();
+                mend = () -> rig.cluster.restart(server.machine());
+            }
+            case "cut off" -> mend = rig.isolate(server.machine());
+            default -> Objects.requireNonNull(server.machine().process()).pause(20 * World.SECOND);
+        }
+        for (String agent : Rig.numbered("large", 12)) {
+            rig.create(agent, "host-3");
+            rig.send(agent, "grow");
+        }
+        rig.runSeconds(15);
+        mend.run();
+        rig.runSeconds(60);
+
+        assertThat(moves()).isEmpty();
+    }
+
+    @Test
+    void aLargeDeployMovesNoVote() {
+        followerIn("region-0");
+        String follower = desk.current().members(ClusterMap.ROSTER).getLast();
+        SimServer narrow = rig.cluster.servers().stream()
+                .filter(server -> server.machine().name().equals(follower))
+                .findAny()
+                .orElseThrow();
+        rig.cluster.administrator().addSpare(narrow.machine());
+        rig.network.bandwidth(List.of(narrow.machine()), 20 * THIN);
+        rig.runSeconds(10);
+        byte[] jar = new byte[20 << 20];
+        new SplittableRandom(1).nextBytes(jar);
+        desk.deploy(jar, Rig.TYPE);
+        rig.runSeconds(40);
+
+        assertThat(moves()).isEmpty();
+    }
+
+    @Test
+    void aGroupThatSpansTwoRegionsIsNotGatheredInOne() {
+        rig = new Rig(4, 4, 2, Tuning.DEFAULT);
+        desk = new RosterDesk(rig);
+        depot = rig.depotOf("host-3");
+        rig.runSeconds(5);
+        desk.ask(new RosterRequest.RemoveServer("server-3", ""));
+        rig.until(() -> desk.current().server("server-3") == null);
+        rig.cluster.administrator().addSpare(rig.cluster.servers().getFirst().machine());
+        SimServer weak = followerIn("region-1");
+        rig.network.bandwidth(List.of(weak.machine()), THIN);
+        rig.create("other writer", "host-1");
+        rig.runSeconds(40);
+
+        assertThat(moves()).isEmpty();
+        assertThat(alerts()).extracting(DepotStatus.Alert::subject).containsExactly("server-2");
+    }
+
+    @Test
+    void noVoteMovesInAGroupWhoseOtherMemberIsDown() {
+        SimServer weak = followerIn("region-0");
+        // Only the roster misses it, so the weak server goes on comparing itself with it.
+        rig.network.partition(
+                List.of(rig.cluster.servers().get(2).machine()),
+                List.of(rig.leaderOf(ClusterMap.ROSTER).machine()),
+                true);
+        rig.network.bandwidth(List.of(weak.machine()), THIN);
+        rig.runSeconds(20);
+
+        assertThat(alerts()).extracting(DepotStatus.Alert::kind).contains("weak-server");
         assertThat(moves()).isEmpty();
     }
 }

@@ -1,11 +1,11 @@
 package dev.hopmail.core.depot.leader.hop;
 
-import dev.hopmail.api.Arrival;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.leader.effect.EffectDispatcher;
 import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.HostSession;
+import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
@@ -55,19 +55,16 @@ final class Stragglers {
         }
     }
 
-    /** Where it has been put since it last chose a host. */
+    /** Where it has been put since it was last on the host that it chose. */
     private static List<String> unchosenHosts(Resident agent) {
-        Arrival.Cause last = agent.trail().getLast().cause();
-        return chosen(last)
-                ? List.of()
-                : agent.trail().reversed().stream()
-                        .takeWhile(hop -> !chosen(hop.cause()))
-                        .map(AgentInfo.Hop::host)
-                        .toList();
-    }
-
-    private static boolean chosen(Arrival.Cause cause) {
-        return cause == Arrival.Cause.HOPPED || cause == Arrival.Cause.CREATED;
+        if (Binding.isChoice(agent.trail().getLast())) {
+            return List.of();
+        }
+        String chosen = Binding.chosenHost(agent);
+        return agent.trail().reversed().stream()
+                .takeWhile(hop -> !Binding.isChoice(hop) && !hop.host().equals(chosen))
+                .map(AgentInfo.Hop::host)
+                .toList();
     }
 
     /** Its host has answered for its copy, or it has left. */
