@@ -31,3 +31,28 @@ The same run on `a8ef242f`, again on eight cores of a busy machine, stalled nowh
 | `wide` | Passed | 86,995 | 82,979 | 10,535 | 47 | 44 s |
 
 Five of the 35 episodes were not dealt. The judge passed three made-up wrong records: a hop that neither happens nor fails, a failure that is told twice, and a shared command that is refused without cause.
+
+## Backups, a restore and locks
+
+For 0.5.0 a model that had written none of the code extended the check. Each run now takes backups throughout, verifies each, and restores the last, which was taken while servers failed.
+The agents' logs are chains of nonces, so the logs after the restore show exactly which turns the cut had. The judge holds them against what had been acknowledged before that backup began.
+
+It also read the three changes that builders had made to the judge.
+
+| Change | Verdict |
+|---|---|
+| A double that only a later opening acknowledged | Only stricter. It now has a test |
+| A creation's message may follow its creator's waiting mail | Needed, since a failed creation can be tried again. But mail that had been discarded still counted as waiting, which it no longer does |
+| An early expiry after a whole depot's restart | Too wide. A server counted as away if any host was cut off from it, which is nearly always so, and a rolling restart counted too. Most servers must now have started together, while the rest were away from them |
+| An expiry once most clocks show the deadline | That is early by true time, and no depot has restarted. [The system does so by design](steady-clock.md#options). It is no longer excused: it fails the line E23, and is a known issue |
+
+Three short trials came first, in the default layout, on three cores of a machine with a load of about 90.
+
+| Seed | Episodes | Result |
+|---|---|---|
+| 1 | `starve` | **Stalled** after the unlocking, through the check's own mistake: its mock gateway compared incarnations without eras. All else held |
+| 2 | `kill_all`, `clock_jump` | Passed |
+| 3 | `swap_host`, `one_down`, `kill_majority` | **Failed.** A sound agent was paused. Its host was killed, frozen, cut off and killed within 25 s, the last two during one timer's turn: [the known limit of blame](whom-to-blame.md). One backup failed at once, since it began while every server was dead |
+
+An earlier run, of seed 7 in `district1`, stalled and logged that one host had ended with status 129. That is a JVM's status after SIGHUP, which neither the system nor the check sends.
+Its folder was not kept, so the sender is not known. The stack dumps that follow a stall are not the cause: it came minutes earlier, and 60 starting processes that were sent SIGQUIT never ended so.
