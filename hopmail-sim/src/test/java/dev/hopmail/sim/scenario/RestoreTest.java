@@ -15,6 +15,7 @@ import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.group.Chunks;
+import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.home.HomeItem;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
@@ -359,7 +360,8 @@ class RestoreTest {
 
     @Test
     void aHomeThatHadNotHeardOfAHopKnowsOfItThoughThePointerIsGone() {
-        rig.drop(frame -> frame instanceof RouteFrame.Report);
+        rig.drop(frame ->
+                (frame instanceof GroupFrame.Marked marked ? marked.frame() : frame) instanceof RouteFrame.Report);
         rig.move("a", "host-3");
 
         new Backup(rig.cluster).restore();
