@@ -2,6 +2,7 @@ package dev.hopmail.core.group;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -33,6 +34,7 @@ final class Succession {
 
     private final Map<String, Report> reports = new TreeMap<>();
     private @Nullable String candidate;
+    private @Nullable Report counted;
     private int streak;
     private int slowScore;
     private boolean hasLeft;
@@ -158,6 +160,12 @@ final class Succession {
         }
         boolean urgent = patience == DEAF_PATIENCE;
         streak = best != null && best.equals(candidate) ? streak : 0;
+        Report report = best == null ? null : reports.get(best);
+        if (urgent && streak > 0 && Objects.equals(report, counted)) {
+            // It may be from before a host died, so it counts only once.
+            return null;
+        }
+        counted = report;
         streak = urgent || firstIsQuick ? Math.min(streak + 1, patience) : Math.max(0, streak - 2 * SLOW_WEIGHT);
         candidate = best;
         if (best == null || streak < patience || !(urgent || caughtUp.test(best))) {

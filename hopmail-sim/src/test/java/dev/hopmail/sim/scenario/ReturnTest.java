@@ -44,6 +44,14 @@ class ReturnTest {
     }
 
     @Test
+    void aHostsOutageCostsItsDepotNoElection() {
+        Rig rig = afterAnOutage(AGENTS);
+
+        int depot = rig.depotOf("host-1");
+        assertThat(rig.cluster.leader(depot).orElseThrow().member().term()).isOne();
+    }
+
+    @Test
     void aChoiceThatCommitsJustAheadOfTheReturnHolds() {
         // The same run twice: the first shows when the agents are sent back.
         Rig rehearsal = afterAnOutage(AGENTS);
