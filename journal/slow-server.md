@@ -55,6 +55,31 @@ Single runs on six cores of a busy machine, in ms. The figures for 0.4.0 are fro
 
 All but the last had this change alone.
 
+`server-faults.toml` at `f5382e7a`, in one run on six cores that were 90% busy. The five checks held. Its bounds are 250 ms for p99 and 2,000 for the worst wait.
+
+| Fault | p99 | Worst wait | |
+|---|---|---|---|
+| Kill | 133 | 457 | |
+| Pause | **323** | 1,078 | A silent leader costs about a second, which is over a hundredth of the 25 s that count |
+| `one_way` | **379** | 1,077 | The same |
+| The leader's disk | 76 | 147 | |
+| A majority's disks | **11,100** | **13,156** | [Since mended](slower-paths.md#one-uneven-interval-spoiled-the-proof) |
+| 5% loss | **580** | 1,234 | Leaders left after about 4 s. The sixth second's p99 was 689, and no later one's was over 33 |
+
+## Needless elections
+
+In the simulator, with five servers, seven groups and one seed, over 120 s:
+
+| Condition | Elections |
+|---|---|
+| Every server pauses for 20 to 150 ms, in every other second on average | 0 |
+| Regions 10 and 35 ms further away | 0 |
+| Every line begins to lose 5% | 0 |
+| Every line begins to lose 1% | 2, all in the first 40 s |
+| All are starved, and mend a second apart | 2, all in the first 40 s |
+
+A host's death could cost an election too. One report of a follower, from just before it, served for two reviews, so the leader seemed deaf. A report now counts once (`ReturnTest`).
+
 ## Limits
 
 - A thin line is excused while only its own server has load, since nobody shows that they can carry more.

@@ -30,8 +30,25 @@ can keep a queue long after timers have stopped.
 
 In one run of `server-faults.toml` on six cores, p99 over the fault's 20 s was 798 ms, the median that followed about 295, and the worst wait 1,403.
 
+## One uneven interval spoiled the proof
+
+A second run of `server-faults.toml`, at `f5382e7a` on a busier machine, had a p99 of 11,100 ms there and a worst wait of 13,156. A host's delay jumps between one sync and two.
+If the interval with most under way had 160 ms and the next ones 126, the delay seemed to follow the load. That host's window went to its least, and took 10 s to grow back.
+
+Each row is one run of that fault alone, for 10 to 12 s:
+
+| Rule | Worst wait, ms |
+|---|---|
+| As above | 8,229 |
+| Compare with every interval since the peak. Fewer hosts were caught, but it was dropped | 7,639 |
+| **A window that has been cut to its least, a quarter or less of its size, goes back if the delay is within a factor of two of its first** | 1,385 |
+
+In the last, the worst second's p99 was 1,099 ms, and the median that followed 293. The simulator showed nothing of this in six patterns of slow syncs, so `DelayWindowTest` replays a host's figures.
+
 ## The price
 
 A queue can hide in the allowance. When an overload of 3.4 times the peak began on slow disks that were then mended, about 50,000 messages gathered in outboxes, against
 17,000 with no slow disk. At first the allowance faded only at a cut, and 54,000 were still there after 12 s. It now fades whenever the window is full too, which left
 38,000, and falling. Goodput stayed at the peak.
+
+A longer run, before the last rule above, had 47,600 under way at most, against 10,800 with no slow disk. They were under 1,000 about 22 s after the disks were mended, against 14 s.

@@ -42,6 +42,7 @@ Single runs on six cores, with all three changes and [the new rule for leaders](
 | 4 servers | 18.6 s | 4.4 s | 4.6 s |
 
 `dark-drain.toml`, with no thin line, recovered in 3.9 s and drained in 4.3 s on 4 servers, in one run at `f5382e7a`.
+With the four rules above, `dark-drain-thin-line.toml` took 3.8 and 4.6 s on 4 servers.
 
 ## Limits
 

@@ -35,6 +35,9 @@ public final class DelayWindow {
     private final SlowPath path = new SlowPath();
     private long reviewAt;
     private int lateIntervals;
+    // In the first of the late intervals.
+    private long sizeAtFirst;
+    private long delayAtFirstNanos;
     private @Nullable Long shrankAt;
 
     /**
@@ -119,6 +122,10 @@ public final class DelayWindow {
         followPath();
         long allowedNanos = allowedNanos();
         lateIntervals = loaded && leastNanos > allowedNanos ? lateIntervals + 1 : 0;
+        if (lateIntervals == 1) {
+            sizeAtFirst = size;
+            delayAtFirstNanos = leastNanos;
+        }
         // By Little's law, this is the factor that brings the delay to what is allowed.
         double step = (double) allowedNanos / Math.max(1, leastNanos);
         boolean cautious = shrankWithin(CAUTION_NANOS, now);
@@ -135,6 +142,11 @@ public final class DelayWindow {
         if (lateIntervals > 3 && size <= least) {
             // Holding back has not helped, so the path itself has become longer.
             baseNanos = leastNanos;
+            if (mostUnderWay > 0 && sizeAtFirst >= 4 * least && withinTwice(leastNanos, delayAtFirstNanos)) {
+                // Its own queue would have shrunk with it. From the least, it would take seconds to grow back.
+                size = sizeAtFirst;
+                shrankAt = null;
+            }
         }
         size = Math.clamp(size, Math.min(least, most), most);
         reviewAt = now + Math.clamp(leastNanos, LEAST_INTERVAL_NANOS, MOST_INTERVAL_NANOS);
@@ -143,6 +155,10 @@ public final class DelayWindow {
         leastNanos = NO_SAMPLE;
         mostUsed = 0;
         mostUnderWay = 0;
+    }
+
+    private static boolean withinTwice(long one, long other) {
+        return one <= 2 * other && other <= 2 * one;
     }
 
     private long allowedNanos() {

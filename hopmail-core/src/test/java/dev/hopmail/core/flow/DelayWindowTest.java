@@ -63,4 +63,26 @@ class DelayWindowTest {
         run(5_000, 500, _ -> 100);
         assertThat(window.size()).isGreaterThanOrEqualTo(500);
     }
+
+    /** The first are a host's intervals on real processes, after 100 ms was added to each sync. The second are a queue's. */
+    @Test
+    void cutsThatHardlyShortenedAJitteryDelayAreUndone() {
+        assertThat(sizeAfter(124, 160, 128, 126, 130)).isEqualTo(256);
+        assertThat(sizeAfter(900, 700, 400, 200, 100)).isEqualTo(16);
+    }
+
+    private static long sizeAfter(long... delaysMillis) {
+        DelayWindow cut = new DelayWindow(18_000_000, 256, 0);
+        long at = 0;
+        cut.sample(1_000_000);
+        cut.review(at += 1_000_000_000, 16, 4_096);
+        for (long millis : delaysMillis) {
+            cut.used(cut.size());
+            // Mail keeps coming, whatever its timers do.
+            cut.underWay(1_000);
+            cut.sample(millis * 1_000_000);
+            cut.review(at += 1_000_000_000, 16, 4_096);
+        }
+        return cut.size();
+    }
 }
