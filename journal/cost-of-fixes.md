@@ -37,3 +37,16 @@ With `a7c85160`, on a guest that ran nothing else, CPU is about 8% higher and p9
 | Servers' allocation a message, bytes | 631 (629–646) | 825 (787–873) |
 | Hosts' allocation a message, bytes | 1,078 (1,077–1,078) | 1,462 (1,461–1,464) |
 | p99, ms | 13.6 (12.8–13.9) | 15.2 (14.4–15.4) |
+
+## Backups, witnesses and the rest of 0.5.0's fixes
+
+`d7989d90` and `f5382e7a` ran alternately, four times each, on an otherwise idle virtual machine: `taskset -c 0-15 scripts/measure --warmup 14 --duration 12 workloads/chains.toml`,
+at 268,500 messages a second. Each cell has every run in order.
+
+| | 0.4.0 | `f5382e7a` |
+|---|---|---|
+| CPU for each message, µs | 31.7, 31.2, 31.5, 30.6 | 31.5, 29.9, 33.2, 35.9 |
+| p99.9, ms | 18.3, 19.3, 18.0, 18.0 | 18.2, 18.9, 19.5, 22.2 |
+| Disk bytes for each message | 1,303, 1,289, 1,272, 1,285 | 1,281, 1,271, 1,299, 1,282 |
+
+The median CPU is 3% higher, and the ranges overlap. During the last run the machine waited 3.2 s for its host's processors, where the others waited 0.6 s at most.

@@ -69,6 +69,24 @@ its steady p99.9 was 143, and then the server that was being frozen did not star
 | A majority's disks | **11,100** | **13,156** | [Since mended](slower-paths.md#one-uneven-interval-spoiled-the-proof) |
 | 5% loss | **580** | 1,234 | Leaders left after about 4 s. The sixth second's p99 was 689, and no later one's was over 33 |
 
+## Beside 0.4.0
+
+`d7989d90` and `e376e392` ran alternately, three times each, on an otherwise idle virtual machine of 32 cores. The four cases ran side by side on eight cores each.
+Each cell has every run in order, in ms, and a figure in bold missed its bound. The second pair's machine was short of its host's processors. `e376e392` is before the fixes to windows and weak votes that followed testing.
+
+| Case | 0.4.0 | `e376e392` |
+|---|---|---|
+| `half-speed-server`, p99.9: steady | 21, 164, 31 | 84, 145, 91 |
+| One server frozen 70% of the time | **95**, 137, **137** | 15, 57, 25 |
+| Frozen 92% | **1,359**, **7,045**, **9,282** | 35, 44, 20 |
+| `thin-line.toml`, p99.9 | 18,645, 15,041, 19,038 | 244, 337, 229 |
+| Its second bound, a p99 | **17,760**, **14,508**, **18,252** | 180, 281, 162 |
+| `dark-drain-thin-line.toml` on 4 servers, recovery | **19,399**, **17,302**, **17,875** | 4,497, 4,661, 4,391 |
+| `thin-server.toml`, p99 of its second bound | **5,870**, 106, **29,262** | 116, 166, 141 |
+| The same, of its first | 27.6, 78.3, 30 | 37.9, 84.4, 43.3 |
+
+Two rows are worse. The steady p99.9 was higher in two pairs of three, and so was the first p99 of `thin-server.toml` in all three. Those runs overlapped the other cases' starts, and the cause was not traced.
+
 ## Needless elections
 
 In the simulator, with five servers, seven groups and one seed, over 120 s:
