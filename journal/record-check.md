@@ -56,3 +56,22 @@ Three short trials came first, in the default layout, on three cores of a machin
 
 An earlier run, of seed 7 in `district1`, stalled and logged that one host had ended with status 129. That is a JVM's status after SIGHUP, which neither the system nor the check sends.
 Its folder was not kept, so the sender is not known. The stack dumps that follow a stall are not the cause: it came minutes earlier, and 60 starting processes that were sent SIGQUIT never ended so.
+
+### Seed 3705
+
+The seed was chosen once, and each layout ran once, on `c7b9cf35`, on a busy machine. `default` dealt from the whole deck, and the others from lists of episodes that it had not reached.
+
+| Layout | Cores | Seconds | Result | Acknowledged | Faults | Backups verified | Slowest recovery |
+|---|---|---|---|---|---|---|---|
+| `default` | 6 | 300 | Passed. A step of the new judge took quadratic time, so it was stopped, mended, and run on the same record | 123,824 | 79 | 16 | 56 s |
+| `short` | 4 | 360 | Passed | 132,683 | 99 | 14 | 110 s |
+| `district1` | 6 | 300 | **Failed** E7, as below. All else held | 119,429 | 87 | 16 | 64 s |
+| `wide` | 4 | 100 | **Stalled**, so loss and the restore were not judged | 103,129 | 73 | 0 of 6 | 127 s |
+
+The first three each restored their last cut. It lacked nothing that had been acknowledged, no device was operated again, and all 63 plants were caught. No run halted a group, or locked a device before its restore. `five` was not run.
+
+In `district1` an agent asked for a host that was down, heard that the hop had failed, and had three commands refused for that. Three seconds later it recorded a command and a read, just as a drain took it
+to that very host. Both were performed there. That is the host that they were bound to, and their outcomes were true, but [the manual](../docs/devices.md#where-a-command-acts) says that they are refused. It is not fixed.
+
+In `wide` five servers and six hosts shared four cores. The first agent that the stall named was running and hopping about once a second, with 1,932 messages waiting, like [earlier stalls](bugs/record-check-passes-broken-records.md#stalls).
+The judge also called one creation's host unasked for. That was its own mistake: the run had ended three turns before the creator's was read. It now passes over such a creation in a stalled run.
