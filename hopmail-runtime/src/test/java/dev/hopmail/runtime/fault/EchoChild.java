@@ -1,6 +1,7 @@
 package dev.hopmail.runtime.fault;
 
 import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Link;
@@ -19,6 +20,7 @@ public final class EchoChild {
         Faults faults = new ControlChannel().open();
         Observer observer = faults.observer(Path.of(args[2]));
         Network network = new Network(Credentials.load(Path.of(args[0])), faults);
+        network.eras().enter(new Era(Era.FIRST, false));
         NodeLoop loop = network.loop("echo", 1);
         loop.start(new Node() {
             @Override
