@@ -54,3 +54,5 @@ the line says.
 
 A host's folder that goes back with the servers' looks like one that never sent the commands. So does a read-only or hung disk, if the backup is older
 than its failure and the restore comes before the rebooted host has reached the roster. Both are among the [assumptions](../docs/promises.md#what-they-assume).
+
+`stranded-command-behind-withheld-one` needed the quiet minute to withhold its second command. It now checks that both commands for the host of a failed hop are refused. No second reader has checked that change.
