@@ -62,6 +62,9 @@ final class Move {
         if (newborn) {
             control.nextSend = script.firstSend(self);
             control.nextHop = script.firstHop(self);
+            if (script.group(self).stay()) {
+                turn.stay();
+            }
             grow(0);
         }
     }

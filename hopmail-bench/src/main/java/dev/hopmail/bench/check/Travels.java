@@ -19,6 +19,7 @@ final class Travels {
     private final CheckResults tally;
     private final int group;
     private final int groups;
+    private final boolean leavesInDrains;
     private final List<Stay> stays = new ArrayList<>();
     private @Nullable Journey journey;
 
@@ -27,6 +28,7 @@ final class Travels {
         this.tally = tally;
         group = workload.groupOf(agent);
         groups = workload.groups().size();
+        leavesInDrains = !workload.groups().get(group).stay();
     }
 
     void asked(long due, int from, int to, long time) {
@@ -106,7 +108,7 @@ final class Travels {
 
     void finish() {
         end(Timing.ENDLESS, false);
-        if (!stays.isEmpty()) {
+        if (leavesInDrains && !stays.isEmpty()) {
             inquiry.drains().forEach(this::timeDrain);
         }
     }

@@ -115,6 +115,7 @@ public final class WorkloadFile {
                 table.raw("hop").isString() && table.raw("hop").asString().equals("never")
                         ? 0
                         : table.span("hop", 30_000_000),
+                table.flag("stay"),
                 table.share("local", 0.8),
                 table.mix("work", "0ms", Units::time),
                 table.share("breaker", 0));

@@ -101,6 +101,22 @@ class RecordCheckerTest {
     }
 
     @Test
+    void onlyTheAgentsOfAGroupThatStaysAskToStay() {
+        Workload workload = WorkloadFile.parse("w.toml", """
+                duration = "1s"
+                [[agents]]
+                count = 2
+                [[agents]]
+                name = "assets"
+                count = 2
+                stay = true
+                """);
+        assertThat(new ToyPlatform(workload, List::of).residents)
+                .extracting(agent -> agent.staying)
+                .containsExactly(false, false, true, true);
+    }
+
+    @Test
     void anHonestRunPassesAndIsMeasured() throws IOException {
         BitSet oneCrew = new BitSet();
         oneCrew.set(0, 4);

@@ -104,6 +104,7 @@ final class ToyPlatform implements Surroundings {
         final Map<String, byte[]> values = new HashMap<>();
         private final Map<String, Timer> timers = new HashMap<>();
         private final int number;
+        boolean staying;
         private int host;
         private long incarnation;
         private long turns;
@@ -130,7 +131,7 @@ final class ToyPlatform implements Surroundings {
 
         @Override
         public void stay() {
-            throw new UnsupportedOperationException();
+            staying = true;
         }
 
         @Override
