@@ -6,6 +6,7 @@ import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.GroupState;
 import dev.hopmail.core.home.Home;
 import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.SpillDisk;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.Roster;
 import java.lang.reflect.Proxy;
@@ -28,7 +29,7 @@ public final class Offline {
     /** That of a follower for which time stands still. */
     @SuppressWarnings("unchecked")
     public static <R> GroupContext<R> context(int group) {
-        Env env = answering(Env.class, Map.of("nanos", 0L, "micros", 0L));
+        Env env = answering(Env.class, Map.of("nanos", 0L, "micros", 0L, "spill", SpillDisk.NONE));
         return answering(
                 GroupContext.class,
                 Map.of("group", group, "env", env, "tuning", Tuning.DEFAULT, "elected", false, "leading", false));

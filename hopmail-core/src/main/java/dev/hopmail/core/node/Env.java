@@ -29,6 +29,11 @@ public interface Env extends Executor {
         return new Eras(Identity.Role.READ);
     }
 
+    /** Where this node's state may put what it does not keep in the heap. */
+    default SpillDisk spill() {
+        return SpillDisk.NONE;
+    }
+
     /** Writes a line in the process's log. The caller bounds the rate. */
     default void log(String line) {}
 

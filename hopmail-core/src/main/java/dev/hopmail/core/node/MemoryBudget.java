@@ -8,6 +8,8 @@ public final class MemoryBudget {
     /** Kept for what passes through: young objects, log entries, snapshots' chunks and HTTP requests. */
     private static final long WORKING_BYTES = 256 << 20;
 
+    private static final long MOST_MAIL_CACHE_BYTES = 1 << 30;
+
     private final long bytes;
     private final Map<Integer, Long> byGroup = new HashMap<>();
     private final Turnstiles turnstiles = new Turnstiles();
@@ -23,6 +25,11 @@ public final class MemoryBudget {
 
     public long bytes() {
         return bytes;
+    }
+
+    /** How much mail its depots keep in the heap between them, before long queues spill. */
+    public long mailCacheBytes() {
+        return Math.min(bytes / 6, MOST_MAIL_CACHE_BYTES);
     }
 
     public Turnstiles turnstiles() {

@@ -211,8 +211,12 @@ final class Disk {
         return channel.read(blocks.asByteBuffer(), position);
     }
 
-    /** A file system that does not say counts as having room. */
     long freeBytes(Path folder) {
+        return freeBytes(folder, faults);
+    }
+
+    /** A file system that does not say counts as having room. */
+    static long freeBytes(Path folder, DiskFaults faults) {
         long real = folder.toFile().getTotalSpace() == 0
                 ? Long.MAX_VALUE
                 : folder.toFile().getUsableSpace();

@@ -119,6 +119,11 @@ public final class DiskFaults {
 
     void beforeWrite() throws IOException {
         beforeChange();
+        beforeSpill();
+    }
+
+    /** A power cut is nothing to a file that no later process reads. */
+    void beforeSpill() throws IOException {
         if (full) {
             throw new IOException("No space left on device (injected)");
         }

@@ -17,6 +17,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,13 +52,16 @@ public final class FileStorage implements Closeable {
     private final List<String> scars;
     private final Repairs repairs;
     private final Disk disk;
+    private final DiskFaults faults;
     private final AtomicLong tidyAtNanos = new AtomicLong(System.nanoTime());
     private volatile boolean shortOfRoom;
+    private @Nullable SpillFolder spill;
     private boolean closed;
 
     private FileStorage(DataFolder folder, DiskFaults faults, DiskTuning tuning) throws IOException {
         this.folder = folder;
         this.tuning = tuning;
+        this.faults = faults;
         disk = new Disk(folder.formatFile(), faults);
         snapshots = new SnapshotFiles(folder.snapshots(), disk);
         evidence = new EvidenceFiles(folder.root(), folder.identity(), faults.rebooted());
@@ -111,6 +115,12 @@ public final class FileStorage implements Closeable {
         attempt(
                 "note the cluster's new era",
                 () -> folder.write(folder.identity().before(next)));
+    }
+
+    /** As {@link SpillFolder#open}. It is closed with this. */
+    public synchronized SpillFolder openSpill(long cacheBytes) throws IOException {
+        spill = SpillFolder.open(folder.root(), faults, cacheBytes);
+        return spill;
     }
 
     public IdentityFile identity() {
@@ -249,6 +259,9 @@ public final class FileStorage implements Closeable {
             List.of(readers, snapshotThread, housekeeper).forEach(ExecutorService::close);
             writer.closeFiles();
             evidence.close();
+            if (spill != null) {
+                attempt("delete the spill files", spill::close);
+            }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted while closing the data folder");

@@ -7,6 +7,7 @@ import dev.hopmail.core.node.Eras;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
+import dev.hopmail.core.node.SpillDisk;
 import dev.hopmail.runtime.Clocks;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPromise;
@@ -63,6 +64,7 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
     private boolean hasOwnTasks;
     private boolean stirred;
     private @Nullable Node node;
+    private SpillDisk spill = SpillDisk.NONE;
     // What its links state. It follows the process's on its own thread, so that no frame of one era is sent in the
     // next.
     private volatile Era era = Era.NONE;
@@ -129,6 +131,16 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
     @Override
     public long certificateExpiry() {
         return network.credentials().expiry().getEpochSecond();
+    }
+
+    /** Before its node is made. */
+    public void spillTo(SpillDisk disk) {
+        spill = disk;
+    }
+
+    @Override
+    public SpillDisk spill() {
+        return spill;
     }
 
     @Override

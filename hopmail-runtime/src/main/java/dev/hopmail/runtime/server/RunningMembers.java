@@ -18,8 +18,10 @@ import dev.hopmail.core.roster.Members;
 import dev.hopmail.core.roster.Roster;
 import dev.hopmail.core.roster.RosterRecord;
 import dev.hopmail.runtime.disk.FileStorage;
+import dev.hopmail.runtime.disk.SpillFolder;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.net.NodeLoop;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,18 +38,21 @@ final class RunningMembers implements Members {
     private final Observer observer;
     private final Tuning tuning;
     private final MemoryBudget memory = MemoryBudget.ofHeap(Runtime.getRuntime().maxMemory());
+    private final SpillFolder spill;
     private final Map<Integer, Running> running = new HashMap<>();
     private Map<String, List<String>> firstDevices = Map.of();
 
-    private record Running(NodeLoop loop, Member<?> member) {}
+    private record Running(NodeLoop loop, Member<?> member, SpillFolder.Share spilled) {}
 
-    RunningMembers(String server, Network network, FileStorage storage, Seen seen, Observer observer, Tuning tuning) {
+    RunningMembers(String server, Network network, FileStorage storage, Seen seen, Observer observer, Tuning tuning)
+            throws IOException {
         this.server = server;
         this.network = network;
         this.storage = storage;
         this.seen = seen;
         this.observer = observer;
         this.tuning = tuning;
+        this.spill = storage.openSpill(memory.mailCacheBytes());
     }
 
     /** Before any member starts. */
@@ -65,6 +70,8 @@ final class RunningMembers implements Members {
         NodeLoop loop = group.kind() == ClusterMap.Kind.HOME
                 ? network.sharedLoop(group.id())
                 : network.loop(thread, group.id());
+        SpillFolder.Share spilled = spill.share(group.id(), group.kind() == ClusterMap.Kind.DEPOT);
+        loop.spillTo(spilled);
         ReplicatedLog.Factory log = Raft.factory(disk, server, group.founders());
         Member<?> member = switch (group.kind()) {
             case ROSTER ->
@@ -84,7 +91,7 @@ final class RunningMembers implements Members {
             case DEPOT ->
                 new Member<>(loop, group.id(), server, topology, log, Depot::new, observer, tuning, memory, seen);
         };
-        running.put(group.id(), new Running(loop, member));
+        running.put(group.id(), new Running(loop, member, spilled));
         loop.start(member);
     }
 
@@ -103,6 +110,7 @@ final class RunningMembers implements Members {
     public void stop(int group) {
         Running stopped = Objects.requireNonNull(running.remove(group));
         stopped.loop().close();
+        stopped.spilled().close();
         memory.report(group, 0);
     }
 

@@ -20,8 +20,10 @@ import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.MemoryBudget;
+import dev.hopmail.core.node.SpillDisk;
 import dev.hopmail.core.roster.Members;
 import dev.hopmail.core.roster.ServerSupervisor;
+import dev.hopmail.core.store.MemorySpill;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.SimNode;
 import dev.hopmail.sim.world.SimProcess;
@@ -29,6 +31,7 @@ import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -59,6 +62,8 @@ public final class SimServer {
     private final ClusterMap seed;
     private final SortedMap<Integer, Running> running = new TreeMap<>();
     private Folder folder;
+    private MemorySpill spill = new MemorySpill();
+    private long quotaBytes = Long.MAX_VALUE;
     private long memoryBytes = AMPLE_MEMORY;
     private @Nullable ServerSupervisor steward;
 
@@ -83,6 +88,17 @@ public final class SimServer {
         memoryBytes = bytes;
     }
 
+    /** Its members' spill files, which end with its process. */
+    public MemorySpill spill() {
+        return spill;
+    }
+
+    /** Its {@link SpillDisk#quotaBytes}, from now on. */
+    public void quota(long bytes) {
+        quotaBytes = bytes;
+        spill.quota(bytes);
+    }
+
     /** Only while it is down. */
     public void swapFolder(Folder other) {
         Invariant.check(!machine.up(), "a disk is swapped while its server is down");
@@ -102,6 +118,8 @@ public final class SimServer {
     void start() {
         tally();
         running.clear();
+        spill = new MemorySpill();
+        spill.quota(quotaBytes);
         Folder staged = folder.staged.get(folder.next.number());
         if (staged != null) {
             staged.era = folder.next;
@@ -171,6 +189,7 @@ public final class SimServer {
         private final Seen seen;
 
         private final MemoryBudget memory = new MemoryBudget(memoryBytes);
+        private final Map<Integer, MemorySpill.Disk> spilled = new TreeMap<>();
 
         Crew(SimProcess process, Seen seen) {
             this.seen = seen;
@@ -189,6 +208,12 @@ public final class SimServer {
         private <R> void start(
                 ClusterMap.Group group, Topology topology, Function<GroupContext<R>, Service<R>> services) {
             SimNode thread = process.newNode(group.id());
+            long seed = thread.nanos() + group.id();
+            MemorySpill.Disk disk = spill.disk(SimSpill.sizes(
+                    seed,
+                    memory.mailCacheBytes() / Math.max(1, topology.depots().size())));
+            spilled.put(group.id(), disk);
+            thread.spillTo(disk);
             List<Service<R>> made = new ArrayList<>();
             Member<R> member = new Member<>(
                     thread,
@@ -229,6 +254,7 @@ public final class SimServer {
         @Override
         public void stop(int group) {
             process.stopNode(group);
+            Objects.requireNonNull(spilled.remove(group)).close();
             memory.report(group, 0);
             tally(Objects.requireNonNull(running.remove(group)));
         }

@@ -9,6 +9,7 @@ import dev.hopmail.core.node.Eras;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
+import dev.hopmail.core.node.SpillDisk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -33,6 +34,7 @@ public final class SimNode implements LinkOwner {
     private final Processor processor;
     private final Circuits circuits;
     private @Nullable Node node;
+    private SpillDisk spill = SpillDisk.NONE;
     private Era era;
     private boolean alive = true;
     private boolean awake;
@@ -69,6 +71,16 @@ public final class SimNode implements LinkOwner {
 
     boolean alive() {
         return alive;
+    }
+
+    /** Before its node is made. */
+    public void spillTo(SpillDisk disk) {
+        spill = disk;
+    }
+
+    @Override
+    public SpillDisk spill() {
+        return spill;
     }
 
     @Override
