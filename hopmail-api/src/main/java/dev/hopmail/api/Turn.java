@@ -3,6 +3,7 @@ package dev.hopmail.api;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -33,10 +34,17 @@ public interface Turn {
         return get(key).orElse(absent);
     }
 
-    /** Writes a value. Only the keys that a turn writes are saved again. */
+    /** Writes a value. It is encoded whole, and only what has changed in it is saved again. */
     <T> void set(StateKey<T> key, T value);
 
     void remove(StateKey<?> key);
+
+    /**
+     * A view of a map whose entries are stored apart, valid for this turn. Changing the view changes the state. A value
+     * that it gives is a copy, so put it back after changing it. It holds no nulls, and iterates in its keys' natural
+     * order, which takes time for all of the agent's keys.
+     */
+    <K, V> Map<K, V> map(StateMap<K, V> map);
 
     /** The names of all keys that have a value. */
     Set<String> keys();

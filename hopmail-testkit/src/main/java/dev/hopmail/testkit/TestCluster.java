@@ -4,6 +4,7 @@ import dev.hopmail.api.Agent;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.StateKey;
+import dev.hopmail.api.StateMap;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
 import dev.hopmail.client.Client;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -135,6 +137,11 @@ public final class TestCluster {
     /** One value of an agent's committed state. */
     public <T> Optional<T> get(String agent, StateKey<T> key) {
         return read(agent).get(key);
+    }
+
+    /** A copy of one map of an agent's committed state. */
+    public <K, V> SortedMap<K, V> get(String agent, StateMap<K, V> map) {
+        return read(agent).get(map);
     }
 
     public AgentState read(String agent) {

@@ -7,6 +7,7 @@ import dev.hopmail.api.HostFilter;
 import dev.hopmail.api.Message;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.StateKey;
+import dev.hopmail.api.StateMap;
 import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
 import dev.hopmail.bench.agent.BenchAgent;
@@ -227,6 +228,11 @@ final class ToyPlatform implements Surroundings {
 
         @Override
         public void remove(StateKey<?> key) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public <K, V> Map<K, V> map(StateMap<K, V> map) {
             throw new UnsupportedOperationException();
         }
 

@@ -11,12 +11,14 @@ import dev.hopmail.api.OutboxFullException;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.StateKey;
+import dev.hopmail.api.StateMap;
 import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Spawn;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Actions;
+import dev.hopmail.core.uplink.Delta;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Memory;
@@ -285,7 +287,12 @@ final class LiveTurn implements Turn {
         byte[] encoded = key.type() == byte[].class && value instanceof byte[] raw ? raw : key.encode(value);
         TurnLimits.checkState(memory, Memory.size(name, encoded) - Memory.size(name, memory.value(name)));
         admit(TurnLimits.measureWrite(name, encoded));
-        actions.put(name, encoded);
+        byte[] delta = Delta.between(memory.value(name), encoded);
+        if (delta == null) {
+            actions.put(name, encoded);
+        } else {
+            actions.add(new Action.Edit(name, encoded.length, delta));
+        }
         changeValue(name, encoded.length);
         memory.put(name, encoded, 0, encoded.length);
     }
@@ -298,6 +305,17 @@ final class LiveTurn implements Turn {
             changeValue(key.name(), Undo.REMOVED);
             memory.apply(removal);
         }
+    }
+
+    @Override
+    public <K, V> Map<K, V> map(StateMap<K, V> map) {
+        return new LiveMap<>(this, map);
+    }
+
+    /** For a view that a handler may have kept past its turn. */
+    Memory memory() {
+        checkLive();
+        return memory;
     }
 
     @Override

@@ -19,6 +19,7 @@ public sealed interface Action {
     int SET_TIMER = 6;
     int HOP = 8;
     int NOTE = 11;
+    int EDIT = 13;
 
     /** Roughly what it adds to its turn's cost, in bytes. */
     @SuppressWarnings("IfChainToSwitch") // Every turn passes here, so the commonest actions come first.
@@ -27,6 +28,7 @@ public sealed interface Action {
             case Send send -> HostFrame.Turned.OVERHEAD + send.payload().bytes().length;
             case Patch patch -> patch.bytes().length;
             case Put put -> put.value().length;
+            case Edit edit -> Math.max(edit.length(), edit.delta().length);
             case SetTimer timer -> timer.payload().bytes().length;
             case Reply reply -> reply.payload().bytes().length;
             case Act act -> act.command().bytes().length;
@@ -39,6 +41,10 @@ public sealed interface Action {
 
     @Tag(PATCH)
     record Patch(String key, int offset, byte[] bytes) implements Action {}
+
+    /** A put of {@code length} bytes, which are given as a {@link Delta}. Limits and windows count it as that put. */
+    @Tag(EDIT)
+    record Edit(String key, int length, byte[] delta) implements Action {}
 
     @Tag(3)
     record Remove(String key) implements Action {}

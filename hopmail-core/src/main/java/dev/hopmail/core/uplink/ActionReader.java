@@ -18,6 +18,7 @@ import dev.hopmail.core.store.Name;
  * reply      5, kind, data
  * set timer  6, name, due, kind, data
  * note      11, data
+ * edit      13, name, length, data
  * </pre>
  */
 public final class ActionReader {
@@ -25,6 +26,7 @@ public final class ActionReader {
     public enum Kind {
         PUT,
         PATCH,
+        EDIT,
         SET_TIMER,
         /** One that creates no agent. */
         SEND,
@@ -82,6 +84,7 @@ public final class ActionReader {
             case Action.SEND -> readSend();
             case Action.NOTE -> readNote();
             case Action.PUT -> readPut();
+            case Action.EDIT -> readEdit();
             case Action.SET_TIMER -> readSetTimer();
             case Action.REPLY -> readPayload();
             default -> readRare();
@@ -101,6 +104,13 @@ public final class ActionReader {
         offset = in.readInt();
         readData();
         return Kind.PATCH;
+    }
+
+    private Kind readEdit() {
+        readPatch();
+        plain &= offset >= 0;
+        weight = Math.max(weight, offset);
+        return Kind.EDIT;
     }
 
     private Kind readSend() {

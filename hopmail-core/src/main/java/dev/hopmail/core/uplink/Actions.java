@@ -1,5 +1,6 @@
 package dev.hopmail.core.uplink;
 
+import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.CodedBy;
@@ -264,7 +265,7 @@ public abstract sealed class Actions {
 
         /** Whether they are certain to pass {@link TurnLimits#check}. */
         boolean plainAndSmall() {
-            return plain && length <= SMALL_BYTES;
+            return plain && length <= SMALL_BYTES && weight <= Limits.MESSAGE_BYTES;
         }
 
         /** Whether the last is a hop. */

@@ -1,6 +1,7 @@
 package dev.hopmail.core.uplink;
 
 import dev.hopmail.api.Payload;
+import dev.hopmail.api.StateMap;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.CodedBy;
 import dev.hopmail.core.codec.In;
@@ -10,8 +11,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An agent's values and timers. This is a host's copy. Its depot's is {@code StoredMemory}. */
@@ -77,6 +80,8 @@ public final class Memory implements MemorySizes {
     private @Nullable String secondKey;
     private byte @Nullable [] secondValue;
     private Map<String, byte[]> otherValues = Map.of();
+    // The entries of each state map, by its name. Null until a handler has asked.
+    private @Nullable Map<String, Integer> mapSizes;
     private final Map<String, Slot> timers = new HashMap<>(2);
     // The last timer to end stays in the map, unset, since it is usually set again at once. Until one has, the first
     // set.
@@ -172,6 +177,9 @@ public final class Memory implements MemorySizes {
     public void put(String key, byte @Nullable [] value) {
         byte[] old = value(key);
         bytes += size(key, value) - size(key, old);
+        if (mapSizes != null && (old == null) != (value == null)) {
+            countEntry(mapSizes, key, old == null ? 1 : -1);
+        }
         // Agents of a type mostly use the same keys, and one shared copy of each stays in the processor's cache.
         if (key.equals(firstKey) || (old == null && firstKey == null)) {
             firstKey = value == null ? null : key.intern();
@@ -183,6 +191,29 @@ public final class Memory implements MemorySizes {
             otherValues = otherValues.isEmpty() ? new HashMap<>() : otherValues;
             otherValues.compute(key, (_, _) -> value);
         }
+    }
+
+    /** How many entries the {@link StateMap} of that name has. */
+    public int mapSize(String name) {
+        if (mapSizes == null) {
+            Map<String, Integer> sizes = new HashMap<>();
+            keys().forEach(key -> countEntry(sizes, key, 1));
+            mapSizes = sizes;
+        }
+        return mapSizes.getOrDefault(name, 0);
+    }
+
+    private static void countEntry(Map<String, Integer> sizes, String key, int change) {
+        int end = key.indexOf(StateMap.SEPARATOR);
+        if (end > 0) {
+            sizes.merge(key.substring(0, end), change, (size, more) -> size + more == 0 ? null : size + more);
+        }
+    }
+
+    /** In any order. */
+    public List<String> keys() {
+        return Stream.concat(Stream.of(firstKey, secondKey).filter(Objects::nonNull), otherValues.keySet().stream())
+                .toList();
     }
 
     private void set(Action.SetTimer timer) {
@@ -234,6 +265,7 @@ public final class Memory implements MemorySizes {
         secondKey = null;
         secondValue = null;
         otherValues = Map.of();
+        mapSizes = null;
         bytes = 0;
     }
 

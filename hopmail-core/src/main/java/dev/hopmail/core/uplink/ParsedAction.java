@@ -12,7 +12,7 @@ public final class ParsedAction {
     public int nameEnd;
     /** The hash of a key, a timer's name or a receiver. */
     public int nameHash;
-    /** A patch's. */
+    /** A patch's, or the length that an edit leaves. */
     public int offset;
     // A value, a patch, a note, or a payload's bytes.
     public int dataFrom;

@@ -35,6 +35,7 @@ public final class TurnLimits {
             case Action.Send(String receiver, Payload payload, String traceparent, Spawn spawn) ->
                 measureSend(receiver, payload, traceparent) + (spawn == null ? 0 : measureSpawn(spawn));
             case Action.Put put -> measureWrite(put.key(), put.value());
+            case Action.Edit edit -> measureEdit(edit);
             case Action.SetTimer timer -> measureTimer(timer.name(), timer.payload());
             case Action.CancelTimer cancel -> measureTimer(cancel.name(), Payload.EMPTY);
             case Action.Remove remove -> ACTION_BYTES + name("a key's", remove.key());
@@ -55,6 +56,13 @@ public final class TurnLimits {
     /** As {@link #measure}, for a put or a patch. */
     public static long measureWrite(String key, byte[] data) {
         return ACTION_BYTES + name("a key's", key) + data.length;
+    }
+
+    private static long measureEdit(Action.Edit edit) {
+        // Unsigned, so that a negative length is over the limit.
+        return ACTION_BYTES
+                + name("a key's", edit.key())
+                + Math.max(Integer.toUnsignedLong(edit.length()), edit.delta().length);
     }
 
     public static long measureTimer(String name, Payload payload) {
@@ -205,8 +213,10 @@ public final class TurnLimits {
             }
             for (Action action : actions) {
                 switch (action) {
-                    case Action.Put put -> change.value(put.key(), put.value());
-                    case Action.Remove remove -> change.value(remove.key(), null);
+                    case Action.Put put -> change.value(put.key(), Memory.size(put.key(), put.value()));
+                    case Action.Edit edit ->
+                        change.value(edit.key(), Memory.size(edit.key().length(), edit.length()));
+                    case Action.Remove remove -> change.value(remove.key(), 0);
                     case Action.SetTimer timer -> change.timer(timer.name(), timer);
                     case Action.CancelTimer cancel -> change.timer(cancel.name(), null);
                     case Action.Act _ -> change.effects++;
@@ -216,8 +226,8 @@ public final class TurnLimits {
             return change;
         }
 
-        private void value(String key, byte @Nullable [] value) {
-            values += resize(valueSizes, key, memory.valueSize(key), Memory.size(key, value));
+        private void value(String key, long size) {
+            values += resize(valueSizes, key, memory.valueSize(key), size);
         }
 
         private void timer(String name, Action.@Nullable SetTimer timer) {

@@ -172,6 +172,11 @@ public class ActionsTest {
                     compare(bytes, patch.key(), patch.bytes());
                     assertThat(parsed.offset).isEqualTo(patch.offset());
                 }
+                case EDIT -> {
+                    Action.Edit edit = (Action.Edit) action;
+                    compare(bytes, edit.key(), edit.delta());
+                    assertThat(parsed.offset).isEqualTo(edit.length());
+                }
                 case SET_TIMER ->
                     compare(
                             bytes,
@@ -221,6 +226,7 @@ public class ActionsTest {
                         case 10 -> new Action.Hop(text());
                         case 11 -> new Action.Retire();
                         case 12 -> new Action.Note(bytes());
+                        case 14 -> new Action.Edit(text(), random.nextInt() >> random.nextInt(32), bytes());
                         case 13 -> new Action.Send(text(), payload(), null, new Spawn(text(), text()));
                         default -> new Action.Send(text(), payload(), random.nextBoolean() ? text() : null, null);
                     });

@@ -18,6 +18,7 @@ import dev.hopmail.sim.check.Step;
 import dev.hopmail.sim.world.Dice;
 import dev.hopmail.sim.world.Fiber;
 import dev.hopmail.sim.world.World;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,6 +36,8 @@ public final class Worker implements Agent {
 
     private static final StateKey<byte[]> NONCE = StateKey.bytes("nonce");
     private static final StateKey<byte[]> BLOB = StateKey.bytes("blob");
+    private static final StateKey<byte[]> SCROLL = StateKey.bytes("scroll");
+    private static final int SCROLL_BYTES = 256;
 
     private static final String BEAT = "beat";
 
@@ -146,11 +149,24 @@ public final class Worker implements Agent {
         }
         StateKey<byte[]> spare = StateKey.bytes("spare" + dice.between(0, 2));
         if (dice.chance(0.1)) {
-            turn.set(spare, dice.bytes(dice.between(0, 40)));
+            byte[] line = dice.bytes(dice.between(0, 40));
+            turn.set(spare, line);
+            scroll(turn, line);
         }
         if (dice.chance(0.1)) {
             turn.remove(spare);
         }
+    }
+
+    /** Drops the start of a value and adds to its end, which is saved as a delta. */
+    private static void scroll(Turn turn, byte[] line) {
+        byte[] old = turn.get(SCROLL, new byte[SCROLL_BYTES]);
+        turn.set(
+                SCROLL,
+                ByteBuffer.allocate(SCROLL_BYTES + line.length)
+                        .put(old, old.length - SCROLL_BYTES, SCROLL_BYTES)
+                        .put(line)
+                        .array());
     }
 
     private void improvise(Turn turn) {

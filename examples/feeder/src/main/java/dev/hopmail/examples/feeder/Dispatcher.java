@@ -3,6 +3,7 @@ package dev.hopmail.examples.feeder;
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Message;
 import dev.hopmail.api.StateKey;
+import dev.hopmail.api.StateMap;
 import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
 import dev.hopmail.examples.feeder.Crew.Task;
@@ -27,6 +28,7 @@ public final class Dispatcher implements Agent {
 
     public static final StateKey<Status> STATUS = StateKey.of("status", Status.class);
 
+    private static final StateMap<String, Boolean> SAW_FAULT = StateMap.of("saw fault", String.class, Boolean.class);
     private static final StateKey<Integer> JOBS_OPEN = StateKey.of("jobs open", Integer.class);
 
     // The fault lies between the switch at this position and the next.
@@ -55,7 +57,7 @@ public final class Dispatcher implements Agent {
     private static void report(Turn turn, Message message) {
         if (message.is(Crew.Found.class)) {
             Crew.Found found = message.as(Crew.Found.class);
-            turn.set(sawFault(found.site()), found.faultCurrent());
+            turn.map(SAW_FAULT).put(found.site(), found.faultCurrent());
         } else if (message.is(Crew.Failed.class)) {
             Crew.Failed failed = message.as(Crew.Failed.class);
             end(turn, Stage.HANDED_OVER, failed.site() + ": " + failed.reason());
@@ -77,8 +79,9 @@ public final class Dispatcher implements Agent {
 
     // Fault current flows from the substation through every switch up to the fault, and through none beyond it.
     private static void isolate(Turn turn, List<String> switches) {
-        List<Boolean> saw =
-                switches.stream().map(site -> turn.get(sawFault(site), false)).toList();
+        List<Boolean> saw = switches.stream()
+                .map(site -> turn.map(SAW_FAULT).getOrDefault(site, false))
+                .toList();
         int section = saw.lastIndexOf(true);
         if (section < 0 || saw.indexOf(false) < section) {
             end(turn, Stage.HANDED_OVER, "the fault indicators do not point to one section");
@@ -118,9 +121,5 @@ public final class Dispatcher implements Agent {
         turn.set(STATUS, new Status(stage, summary));
         turn.set(JOBS_OPEN, 0);
         turn.cancelTimer("stage");
-    }
-
-    private static StateKey<Boolean> sawFault(String site) {
-        return StateKey.of("saw fault/" + site, Boolean.class);
     }
 }

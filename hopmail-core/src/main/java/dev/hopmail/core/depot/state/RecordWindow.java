@@ -99,7 +99,7 @@ final class RecordWindow {
                 growActions();
             }
             switch (reader.kind()) {
-                case PUT, PATCH -> turn.write = turn.write < 0 ? actionCount - turn.firstAction : turn.write;
+                case PUT, PATCH, EDIT -> turn.write = turn.write < 0 ? actionCount - turn.firstAction : turn.write;
                 case SEND -> turn.send = actionCount - turn.firstAction;
                 case OTHER -> turn.plain = false;
                 case SET_TIMER, NOTE -> {}

@@ -11,6 +11,7 @@ import dev.hopmail.core.store.Footprint;
 import dev.hopmail.core.store.Name;
 import dev.hopmail.core.store.NameTables;
 import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.Delta;
 import dev.hopmail.core.uplink.Memory;
 import dev.hopmail.core.uplink.MemorySizes;
 import java.util.ArrayList;
@@ -103,6 +104,7 @@ public final class StoredMemory implements MemorySizes, Memory.Image {
             case Action.Put(String key, byte[] value) -> put(Name.of(key), value, 0, value.length);
             case Action.Patch(String key, int offset, byte[] patch) ->
                 patch(Name.of(key), offset, patch, 0, patch.length);
+            case Action.Edit(String key, int length, byte[] delta) -> edit(Name.of(key), length, new In(delta));
             case Action.Remove(String key) -> remove(Name.of(key));
             case Action.SetTimer(String name, long dueMicros, Payload payload) -> {
                 Out out = new Out(Arena.UNIT_BYTES + payload.bytes().length);
@@ -144,6 +146,13 @@ public final class StoredMemory implements MemorySizes, Memory.Image {
     /** Copies that range into a value. A sound host has checked the range, and a faulty one's patch does nothing. */
     void patch(Name key, int offset, byte[] source, int from, int length) {
         agent.tables().overwrite(agent.values, key, offset, source, from, length);
+    }
+
+    /** Sets a value to that many bytes, which a {@link Delta} makes of its present ones. */
+    void edit(Name key, int length, In delta) {
+        int item = agent.tables().find(agent.values, key);
+        Slice old = item == ABSENT ? Slice.EMPTY : agent.tables().data(agent.values, item);
+        put(key, Delta.apply(old, delta, length), 0, length);
     }
 
     private void remove(Name key) {

@@ -3,6 +3,7 @@ package dev.hopmail.core.depot.state;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.Undeliverable;
+import dev.hopmail.core.codec.In;
 import dev.hopmail.core.depot.state.compat.Format3HopRules;
 import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.core.group.GroupContext;
@@ -134,6 +135,8 @@ final class TurnRules {
                 case PUT -> memory.put(window.name(action), bytes, action.dataFrom, action.dataLength);
                 case PATCH ->
                     memory.patch(window.name(action), action.offset, bytes, action.dataFrom, action.dataLength);
+                case EDIT ->
+                    memory.edit(window.name(action), action.offset, new In(bytes, action.dataFrom, action.dataLength));
                 case SET_TIMER ->
                     memory.setTimer(window.name(action), bytes, action.nameEnd, action.end, action.dataLength);
                 case SEND -> send(agent, window.name(action), window.content(action), null);
@@ -194,8 +197,12 @@ final class TurnRules {
                         rules.steady);
             case Action.Stay stay -> Binding.stay(agent, stay.staying());
             case Action.Retire _ -> agent.retire();
-            case Action.Put _, Action.Patch _, Action.Remove _, Action.SetTimer _, Action.CancelTimer _ ->
-                agent.memory().apply(action);
+            case Action.Put _,
+                    Action.Patch _,
+                    Action.Edit _,
+                    Action.Remove _,
+                    Action.SetTimer _,
+                    Action.CancelTimer _ -> agent.memory().apply(action);
             case Action.Note _ -> throw new IllegalStateException("a note is read in place");
         }
         return reply;
