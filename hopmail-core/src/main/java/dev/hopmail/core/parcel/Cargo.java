@@ -1,5 +1,9 @@
 package dev.hopmail.core.parcel;
 
+import dev.hopmail.core.codec.Slice;
+import java.util.List;
+import java.util.function.Supplier;
+
 /** What a parcel holds. It must encode to the same bytes on every member. */
 public interface Cargo {
     /** The agent's. */
@@ -7,6 +11,11 @@ public interface Cargo {
 
     /** Roughly its encoded size. */
     long weight();
+
+    /** Encodes each part in which it travels, when asked. The first is a {@code Cargo}, and its kind says what follows. */
+    default List<Supplier<Slice>> parts() {
+        return List.of(() -> Pieces.encode(Cargo.class, this, footprint()));
+    }
 
     /** Whether it holds readings of its sender's steady clock. */
     default boolean timed() {

@@ -1,17 +1,16 @@
 package dev.hopmail.core.parcel;
 
 import dev.hopmail.core.codec.Codec;
-import dev.hopmail.core.codec.Out;
-import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Slice;
-import dev.hopmail.core.node.Invariant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated receiving ends of a depot's channels. It never refuses a parcel, and never takes one twice. */
@@ -23,93 +22,85 @@ public final class Inbound {
         }
     }
 
-    /** Consecutive pieces of a parcel. */
-    public record Partial(
-            Parcel.Id id,
-            int count,
-            List<Slice> pieces,
-            @Since(3) int format) {}
+    /** For a snapshot: the next fragment of a parcel that has come as far as {@code next}. */
+    public record Kept(Parcel.Id id, int format, Position next, Fragment fragment) {}
 
     private static final class Channel {
         long low;
         final NavigableSet<Long> above = new TreeSet<>();
     }
 
-    /** A parcel's first pieces, which lie end to end in an array with room for all, so that the last needs no joining. */
-    private static final class Assembly {
-        final Partial partial;
-        final Out bytes;
-
-        Assembly(Parcel.Id id, int count, int format, Slice first) {
-            partial = new Partial(id, count, new ArrayList<>(), format);
-            bytes = new Out(Math.multiplyExact(count, first.length()));
-        }
-
-        void add(Slice piece) {
-            bytes.writeRaw(piece.array(), piece.from(), piece.length());
-            partial.pieces().add(new Slice(bytes.array(), bytes.size() - piece.length(), piece.length()));
-        }
-    }
+    public final OldPieces old = new OldPieces();
 
     private final Map<Integer, Channel> channels = new TreeMap<>();
-    private final Map<Parcel.Id, Assembly> partials = new LinkedHashMap<>();
+    private final Map<Parcel.Id, Arriving> arriving = new LinkedHashMap<>();
 
-    /** As {@link ParcelFrame.Have#pieces}. */
-    public int have(Parcel.Id id) {
+    /** Where the next piece of that parcel must begin, or its end if it has landed. */
+    public Position have(Parcel.Id id) {
         return have(id, Codec.FORMAT);
     }
 
     /** An upgraded source cuts its parcel into other bytes, so pieces of another format count for nothing. */
-    private int have(Parcel.Id id, int format) {
+    private Position have(Parcel.Id id, int format) {
         Channel channel = channels.get(id.group());
         if (channel != null && (id.number() <= channel.low || channel.above.contains(id.number()))) {
-            return ParcelFrame.Have.ALL;
+            return Position.END;
         }
-        Assembly begun = partials.get(id);
-        return begun == null || begun.partial.format() != format
-                ? 0
-                : begun.partial.pieces().size();
+        Arriving begun = arriving.get(id);
+        return begun == null || begun.format != format ? Position.START : begun.next;
     }
 
-    /** Takes a piece if it is the next, and gives the cargo if that completes it. That may borrow from the piece. */
-    public @Nullable Cargo add(int source, ParcelFrame.Piece piece) {
+    /** Takes a piece if it is the next, and gives the parcel if that completes it. That may borrow from the piece. */
+    public @Nullable Arriving add(int source, ParcelFrame.Piece piece) {
         Parcel.Id id = new Parcel.Id(source, piece.number());
-        if (piece.index() != have(id, piece.format())) {
+        if (!piece.from().equals(have(id, piece.format()))) {
             return null;
         }
-        Slice whole = piece.count() == 1 ? piece.bytes() : join(id, piece);
+        if (piece.from().equals(Position.START)) {
+            old.begun().remove(id);
+            arriving.put(id, new Arriving(piece.format()));
+        }
+        Arriving parcel = Objects.requireNonNull(arriving.get(id));
+        piece.fragments().forEach(fragment -> parcel.add(fragment, piece.to().isEnd()));
+        parcel.next = piece.to();
+        if (!piece.to().isEnd()) {
+            return null;
+        }
+        noteLanded(id);
+        return parcel;
+    }
+
+    /** The same for a piece in an old log. */
+    public @Nullable Arriving add(int source, OldPieces.Piece piece) {
+        Parcel.Id id = new Parcel.Id(source, piece.number());
+        Slice whole = have(id).isEnd() ? null : old.add(id, piece);
         if (whole == null) {
             return null;
         }
-        partials.remove(id);
-        Channel channel = channels.computeIfAbsent(source, _ -> new Channel());
-        channel.above.add(piece.number());
+        old.begun().remove(id);
+        noteLanded(id);
+        Arriving parcel = new Arriving(piece.format());
+        parcel.add(new Fragment(whole.length(), whole), true);
+        return parcel;
+    }
+
+    private void noteLanded(Parcel.Id id) {
+        arriving.remove(id);
+        Channel channel = channels.computeIfAbsent(id.group(), _ -> new Channel());
+        channel.above.add(id.number());
         while (channel.above.remove(channel.low + 1)) {
             channel.low++;
         }
-        return Codec.of(Cargo.class).decode(whole, piece.format());
-    }
-
-    /** Keeps a piece, and gives all of them if it is the last. */
-    private @Nullable Slice join(Parcel.Id id, ParcelFrame.Piece piece) {
-        Assembly assembly = partials.compute(
-                id,
-                (_, begun) -> begun != null && piece.index() > 0
-                        ? begun
-                        : new Assembly(id, piece.count(), piece.format(), piece.bytes()));
-        Invariant.check(assembly.partial.count() == piece.count(), "a parcel is always cut into the same pieces");
-        assembly.add(piece.bytes());
-        return piece.index() + 1 < piece.count() ? null : new Slice(assembly.bytes.array(), 0, assembly.bytes.size());
     }
 
     /** The highest number of which it has any piece. */
     public long takenFrom(int source) {
         Channel channel = channels.get(source);
         long highest = channel == null ? 0 : channel.above.isEmpty() ? channel.low : channel.above.last();
-        for (Parcel.Id begun : partials.keySet()) {
-            highest = begun.group() == source ? Math.max(highest, begun.number()) : highest;
-        }
-        return highest;
+        return Stream.concat(arriving.keySet().stream(), old.begun().stream())
+                .filter(begun -> begun.group() == source)
+                .map(Parcel.Id::number)
+                .reduce(highest, Math::max);
     }
 
     public List<Landed> landed() {
@@ -118,18 +109,18 @@ public final class Inbound {
         return all;
     }
 
-    /** One for each piece, in order, so that a snapshot need not copy a whole parcel. */
-    public List<Partial> partials() {
-        return partials.values().stream()
-                .map(assembly -> assembly.partial)
-                .flatMap(partial -> partial.pieces().stream()
-                        .map(piece -> new Partial(partial.id(), partial.count(), List.of(piece), partial.format())))
-                .toList();
+    /** One for each part, in order, so that a snapshot need not copy a whole parcel. */
+    public List<Kept> kept() {
+        List<Kept> all = new ArrayList<>();
+        arriving.forEach((id, parcel) ->
+                parcel.fragments().forEach(fragment -> all.add(new Kept(id, parcel.format, parcel.next, fragment))));
+        return all;
     }
 
     public void clear() {
         channels.clear();
-        partials.clear();
+        arriving.clear();
+        old.begun().clear();
     }
 
     public void restore(Landed landed) {
@@ -138,22 +129,19 @@ public final class Inbound {
         channel.above.addAll(landed.above());
     }
 
-    public void restore(Partial partial) {
-        Assembly assembly = partials.computeIfAbsent(
-                partial.id(),
-                id -> new Assembly(
-                        id, partial.count(), partial.format(), partial.pieces().getFirst()));
-        partial.pieces().forEach(assembly::add);
+    public void restore(Kept kept) {
+        Arriving parcel = arriving.computeIfAbsent(kept.id(), _ -> new Arriving(kept.format()));
+        parcel.next = kept.next();
+        parcel.add(kept.fragment(), false);
     }
 
-    /** There are few partials. */
+    /** Few parcels have partly landed. */
     public long footprint() {
-        long bytes = 0;
-        if (!partials.isEmpty()) {
-            for (Assembly assembly : partials.values()) {
-                bytes += assembly.bytes.array().length;
-            }
-        }
-        return bytes;
+        return old.footprint()
+                + (arriving.isEmpty()
+                        ? 0
+                        : arriving.values().stream()
+                                .mapToLong(Arriving::footprint)
+                                .sum());
     }
 }

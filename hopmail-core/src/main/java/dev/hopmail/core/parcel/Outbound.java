@@ -25,9 +25,8 @@ public final class Outbound {
         footprint -= parcel == null ? 0 : parcel.cargo().footprint();
     }
 
-    /** Twice the parcels' own, since the leader keeps each encoded too. */
     public long footprint() {
-        return 2 * footprint;
+        return footprint;
     }
 
     public Collection<Parcel> parcels() {

@@ -1,41 +1,39 @@
 package dev.hopmail.core.parcel;
 
-import dev.hopmail.core.codec.Since;
-import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.group.SteadyTime;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Observer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A parcel's journey. */
 public sealed interface ParcelFrame extends Frame {
     /**
-     * One piece.
+     * One piece, which leads from one place in its parcel to another.
      *
-     * @param format that of the cargo's bytes, or 0 for any before 3
      * @param hop on the first piece of a hop that was asked for, for observers
+     * @param format that of the cargo's bytes
      * @param sent its sender's steady time, if the cargo has readings of that clock
-     * @param restore only in logs of format 4
      */
     @Tag(50)
     record Piece(
             long number,
-            int index,
-            int count,
-            Slice bytes,
+            Position from,
+            Position to,
+            List<Fragment> fragments,
             Observer.@Nullable Hop hop,
-            @Since(3) int format,
-            @Since(4) @Nullable LastRestore restore,
-            @Since(5) @Nullable SteadyTime sent)
+            int format,
+            @Nullable SteadyTime sent)
             implements ParcelFrame {
-        public Piece(long number, int index, int count, Slice bytes, Observer.@Nullable Hop hop, int format) {
-            this(number, index, count, bytes, hop, format, null, null);
+        /** Whether it is all of its parcel. */
+        public boolean alone() {
+            return from.equals(Position.START) && to.isEnd();
         }
 
         @Override
         public Priority priority() {
-            return count > 1 ? Priority.BULK : Priority.ORDINARY;
+            return alone() ? Priority.ORDINARY : Priority.BULK;
         }
 
         @Override
@@ -44,22 +42,20 @@ public sealed interface ParcelFrame extends Frame {
         }
     }
 
-    /** Follows the pieces that have gone unanswered, and asks whether the target has that many. */
+    /** Follows the pieces that have gone unanswered, and asks whether the target has come that far. */
     @Tag(52)
-    record Probe(long number, int pieces) implements ParcelFrame {
+    record Probe(long number, Position sent) implements ParcelFrame {
         @Override
         public long orderKey() {
             return number;
         }
     }
 
-    /** Answers a probe: the pieces after these were lost. */
+    /** Answers a probe: the pieces from there on were lost. */
     @Tag(53)
-    record Missing(long number, int pieces) implements ParcelFrame, Control {}
+    record Missing(long number, Position next) implements ParcelFrame, Control {}
 
-    /** The target has committed this many pieces, or the whole parcel. */
+    /** The target has committed all before that place. At the end, the parcel has landed. */
     @Tag(51)
-    record Have(long number, int pieces) implements ParcelFrame, Control {
-        public static final int ALL = -1;
-    }
+    record Have(long number, Position next) implements ParcelFrame, Control {}
 }

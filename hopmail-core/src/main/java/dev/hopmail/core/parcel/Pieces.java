@@ -6,25 +6,31 @@ import dev.hopmail.core.codec.Slice;
 
 /** An encoded value, cut up so that a large one shares its link and its log with mail. */
 public final class Pieces {
-    private final Out encoded;
+    private final Slice encoded;
     private final int pieceBytes;
 
     public <T> Pieces(Class<T> type, T value, long weight, int pieceBytes) {
-        this.encoded = new Out((int) weight + 512);
+        this.encoded = encode(type, value, weight);
         this.pieceBytes = pieceBytes;
-        Codec.of(type).write(encoded, value);
+    }
+
+    /** {@code weight} is about the result's length, which spares copies. */
+    public static <T> Slice encode(Class<T> type, T value, long weight) {
+        Out out = new Out((int) weight + 512);
+        Codec.of(type).write(out, value);
+        return new Slice(out.array(), 0, out.size());
     }
 
     public int count() {
-        return Math.ceilDiv(encoded.size(), pieceBytes);
+        return Math.ceilDiv(encoded.length(), pieceBytes);
     }
 
     public Slice slice(int index) {
         int from = index * pieceBytes;
-        return new Slice(encoded.array(), from, Math.min(pieceBytes, encoded.size() - from));
+        return new Slice(encoded.array(), from, Math.min(pieceBytes, encoded.length() - from));
     }
 
     public int bytes() {
-        return encoded.size();
+        return encoded.length();
     }
 }

@@ -5,6 +5,7 @@ import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.store.Footprint;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -28,10 +29,12 @@ public final class Shipper {
         final Observer.@Nullable Hop hop;
 
         @Nullable
-        Pieces pieces;
+        Cutter cutter;
 
-        int sent;
-        int committed;
+        /** Where each piece ends that has been sent and not yet committed. */
+        final ArrayDeque<Position> unanswered = new ArrayDeque<>(2);
+
+        Position committed = Position.START;
         long probeAt;
         long patience = PATIENCE_NANOS;
 
@@ -39,6 +42,16 @@ public final class Shipper {
             this.parcel = parcel;
             this.footprint = parcel.cargo().footprint();
             this.hop = hop;
+        }
+
+        Position sent() {
+            return unanswered.isEmpty() ? committed : unanswered.getLast();
+        }
+
+        /** If an earlier leader's pieces have taken the target elsewhere, those that are on their way will not fit. */
+        void reached(Position next) {
+            committed = next;
+            while (!unanswered.isEmpty() && !unanswered.remove().equals(next)) {}
         }
     }
 
@@ -153,39 +166,35 @@ public final class Shipper {
         if (!context.connected(parcel.id().group())) {
             return;
         }
-        if (shipment.pieces == null) {
+        if (shipment.cutter == null) {
             // A new leader may find more parcels than it would have let go. Each review tries again.
             if (bulky(shipment.footprint) && !hasRoom(encodedBytes, shipment.footprint)) {
                 return;
             }
             encodedBytes += bulky(shipment.footprint) ? shipment.footprint : 0;
-            shipment.pieces = new Pieces(
-                    Cargo.class,
-                    parcel.cargo(),
-                    shipment.footprint,
-                    context.tuning().pieceBytes());
+            shipment.cutter = new Cutter(parcel.cargo());
         }
-        Pieces pieces = shipment.pieces;
-        while (shipment.sent < Math.min(pieces.count(), shipment.committed + WINDOW_PIECES)) {
-            int index = shipment.sent++;
+        while (shipment.unanswered.size() < WINDOW_PIECES && !shipment.sent().isEnd()) {
+            Position from = shipment.sent();
+            Cutter.Cut cut = shipment.cutter.cut(from, context.tuning().pieceBytes());
+            shipment.unanswered.add(cut.to());
             context.send(
                     parcel.id().group(),
                     new ParcelFrame.Piece(
                             parcel.id().number(),
-                            index,
-                            pieces.count(),
-                            pieces.slice(index),
-                            index == 0 ? shipment.hop : null,
+                            from,
+                            cut.to(),
+                            cut.fragments(),
+                            from.equals(Position.START) ? shipment.hop : null,
                             Codec.FORMAT,
-                            null,
                             parcel.cargo().timed() ? context.steady() : null));
         }
     }
 
     private void dropEncoding(Shipment shipment) {
-        if (shipment.pieces != null && bulky(shipment.footprint)) {
+        if (shipment.cutter != null && bulky(shipment.footprint)) {
             encodedBytes -= shipment.footprint;
-            shipment.pieces = null;
+            shipment.cutter = null;
         }
     }
 
@@ -195,15 +204,14 @@ public final class Shipper {
         if (shipment == null) {
             return;
         }
-        if (have.pieces() == ParcelFrame.Have.ALL) {
+        if (have.next().isEnd()) {
             shipments.remove(id);
             charge(target, shipment.footprint, -1);
             dropEncoding(shipment);
             debts.computeIfAbsent(target, _ -> new Debt()).landed++;
             onLanded.accept(id);
-        } else if (have.pieces() > shipment.committed) {
-            shipment.committed = have.pieces();
-            shipment.sent = Math.max(shipment.sent, shipment.committed);
+        } else if (shipment.committed.before(have.next())) {
+            shipment.reached(have.next());
             shipment.patience = PATIENCE_NANOS;
             pump(shipment);
         }
@@ -212,7 +220,9 @@ public final class Shipper {
     public void missing(int target, ParcelFrame.Missing missing) {
         Shipment shipment = shipments.get(new Parcel.Id(target, missing.number()));
         if (shipment != null) {
-            shipment.committed = Math.max(shipment.committed, missing.pieces());
+            if (shipment.committed.before(missing.next())) {
+                shipment.reached(missing.next());
+            }
             repeat(shipment);
         }
     }
@@ -235,20 +245,21 @@ public final class Shipper {
             Parcel.Id id = shipment.parcel.id();
             if (!context.connected(id.group())) {
                 dropEncoding(shipment);
-            } else if (shipment.pieces == null && hasRoom(encodedBytes, shipment.footprint)) {
+            } else if (shipment.cutter == null && hasRoom(encodedBytes, shipment.footprint)) {
                 pump(shipment);
             } else if (now - shipment.probeAt >= 0 && probes++ < PROBES_PER_REVIEW) {
                 shipment.patience = Math.min(2 * shipment.patience, MOST_PATIENCE_NANOS);
                 shipment.probeAt = now + shipment.patience;
                 context.send(
                         id.group(),
-                        new ParcelFrame.Probe(id.number(), Math.max(shipment.sent, shipment.committed + 1)));
+                        new ParcelFrame.Probe(
+                                id.number(), shipment.unanswered.isEmpty() ? Position.END : shipment.sent()));
             }
         }
     }
 
     private void repeat(Shipment shipment) {
-        shipment.sent = shipment.committed;
+        shipment.unanswered.clear();
         shipment.patience = PATIENCE_NANOS;
         pump(shipment);
     }

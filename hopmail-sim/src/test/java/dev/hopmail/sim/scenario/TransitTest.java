@@ -99,7 +99,7 @@ class TransitTest {
             rig.await(rig.sender.ask(agent, "write"));
         }
         rig.network.tap((_, _, frame, _) -> {
-            if (frame instanceof ParcelFrame.Piece piece && piece.hop() == null && piece.count() > 1) {
+            if (frame instanceof ParcelFrame.Piece piece && piece.hop() == null && !piece.alone()) {
                 most.accumulateAndGet(rig.sum(depot -> depot.parcels()), Math::max);
             }
             return true;

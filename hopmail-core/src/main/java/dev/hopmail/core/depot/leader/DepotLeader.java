@@ -65,6 +65,7 @@ import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.parcel.ParcelFrame;
+import dev.hopmail.core.parcel.Position;
 import dev.hopmail.core.parcel.Shipper;
 import dev.hopmail.core.roster.MapCheck;
 import dev.hopmail.core.route.Body;
@@ -281,8 +282,8 @@ public final class DepotLeader implements DepotEvents {
     }
 
     private void takePiece(int source, ParcelFrame.Piece piece) {
-        int have = state.inbound.have(new Parcel.Id(source, piece.number()));
-        if (have == ParcelFrame.Have.ALL || piece.index() < have) {
+        Position have = state.inbound.have(new Parcel.Id(source, piece.number()));
+        if (piece.from().before(have)) {
             context.send(source, new ParcelFrame.Have(piece.number(), have));
             return;
         }
@@ -293,8 +294,8 @@ public final class DepotLeader implements DepotEvents {
     }
 
     private void answerProbe(int source, ParcelFrame.Probe probe) {
-        int have = state.inbound.have(new Parcel.Id(source, probe.number()));
-        boolean lost = have != ParcelFrame.Have.ALL && have < probe.pieces();
+        Position have = state.inbound.have(new Parcel.Id(source, probe.number()));
+        boolean lost = have.before(probe.sent());
         context.send(
                 source,
                 lost ? new ParcelFrame.Missing(probe.number(), have) : new ParcelFrame.Have(probe.number(), have));

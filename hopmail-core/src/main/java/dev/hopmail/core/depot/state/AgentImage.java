@@ -4,6 +4,7 @@ import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.codec.Since;
+import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Lanes;
@@ -17,6 +18,7 @@ import dev.hopmail.core.uplink.Memory;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** All of an agent, as it travels in a parcel or rests in a snapshot. See {@code Resident} for the fields. One that has been decoded borrows its values and lanes from its input. */
@@ -141,6 +143,11 @@ public record AgentImage(
                 ring,
                 firstWaits,
                 firstTracked);
+    }
+
+    @Override
+    public List<Supplier<Slice>> parts() {
+        return AgentParts.toTravel(this);
     }
 
     @Override

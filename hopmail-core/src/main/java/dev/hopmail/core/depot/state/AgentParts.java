@@ -5,7 +5,10 @@ import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.OutsideLane;
+import dev.hopmail.core.parcel.Arriving;
+import dev.hopmail.core.parcel.Cargo;
 import dev.hopmail.core.parcel.Parcel;
+import dev.hopmail.core.parcel.Pieces;
 import dev.hopmail.core.store.Footprint;
 import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.Action;
@@ -15,9 +18,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Cuts a large agent into several items of a snapshot, so that neither writing nor restoring it takes a whole copy. */
+/** Cuts a large agent into several items of a snapshot or a parcel, so that neither writing nor restoring it takes a whole copy. */
 final class AgentParts {
     private static final int PART_BYTES = 1 << 20;
     // Footprints leave out an effect's last error and a notice's detail.
@@ -54,6 +58,31 @@ final class AgentParts {
         sink.accept(new DepotItem.Packing(image.bare()));
         sink.accept(new AgentParts(image.name(), sink).cut(image));
         return new DepotItem.Packed(parcel.id());
+    }
+
+    /** As {@link Cargo#parts}, for a frozen image. */
+    static List<Supplier<Slice>> toTravel(AgentImage image) {
+        long footprint = image.footprint();
+        if (isSmall(image, footprint)) {
+            return List.of(() -> Pieces.encode(Cargo.class, image, footprint));
+        }
+        List<Supplier<Slice>> parts = new ArrayList<>();
+        parts.add(() -> Pieces.encode(Cargo.class, image.bare(), 0));
+        Consumer<DepotItem> sink = item -> parts.add(() -> Pieces.encode(DepotItem.class, item, 0));
+        sink.accept(new AgentParts(image.name(), sink).cut(image));
+        return parts;
+    }
+
+    /** Adds the parts that follow a parcel's first. */
+    static void restore(Resident agent, Arriving parcel) {
+        while (parcel.hasParts()) {
+            DepotItem item = parcel.takePart(DepotItem.class);
+            if (item instanceof DepotItem.Part part) {
+                restore(agent, part);
+            } else {
+                restore(agent, (DepotItem.Annex) item);
+            }
+        }
     }
 
     private static boolean isSmall(AgentImage image, long footprint) {

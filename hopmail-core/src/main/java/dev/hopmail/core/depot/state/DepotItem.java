@@ -9,6 +9,7 @@ import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.parcel.Inbound;
+import dev.hopmail.core.parcel.OldPieces;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.uplink.Memory;
 import java.util.List;
@@ -21,7 +22,7 @@ public sealed interface DepotItem {
             long attachments,
             Map<Integer, Long> issued,
             List<Inbound.Landed> landed,
-            List<Inbound.Partial> partials,
+            List<OldPieces.Partial> partials,
             List<AuditEntry> audit)
             implements DepotItem {}
 
@@ -50,9 +51,13 @@ public sealed interface DepotItem {
     @Tag(13)
     record Packed(Parcel.Id id) implements DepotItem {}
 
-    /** The next pieces of a parcel that has partly landed. Older snapshots have them all in the {@link Header}. */
+    /** The next pieces of a parcel that has partly landed by an old log. Older snapshots have them all in the {@link Header}. */
     @Tag(14)
-    record Landing(Inbound.Partial partial) implements DepotItem {}
+    record OldLanding(OldPieces.Partial partial) implements DepotItem {}
+
+    /** More of a parcel that has partly landed. */
+    @Tag(40)
+    record Landing(Inbound.Kept kept) implements DepotItem {}
 
     /** Left by a departing host: where the agent went. It outlives the host. {@code departure} counts its depot's parcels. */
     @Tag(3)

@@ -79,6 +79,7 @@ public final class DepotMachine {
             case DepotRecord.Depart depart -> hops.depart(depart);
             case DepotRecord.FailHop failure -> hops.failHop(failure);
             case DepotRecord.Receive receive -> hops.receive(receive);
+            case DepotRecord.ReceiveOld receive -> hops.receive(receive);
             case DepotRecord.Landed landed -> rules.state.outbound.landed(landed.parcel());
             case DepotRecord.Expire expire -> hops.expire(expire);
             case DepotRecord.Bury bury -> hops.bury(bury);

@@ -6,6 +6,7 @@ import dev.hopmail.api.Outcome;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.log.LogPosition;
+import dev.hopmail.core.parcel.OldPieces;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.route.Envelope;
@@ -75,7 +76,11 @@ public sealed interface DepotRecord {
     @Tag(7)
     record FailHop(String agent, long incarnation, HopFailure failure) implements DepotRecord {}
 
+    /** Only logs before format 5 hold it. */
     @Tag(8)
+    record ReceiveOld(int source, OldPieces.Piece piece) implements DepotRecord {}
+
+    @Tag(18)
     record Receive(int source, ParcelFrame.Piece piece) implements DepotRecord {}
 
     @Tag(9)

@@ -225,7 +225,8 @@ public final class DepotState {
         List<DepotItem> fixed = new ArrayList<>(pointers.values());
         fixed.add(
                 new DepotItem.Header(attachments, outbound.issued(), inbound.landed(), List.of(), List.copyOf(audit)));
-        inbound.partials().forEach(partial -> fixed.add(new DepotItem.Landing(partial)));
+        inbound.old.partials().forEach(partial -> fixed.add(new DepotItem.OldLanding(partial)));
+        inbound.kept().forEach(kept -> fixed.add(new DepotItem.Landing(kept)));
         fixed.add(new DepotItem.Heard(new TreeMap<>(heard)));
         fixed.add(new DepotItem.Retirements(new TreeMap<>(retirements)));
         if (restore != null) {
@@ -274,7 +275,7 @@ public final class DepotState {
                 attachments = header.attachments();
                 outbound.restore(header.issued());
                 header.landed().forEach(inbound::restore);
-                header.partials().forEach(inbound::restore);
+                header.partials().forEach(inbound.old::restore);
                 audit.addAll(header.audit());
             }
             case DepotItem.Seated(AgentImage image, long attachment) -> {
@@ -291,7 +292,8 @@ public final class DepotState {
                 outbound.restore(pack(id, Objects.requireNonNull(packing)));
                 packing = null;
             }
-            case DepotItem.Landing(Inbound.Partial partial) -> inbound.restore(partial);
+            case DepotItem.OldLanding landing -> inbound.old.restore(landing.partial());
+            case DepotItem.Landing(Inbound.Kept kept) -> inbound.restore(kept);
             case DepotItem.Heard kept -> heard.putAll(kept.positions());
             case DepotItem.Retirements kept -> retirements.putAll(kept.positions());
             case DepotItem.Restore last -> restore = last;

@@ -7,9 +7,11 @@ import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.core.depot.state.compat.UnboundAgents;
 import dev.hopmail.core.group.SteadyTime;
 import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.parcel.Arriving;
 import dev.hopmail.core.parcel.Cargo;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.parcel.Parcel;
+import dev.hopmail.core.parcel.ParcelFrame;
 import java.util.Objects;
 
 /**
@@ -135,27 +137,40 @@ final class HopRules {
     }
 
     void receive(DepotRecord.Receive receive) {
+        ParcelFrame.Piece piece = receive.piece();
+        Arriving whole = state.inbound.add(receive.source(), piece);
+        rules.events.pieceTaken(
+                receive.source(),
+                piece.number(),
+                whole == null ? null : land(whole, Objects.requireNonNullElse(piece.sent(), SteadyTime.NONE)));
+    }
+
+    void receive(DepotRecord.ReceiveOld receive) {
         rules.restores.adopt(receive.piece().restore());
-        Cargo cargo = state.inbound.add(receive.source(), receive.piece());
-        Resident agent = cargo == null
-                ? null
-                : state.add(
-                        cargo instanceof Newborn newborn
-                                ? AgentImage.of(newborn, rules.restores.birthMicros(newborn))
-                                : (AgentImage) cargo);
-        if (agent != null) {
-            agent.effects.retime(Objects.requireNonNullElse(receive.piece().sent(), SteadyTime.NONE), rules.steady);
-            if (cargo instanceof Newborn) {
-                agent.firstWaits = !rules.follows(OldRule.CREATIONS_UNMARKED)
-                        && agent.mailbox().size() > 0;
-                agent.firstTracked = !rules.follows(OldRule.FIRSTS_UNTRACKED);
-                rules.placed(agent);
-            }
-            rules.events.landed(agent);
-            seat(agent);
-            rules.restores.landed(agent);
+        Arriving whole = state.inbound.add(receive.source(), receive.piece());
+        rules.events.pieceTaken(
+                receive.source(), receive.piece().number(), whole == null ? null : land(whole, SteadyTime.NONE));
+    }
+
+    private Resident land(Arriving parcel, SteadyTime sent) {
+        Cargo cargo = parcel.takePart(Cargo.class);
+        Resident agent = state.add(
+                cargo instanceof Newborn newborn
+                        ? AgentImage.of(newborn, rules.restores.birthMicros(newborn))
+                        : (AgentImage) cargo);
+        AgentParts.restore(agent, parcel);
+        state.recount(agent);
+        agent.effects.retime(sent, rules.steady);
+        if (cargo instanceof Newborn) {
+            agent.firstWaits = !rules.follows(OldRule.CREATIONS_UNMARKED)
+                    && agent.mailbox().size() > 0;
+            agent.firstTracked = !rules.follows(OldRule.FIRSTS_UNTRACKED);
+            rules.placed(agent);
         }
-        rules.events.pieceTaken(receive.source(), receive.piece().number(), agent);
+        rules.events.landed(agent);
+        seat(agent);
+        rules.restores.landed(agent);
+        return agent;
     }
 
     void expire(DepotRecord.Expire expire) {

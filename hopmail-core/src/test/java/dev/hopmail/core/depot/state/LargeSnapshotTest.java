@@ -9,11 +9,14 @@ import dev.hopmail.core.group.SteadyTime;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.OutsideLane;
+import dev.hopmail.core.parcel.Arriving;
 import dev.hopmail.core.parcel.Cargo;
+import dev.hopmail.core.parcel.Cutter;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.parcel.ParcelFrame;
-import dev.hopmail.core.parcel.Pieces;
+import dev.hopmail.core.parcel.Parcels;
+import dev.hopmail.core.parcel.Position;
 import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.Action;
 import java.util.ArrayList;
@@ -167,15 +170,15 @@ class LargeSnapshotTest {
 
     @Test
     void soIsAParcelThatHasPartlyLanded() {
-        Pieces pieces = new Pieces(Cargo.class, add("large", 30).frozenImage(), 0, 100_000);
-        List<ParcelFrame.Piece> frames = IntStream.range(0, pieces.count())
-                .mapToObj(i -> new ParcelFrame.Piece(1, i, pieces.count(), pieces.slice(i), null, Codec.FORMAT))
-                .toList();
+        List<ParcelFrame.Piece> frames =
+                Parcels.cut(new Cutter(add("large", 30).frozenImage()), Position.START, 100_000);
         frames.subList(0, frames.size() - 1).forEach(frame -> state.inbound.add(2, frame));
 
-        Cargo landed = throughSmallChunks().inbound.add(2, frames.getLast());
+        Arriving parcel = throughSmallChunks().inbound.add(2, frames.getLast());
+        Resident landed = new DepotState().add((AgentImage) parcel.takePart(Cargo.class));
+        AgentParts.restore(landed, parcel);
 
-        assertThat(Arrays.equals(Codec.of(Cargo.class).encode(landed), asParcel(state.agent("large"))))
+        assertThat(Arrays.equals(asParcel(landed), asParcel(state.agent("large"))))
                 .isTrue();
     }
 
