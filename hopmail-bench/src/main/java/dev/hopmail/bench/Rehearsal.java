@@ -82,7 +82,7 @@ public final class Rehearsal {
                     0,
                     0,
                     0,
-                    0,
+false, 0,
                     0,
                     StartCache.SERVER.recordInto(recordings),
                     StartCache.HOST.recordInto(recordings),

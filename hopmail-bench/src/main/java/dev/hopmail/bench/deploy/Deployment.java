@@ -64,7 +64,7 @@ public record Deployment(Workload workload, DeploymentChoices choices, List<Benc
                 choices,
                 List.of(new BenchMachine(
                         Planner.LOCAL_MACHINE, 0, BenchMachine.Role.DRIVER, Names.hostOf(own), Names.portOf(own))),
-                map);
+                placed(map, choices));
     }
 
     /** One server on each server machine, and each region's hosts shared out among its host machines. */
@@ -99,7 +99,11 @@ public record Deployment(Workload workload, DeploymentChoices choices, List<Benc
             }
         }
         Layout layout = layout(workload, choices, depotsNeeded(workload), servers.size() - choices.homeServers());
-        return new Deployment(workload, choices, sites, Planner.plan("bench", servers, hosts, layout, TYPES));
+        return new Deployment(workload, choices, sites, placed(Planner.plan("bench", servers, hosts, layout, TYPES), choices));
+    }
+
+    private static ClusterMap placed(ClusterMap plan, DeploymentChoices choices) {
+        return choices.near() ? Planner.near(plan) : plan;
     }
 
     private static int depotsNeeded(Workload workload) {

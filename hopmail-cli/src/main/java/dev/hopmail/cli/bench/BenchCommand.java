@@ -1,5 +1,6 @@
 package dev.hopmail.cli.bench;
 
+import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.bench.Bench;
 import dev.hopmail.bench.Rehearsal;
 import dev.hopmail.bench.crew.Seating;
@@ -67,8 +68,11 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Servers that run depots. Default: one for each region, from the group size up to 7.")
     private int servers;
 
-    @Option(names = "--group-size", paramLabel = "N", description = "Replicas of each log: 3 (default) or 5.")
+    @Option(names = "--group-size", paramLabel = "N", description = "Replicas of each log: 3 (default) to 6.")
     private int groupSize;
+
+    @Option(names = "--quorum", paramLabel = "KIND", description = "Where a depot's majority is: spread (default) or near.")
+    private String quorum = "spread";
 
     @Option(
             names = "--homes",
@@ -160,7 +164,7 @@ public final class BenchCommand implements Callable<Integer> {
         Workload read = WorkloadFile.read(file);
         Workload workload = read.adjusted(Objects.requireNonNullElse(seed, read.seed()), rateScale);
         DeploymentChoices choices = new DeploymentChoices(
-                districtSize, servers, groupSize, homes, homeServers, serverJvm, hostJvm, tuning, untilDrained);
+                districtSize, servers, groupSize, Quorums.isNear(quorum), homes, homeServers, serverJvm, hostJvm, tuning, untilDrained);
         if (machines == null) {
             require(
                     prepare == null && cluster == null && index == null && !listenAll,

@@ -1,5 +1,6 @@
 package dev.hopmail.cli.cluster;
 
+import dev.hopmail.core.cluster.Exposure;
 import dev.hopmail.cli.FolderOption;
 import dev.hopmail.cli.Output;
 import dev.hopmail.cli.Table;
@@ -118,6 +119,7 @@ public final class InitCommand implements Callable<Integer> {
         if (map.trial()) {
             output.line("This is a trial: it is all on one machine, and cannot survive losing that.");
         }
+        ExposureText.print(Exposure.of(map), output);
         if (!dryRun) {
             output.line("Copy " + kits.resolve("NAME")
                     + " to each machine, and there run: hopmail start --dir THAT_FOLDER");

@@ -16,12 +16,14 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "servers",
-        description = "Add, replace, remove or restart servers.",
+        description = "Add, replace, remove or restart servers, or reshape their groups.",
         subcommands = {
             ServersCommand.Add.class,
             ServersCommand.Replace.class,
             ServersCommand.Remove.class,
-            ServersCommand.Restart.class
+            ServersCommand.Restart.class,
+ReshapeCommand.GroupSize.class,
+ReshapeCommand.Quorum.class
         })
 public final class ServersCommand {
     private ServersCommand() {}
@@ -49,6 +51,9 @@ public final class ServersCommand {
                 paramLabel = "NAME",
                 description = "Its machine. In a trial cluster, by default this one.")
         private @Nullable String machine;
+
+        @Option(names = "--site", paramLabel = "NAME", description = "Its building, if other servers may share that.")
+        private String site = "";
 
         @Option(names = "--spare", description = "Give it no groups until it replaces another server.")
         private boolean spare;
@@ -80,7 +85,8 @@ public final class ServersCommand {
                     name == null ? Names.nextServer(map) : name,
                     address == null ? Ports.free(1).getFirst() : address,
                     region.strip(),
-                    machine == null ? map.servers().getFirst().machine() : machine);
+                    machine == null ? map.servers().getFirst().machine() : machine,
+ site);
         }
 
         /** Whether the command names that server or its address, and says nothing else of it. */
@@ -89,6 +95,7 @@ public final class ServersCommand {
                     && (name == null || name.equals(known.name()))
                     && (address == null || address.equals(known.address()))
                     && (machine == null || machine.equals(known.machine()))
+                    && (site.isEmpty() || site.equals(known.site()))
                     && region.strip().equals(known.region());
         }
     }

@@ -27,6 +27,7 @@ public final class StatusCommand extends OperatorCommand {
             groups(status);
             hosts(status);
             alerts(status);
+            ExposureText.print(status.cannotSurvive(), output);
         });
         return status.healthy() ? 0 : 1;
     }

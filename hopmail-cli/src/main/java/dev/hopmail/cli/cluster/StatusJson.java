@@ -16,7 +16,8 @@ record StatusJson(
         List<ClusterStatus.Server> servers,
         List<Group> groups,
         List<Host> hosts,
-        List<DepotStatus.Alert> alerts) {
+        List<DepotStatus.Alert> alerts,
+        List<String> cannotSurvive) {
     record Group(
             int id,
             String name,
@@ -71,6 +72,7 @@ record StatusJson(
                 status.servers(),
                 status.groups().stream().map(Group::of).toList(),
                 status.hosts().stream().map(Host::of).toList(),
-                status.alerts());
+                status.alerts(),
+ status.cannotSurvive());
     }
 }

@@ -57,7 +57,7 @@ public final class UpCommand implements Callable<Integer> {
                     "The most hosts that share a depot. Default: a district for each server, and for each region at least.")
     private int districtSize;
 
-    @Option(names = "--group-size", paramLabel = "N", description = "3 or 5. Default: 3.")
+    @Option(names = "--group-size", paramLabel = "N", description = "3 to 6. Default: 3.")
     private int groupSize;
 
     @Option(names = "--homes", paramLabel = "N", description = "Default: one for each server that runs homes.")

@@ -189,7 +189,7 @@ class BenchCommandTest {
         Map<String, Ran> refusals = Map.of(
                 "line 2: hots: unknown key", bench(write("typo.toml", "\nhots = 3")),
                 "there is no workload file", bench("nowhere.toml"),
-                "must be 3 or 5", bench(SMOKE, "--group-size", "4"),
+                "must be 3 to 6", bench(SMOKE, "--group-size", "7"),
                 "line 1: \"cook\" is not one of", bench(SMOKE, "--machines", write("machines", "m0 0 cook")));
         refusals.forEach((complaint, ran) -> {
             assertThat(ran.output()).contains(complaint);

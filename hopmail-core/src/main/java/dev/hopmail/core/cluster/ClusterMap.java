@@ -37,7 +37,8 @@ public record ClusterMap(
         List<String> revoked,
         int replaceAfterSeconds,
         @Since(5) long era,
-        @Since(5) List<Restore> restores) {
+        @Since(5) List<Restore> restores,
+        @Since(5) Quorums quorums) {
     public static final int ROSTER = 0;
     public static final int DEFAULT_REPLACE_AFTER_SECONDS = 600;
 
@@ -65,7 +66,8 @@ public record ClusterMap(
                 revoked,
                 replaceAfterSeconds,
                 Era.FIRST,
-                List.of());
+                List.of(),
+ Quorums.AS_PLACED);
     }
 
     /** A map in which nothing is retiring or revoked. */
@@ -151,7 +153,8 @@ public record ClusterMap(
                 revoked,
                 replaceAfterSeconds,
                 era,
-                restores);
+                restores,
+                quorums);
     }
 
     /** This map with another {@link #replaceAfterSeconds}. */
@@ -168,7 +171,18 @@ public record ClusterMap(
                 revoked,
                 seconds,
                 era,
-                restores);
+                restores,
+                quorums);
+    }
+
+    /** This map with another goal for its groups. */
+    public ClusterMap with(Quorums wanted) {
+        return new ClusterMap(cluster, version, servers, groups, hosts, agentTypes, bundle, retiring, revoked, replaceAfterSeconds, era, restores, wanted);
+    }
+
+    /** How many members each group has, or will have once a change of size has ended. */
+    public int groupSize() {
+        return quorums.size() != 0 ? quorums.size() : groups.getFirst().members().size();
     }
 
     /** This map on other servers, of which none is retiring. */
@@ -186,7 +200,8 @@ public record ClusterMap(
                 barred,
                 replaceAfterSeconds,
                 era,
-                restores);
+                restores,
+                quorums);
     }
 
     /** This map with another active bundle. */
@@ -203,7 +218,8 @@ public record ClusterMap(
                 revoked,
                 replaceAfterSeconds,
                 era,
-                restores);
+                restores,
+                quorums);
     }
 
     /** Above any count that the future which the last restore took back can have reached. 0 if there was no restore. */
@@ -227,7 +243,8 @@ public record ClusterMap(
                 revoked,
                 replaceAfterSeconds,
                 newEra,
-                ancestry);
+                ancestry,
+                quorums);
     }
 
     /**
@@ -261,8 +278,16 @@ public record ClusterMap(
         return servers.stream().map(Server::address).toList();
     }
 
-    /** A process that runs members of groups. */
-    public record Server(String name, String address, String region, String machine) {}
+    /**
+     * A process that runs members of groups.
+     *
+     * @param site the building in its region, or empty if its machine shares one with no other server's
+     */
+    public record Server(String name, String address, String region, String machine, @Since(5) String site) {
+        public Server(String name, String address, String region, String machine) {
+            this(name, address, region, machine, "");
+        }
+    }
 
     /**
      * A replicated log.
@@ -271,8 +296,13 @@ public record ClusterMap(
      * @param founders its members when it was created. Anyone else who starts with an empty disk waits to hear from the
      *     leader, so that joiners can never found a second log.
      * @param leaving former members, which keep running until the log has committed their removal
+     * @param joining members that are not yet known to vote
      */
-    public record Group(int id, Kind kind, List<String> members, List<String> founders, List<String> leaving) {
+    public record Group(int id, Kind kind, List<String> members, List<String> founders, List<String> leaving, @Since(5) List<String> joining) {
+        public Group(int id, Kind kind, List<String> members, List<String> founders, List<String> leaving) {
+            this(id, kind, members, founders, leaving, List.of());
+        }
+
         /** A new group. */
         public Group(int id, Kind kind, List<String> members) {
             this(id, kind, members, members, List.of());
@@ -282,12 +312,20 @@ public record ClusterMap(
             return members.contains(server) || leaving.contains(server);
         }
 
+        /** Whether its log may still have other voters than its members. */
+        public boolean moving() {
+            return !leaving.isEmpty() || !joining.isEmpty();
+        }
+
         /** This group on its way to other members. */
         public Group movingTo(List<String> next) {
             List<String> gone = Stream.concat(leaving.stream(), members.stream())
                     .filter(server -> !next.contains(server))
                     .toList();
-            return new Group(id, kind, next, founders, gone);
+            List<String> come = next.stream()
+                    .filter(server -> joining.contains(server) || !members.contains(server))
+                    .toList();
+            return new Group(id, kind, next, founders, gone, come);
         }
 
         /** This group once its log's configuration is exactly its members. */

@@ -34,6 +34,9 @@ public final class Consistency {
                     http);
             Names.check("machine", server.machine());
             Names.checkRegion(server.region());
+            if (!server.site().isEmpty()) {
+ Names.check("site", server.site());
+}
         }
         Map<Integer, Kind> kinds = new HashMap<>();
         for (Group group : map.groups()) {

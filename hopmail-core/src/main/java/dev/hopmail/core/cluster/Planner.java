@@ -1,5 +1,6 @@
 package dev.hopmail.core.cluster;
 
+import java.util.stream.Stream;
 import dev.hopmail.core.cluster.ClusterMap.Group;
 import dev.hopmail.core.cluster.ClusterMap.Host;
 import dev.hopmail.core.cluster.ClusterMap.Kind;
@@ -62,7 +63,7 @@ public final class Planner {
             for (int i = 0; i < machine.servers(); i++) {
                 String address = Names.address(machine.address(), port + 2 * i);
                 servers.add(
-                        new Server("server-" + (first + servers.size()), address, machine.region(), machine.name()));
+                        new Server("server-" + (first + servers.size()), address, machine.region(), machine.name(), machine.site()));
             }
         }
         return servers;
@@ -136,8 +137,46 @@ public final class Planner {
                 .toList();
         ClusterMap map = new ClusterMap(cluster, 1, List.copyOf(servers), List.copyOf(groups), seated, agentTypes, 0);
         Consistency.check(map);
+        new Placement(map).checkSize(layout.groupSize());
         Placement.check(map, map.groups());
         return map;
+    }
+
+    /** That plan, with a near quorum in every region that has the sites for one. */
+    public static ClusterMap near(ClusterMap plan) {
+        Set<String> all = plan.servers().stream().map(Server::name).collect(Collectors.toSet());
+        ClusterMap wanted = plan.with(new Quorums(0, nearRegions(plan, List.of(), all)));
+        List<Group> groups = Reshaper.finished(wanted, all).stream()
+                .map(group -> new Group(group.id(), group.kind(), group.members(), group.founders().isEmpty() ? List.of() : group.members(), List.of()))
+                .toList();
+        return wanted.reseated(plan.servers(), groups, plan.hosts(), plan.revoked());
+    }
+
+    /** Those regions, if the servers that are up can give each a near quorum. Given none, all that can have one. */
+    public static List<String> nearRegions(ClusterMap map, List<String> asked, Set<String> up) {
+        List<String> regions = new ArrayList<>(
+                asked.isEmpty() ? map.hosts().stream().map(Host::region).distinct().toList() : asked);
+        ClusterMap wanted = map.with(new Quorums(map.quorums().size(), List.copyOf(regions)));
+        Placement rules = new Placement(wanted);
+        List<String> unable = Reshaper.finished(wanted, up).stream()
+                .filter(group -> rules.misplaced(group.id(), group.members()) > 0)
+                .flatMap(group -> Stream.ofNullable(rules.regionOf(group.id())))
+                .filter(regions::contains)
+                .distinct()
+                .toList();
+        regions.removeAll(unable);
+        if (regions.isEmpty() || regions.size() < asked.size()) {
+            int size = map.groupSize();
+            throw new IllegalArgumentException("a near quorum of %d needs %d running servers in its region, at most %d to a site, and %d elsewhere, unlike %s"
+                    .formatted(size, Quorums.majority(size), Quorums.minority(size), Quorums.minority(size), Names.summary(unable)));
+        }
+        return List.copyOf(regions);
+    }
+
+    /** Refuses a size that the groups of a running cluster could not reach on the servers that are up. */
+    public static void checkResize(ClusterMap map, int size, Set<String> up) {
+        new Placement(map).checkSize(Quorums.checkSize(size));
+        var _ = Reshaper.finished(map.with(new Quorums(size, map.quorums().near())), up);
     }
 
     /** Takes servers from the end of the pool, from as many regions as it can while leaving each region its share. */

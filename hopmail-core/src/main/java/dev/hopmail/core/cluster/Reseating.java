@@ -85,7 +85,8 @@ public final class Reseating {
     }
 
     private ClusterMap with(List<Server> servers, List<Group> groups, List<Host> hosts, List<String> revoked) {
-        return contents.reseated(servers, groups, hosts, revoked).replacingAfter(site.replaceAfterSeconds());
+        return contents.reseated(servers, groups, hosts, revoked).replacingAfter(site.replaceAfterSeconds())
+.with(new Quorums(site.groupSize(), site.quorums().near()));
     }
 
     private List<Group> groups(List<Host> hosts) {
@@ -130,8 +131,10 @@ public final class Reseating {
         return new Group(group.id(), group.kind(), members, List.of(), List.of());
     }
 
+    /** On too few machines groups start smaller, and the roster enlarges them once more servers run. */
     private int groupSize() {
-        return site.groups().getFirst().members().size();
+        long places = running.stream().map(site.trial() ? Server::name : Server::machine).distinct().count();
+        return Math.clamp(places, Quorums.LEAST_SIZE, site.groupSize());
     }
 
     /** The servers that have such groups at the site. If one of them is off, spares help out, and then any others. */

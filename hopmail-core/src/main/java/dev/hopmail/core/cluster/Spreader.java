@@ -63,12 +63,16 @@ public final class Spreader {
     public List<Server> ranked(List<Server> pool, List<Server> others) {
         return pool.stream()
                 .filter(server -> !others.contains(server))
-                .sorted(safestBeside(others)
-                        .thenComparingInt(server -> others.stream()
-                                .mapToInt(other -> pairs.getOrDefault(Set.of(server.name(), other.name()), 0))
-                                .sum())
-                        .thenComparingInt(this::load))
+                .sorted(safestBeside(others).thenComparing(evenestBeside(others)))
                 .toList();
+    }
+
+    /** Orders servers by how much they share with those others already, and then by how much they hold. */
+    Comparator<Server> evenestBeside(List<Server> others) {
+        return Comparator.<Server>comparingInt(server -> others.stream()
+                        .mapToInt(other -> pairs.getOrDefault(Set.of(server.name(), other.name()), 0))
+                        .sum())
+                .thenComparingInt(this::load);
     }
 
     /** Orders servers by how likely they are to fail together with those others, or with hosts. */

@@ -129,7 +129,7 @@ public final class Member<R> implements Node, GroupContext<R> {
             leaders.topologyChanged();
         }
         boolean moving = topology.map().groups().stream()
-                .anyMatch(each -> each.id() == group && !each.leaving().isEmpty());
+                .anyMatch(each -> each.id() == group && each.moving());
         ClusterMap map = topology.map();
         log.aimFor(new MembershipGoal(topology.members(group), map.version(), moving));
         if (leading) {

@@ -6,6 +6,7 @@ import java.util.List;
  * One member's account of its log.
  *
  * @param leader empty if it knows of none
+ * @param joint whether the voters are changing, when {@code voters} has both the old and the new
  * @param mapVersion a leader whose map is older than this changes no members
  * @param appendedBytes since the member started
  * @param waitingFor why the group cannot commit, naming the members, or empty
@@ -19,6 +20,7 @@ public record LogStatus(
         String leader,
         boolean verified,
         List<String> voters,
+        boolean joint,
         List<String> learners,
         long mapVersion,
         long lastIndex,

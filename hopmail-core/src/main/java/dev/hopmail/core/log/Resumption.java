@@ -1,5 +1,6 @@
 package dev.hopmail.core.log;
 
+import java.util.stream.Stream;
 import dev.hopmail.core.log.LogFrame.ResumeAnswer;
 import dev.hopmail.core.log.LogFrame.ResumeRequest;
 import java.util.HashSet;
@@ -20,6 +21,7 @@ final class Resumption {
     private final Set<String> witnesses = new HashSet<>();
     private final Set<String> verifiedWitnesses = new HashSet<>();
     private @Nullable ResumeRequest request;
+    private final List<String> former;
     private final boolean rolledBack;
     private @Nullable RestartEvidence left;
     private Ballot durableBallot;
@@ -31,6 +33,7 @@ final class Resumption {
         this.durableBallot = log.ballot();
         RestartEvidence found = replica.storage.evidence();
         this.request = found != null && replica.damage.isEmpty() && !replica.copied ? requestFor(found) : null;
+        this.former = request == null ? List.of() : log.rollAt(request.evidence().index()).former();
         this.rolledBack = found != null && isAhead(found);
     }
 
@@ -72,7 +75,7 @@ final class Resumption {
     void tick() {
         if (request != null && !replica.verified && replica.now() >= nextAskAt) {
             nextAskAt = replica.now() + replica.tuning.heartbeatMillis();
-            request.voters().stream()
+            Stream.concat(request.voters().stream(), former.stream()).distinct()
                     .filter(voter -> !voter.equals(replica.self))
                     .forEach(voter -> replica.network.send(voter, request));
         }
@@ -85,21 +88,26 @@ final class Resumption {
     }
 
     void answered(String member, ResumeAnswer answer) {
-        if (request == null
-                || answer.boot() != replica.boot
-                || !request.voters().contains(member)) {
+        if (request == null || answer.boot() != replica.boot) {
             return;
         }
         witnesses.add(member);
         if (answer.verified()) {
             verifiedWitnesses.add(member);
         }
-        // If this disk is old it is one of the minority that may be, so of all voters but one some are sure to know.
-        int voters = request.voters().size();
-        if (!replica.verified && (verifiedWitnesses.size() >= voters / 2 || witnesses.size() >= voters - 2)) {
+        // A change of voters may have come to nothing, and the former voters gone on alone.
+        if (!replica.verified && heardEnoughOf(request.voters()) && heardEnoughOf(former)) {
             replica.verified = true;
             replica.lineage.resumed(request.evidence().boot());
         }
+    }
+
+    private boolean heardEnoughOf(List<String> voters) {
+        int own = voters.contains(replica.self) ? 1 : 0;
+        long verified = own + voters.stream().filter(verifiedWitnesses::contains).count();
+        long silent = voters.size() - own - voters.stream().filter(witnesses::contains).count();
+        // If this disk is old it is one of the minority that may be, so of all voters but one some are sure to know.
+        return verified > voters.size() / 2 || silent <= own;
     }
 
     /** Its evidence is of a boot that has been superseded. */

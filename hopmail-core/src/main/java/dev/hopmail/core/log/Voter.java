@@ -37,7 +37,7 @@ final class Voter {
         }
     }
 
-    /** After a cold start nobody wins without every vote, so the preferred member need only withhold its own. */
+    /** After a cold start an odd or new group needs every vote, so the preferred member need only withhold its own. */
     private boolean claimsColdStart() {
         return !replica.verified
                 && replica.rank(replica.self) == 0

@@ -32,9 +32,14 @@ final class Decision {
 
     /** Adds a change to the map, unless the map that it leads to is inconsistent or unsafe. */
     void edit(RosterRecord.Edited edit) {
+        repair(edit, Set.of());
+    }
+
+    /** The same, for a change that replaces members in those regions, which then do not count for the spread. */
+    void repair(RosterRecord.Edited edit, Set<String> lostRegions) {
         ClusterMap next = RosterState.edited(state.map(), edit);
         Consistency.check(next);
-        Placement.check(next, edit.groups(), state.map().groups());
+        Placement.check(next, edit.groups(), state.map().groups(), lostRegions);
         for (ClusterMap.Group group : state.map().groups()) {
             boolean moves = edit.groups().stream().anyMatch(changed -> changed.id() == group.id());
             if (moves && !canMove(group, formed)) {
@@ -48,9 +53,13 @@ final class Decision {
         records.add(edit);
     }
 
+    boolean canMove(ClusterMap.Group group) {
+        return canMove(group, formed);
+    }
+
     /** Once its members have changed, nobody with an empty log may found a group. */
     static boolean canMove(ClusterMap.Group group, Set<Integer> formed) {
-        return formed.contains(group.id()) || !group.leaving().isEmpty();
+        return formed.contains(group.id()) || group.moving();
     }
 
     void audit(String action, String subject, String detail) {

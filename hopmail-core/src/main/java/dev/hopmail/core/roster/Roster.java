@@ -51,6 +51,7 @@ public final class Roster implements Service<RosterRecord> {
     private final Map<String, List<String>> firstDevices;
     private final ArrayDeque<Task> queue = new ArrayDeque<>();
     private final ShutdownLimit shutdowns = new ShutdownLimit();
+    private final Reshaping reshaping = new Reshaping();
     private RosterState state = new RosterState();
     private final WeakServers weak;
     private Watchers watchers;
@@ -157,7 +158,7 @@ public final class Roster implements Service<RosterRecord> {
                 reply,
                 request instanceof SupervisorRequest.FetchPiece);
         Request change = request instanceof RosterRequest.Order order ? order.change() : request;
-        if (change instanceof RosterRequest.RemoveServer || change instanceof RosterRequest.AddHosts) {
+        if (change instanceof RosterRequest.RemoveServer || change instanceof RosterRequest.AddHosts || change instanceof RosterRequest.SetGroupSize || change instanceof RosterRequest.SetNear) {
             long askedNanos = context.env().nanos();
             BooleanSupplier heard = change instanceof RosterRequest.RemoveServer remove
                     ? () -> hasHeard(remove.heir()) && hasHeardGroupsOf(remove.name(), askedNanos)
@@ -236,6 +237,8 @@ public final class Roster implements Service<RosterRecord> {
                                 remove.name(),
                                 remove.heir().isEmpty() ? List.of() : List.of(remove.heir()),
                                 watchers.up());
+            case RosterRequest.SetGroupSize set -> Reshaping.setSize(decision, set.size(), watchers.up());
+            case RosterRequest.SetNear set -> Reshaping.setNear(decision, set, watchers.up());
             case RosterRequest.AddHosts add ->
                 new HostChanges(decision, watchers.up()).add(add.hosts(), add.newDistrict());
             case RosterRequest.RemoveHosts remove -> new HostChanges(decision, watchers.up()).remove(remove.hosts());
@@ -484,6 +487,9 @@ public final class Roster implements Service<RosterRecord> {
         weak.due(map)
                 .forEach((server, groups) -> groups.forEach(
                         group -> decideAlone(decision -> weak.move(decision, server, group, watchers.up()))));
+        if (reshaping.due(map, watchers.up(), reviewedNanos)) {
+            decideAlone(decision -> Reshaping.startMoves(decision, watchers.up(), weak.unfit(decision)));
+        }
         if (!state.owed.isEmpty()) {
             decideAlone(decision -> new Shares(decision).moveOne(watchers.up()));
         }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.HostProfile;
@@ -76,6 +77,10 @@ public sealed interface RosterRecord {
     /** Whether that server is still to be given its share of the members. */
     @Tag(10)
     record Owed(String server, boolean owed) implements RosterRecord {}
+
+    /** A new goal for the groups' size and nearness. */
+    @Tag(70)
+    record QuorumsChosen(Quorums quorums) implements RosterRecord {}
 
     /** What a host did to itself. */
     @Tag(11)

@@ -78,6 +78,14 @@ public sealed interface RosterRequest extends Request {
     @Tag(51)
     record RemoveServer(String name, String heir) implements Change {}
 
+    /** Has every group grow or shrink to that many members, a few at a time. */
+    @Tag(170)
+    record SetGroupSize(int size) implements Change {}
+
+    /** Gives those regions' depots near quorums, or spreads them again. With no region, all that can be. */
+    @Tag(171)
+    record SetNear(List<String> regions, boolean near) implements Change {}
+
     /**
      * Adds hosts. One whose depot is 0 goes to its region's next district in turn, or to a new one if none has room.
      *

@@ -66,6 +66,7 @@ final class RosterState {
             }
             case RosterRecord.EraTaken taken ->
                 map = map().inEra(taken.era(), List.of()).numbered(map().version() + 1);
+            case RosterRecord.QuorumsChosen chosen -> map = map().with(chosen.quorums()).numbered(map().version() + 1);
             case RosterRecord.Locking locking -> locks.apply(locking.record(), this);
             case RosterRecord.Edited edit -> {
                 locks.noteAdded(edit.hosts(), map());
@@ -127,7 +128,8 @@ final class RosterState {
                 old.revoked(),
                 old.replaceAfterSeconds(),
                 old.era(),
-                old.restores());
+                old.restores(),
+ old.quorums());
         shelf.trim(version, previousBundle);
     }
 
@@ -153,7 +155,8 @@ final class RosterState {
                 union(old.revoked(), edit.revoked()),
                 old.replaceAfterSeconds(),
                 old.era(),
-                old.restores());
+                old.restores(),
+ old.quorums());
     }
 
     static String revocationOfServer(String name) {

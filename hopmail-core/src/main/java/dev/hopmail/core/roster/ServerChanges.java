@@ -1,5 +1,9 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.core.cluster.Quorums;
+import dev.hopmail.core.cluster.Placement;
+import java.util.stream.Collectors;
+import java.util.function.BiConsumer;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -61,6 +65,35 @@ final class ServerChanges {
                         .filter(server -> up.contains(server.name()) && canInherit(server, old))
                         .toList()
                 : heirs.stream().map(heir -> heir(heir, old, up)).toList();
+        List<Group> moved = movesOff(old, pool);
+        decision.repair(retirement(name, moved), lostWith(old, up));
+        audit(name, moved, heirs.isEmpty() ? "" : " to " + heirs.getFirst());
+    }
+
+    private RosterRecord.Edited retirement(String name, List<Group> moved) {
+        boolean idle = map.groups().stream().noneMatch(group -> group.runsOn(name));
+        List<String> revoked = idle ? List.of(RosterState.revocationOfServer(name)) : List.of();
+        return new RosterRecord.Edited(List.of(), moved, List.of(), List.of(name), revoked);
+    }
+
+    private void audit(String name, List<Group> moved, String where) {
+        decision.audit("remove server", name, moved.size() + " groups move" + where);
+    }
+
+    /**
+     * The regions in which no server runs, if that server's is one. A running member anywhere is then safer than the dead one:
+     * whatever would stall the group afterwards would stall it now.
+     */
+    private Set<String> lostWith(Server old, Set<String> up) {
+        Set<String> lost = map.servers().stream().map(Server::region).collect(Collectors.toCollection(HashSet::new));
+        map.servers().stream().filter(server -> up.contains(server.name())).forEach(server -> lost.remove(server.region()));
+        return lost.contains(old.region()) ? lost : Set.of();
+    }
+
+    /** That server's groups, each with the best of the pool in its place. */
+    private List<Group> movesOff(Server old, List<Server> pool) {
+        String name = old.name();
+        Placement rules = new Placement(map);
         Spreader spreader = new Spreader(map.groups(), map.hosts());
         List<Group> moved = new ArrayList<>();
         for (Group group : map.groups()) {
@@ -70,7 +103,8 @@ final class ServerChanges {
                         .map(this::server)
                         .toList();
                 Server heir = spreader.ranked(pool, others).stream()
-                        .findFirst()
+                        .min(Comparator.<Server, Boolean>comparing(server -> others.stream().anyMatch(other -> other.machine().equals(server.machine())))
+                                .thenComparingInt(server -> rules.misplaced(group.id(), replacing(group, old, server))))
                         .orElseThrow(() -> new HopmailException(
                                 Problem.CONFLICT,
                                 "no other running server can take " + name + "'s place in " + group.label()
@@ -79,20 +113,13 @@ final class ServerChanges {
                 moved.add(moved(group, old, heir));
             }
         }
-        boolean idle = map.groups().stream().noneMatch(group -> group.runsOn(name));
-        List<String> revoked = idle ? List.of(RosterState.revocationOfServer(name)) : List.of();
-        decision.edit(new RosterRecord.Edited(List.of(), moved, List.of(), List.of(name), revoked));
-        decision.audit(
-                "remove server",
-                name,
-                moved.size() + " groups move" + (heirs.isEmpty() ? "" : " to " + heirs.getFirst()));
+        return moved;
     }
 
     /** The heir takes the old server's place, but leads only if that keeps the leader in the same region. */
     Group moved(Group group, Server old, Server heir) {
         String leaderRegion = server(group.members().getFirst()).region();
-        Group next = group.movingTo(group.members().stream()
-                .map(member -> member.equals(old.name()) ? heir.name() : member)
+        Group next = group.movingTo(replacing(group, old, heir).stream()
                 .sorted(Comparator.comparing(member -> !server(member).region().equals(leaderRegion)))
                 .toList());
         // Founders that gave the group away come back with empty disks, and all at once they would found a second log.
@@ -101,6 +128,12 @@ final class ServerChanges {
                     Problem.CONFLICT, group.label() + " is still moving; try again when hopmail status shows it whole");
         }
         return next;
+    }
+
+    private static List<String> replacing(Group group, Server old, Server heir) {
+        return group.members().stream()
+                .map(member -> member.equals(old.name()) ? heir.name() : member)
+                .toList();
     }
 
     private Server heir(String name, Server old, Set<String> up) {
@@ -124,7 +157,7 @@ final class ServerChanges {
         List<Group> settled = new ArrayList<>();
         Set<String> busy = new HashSet<>();
         for (Group group : map.groups()) {
-            if (!group.leaving().isEmpty() && ids.contains(group.id())) {
+            if (group.moving() && ids.contains(group.id())) {
                 settled.add(group.settled());
             } else {
                 busy.addAll(group.leaving());
@@ -143,35 +176,49 @@ final class ServerChanges {
                 name -> decision.audit("server removed", name, "its groups have moved and its identity is revoked"));
     }
 
-    /**
-     * Has a spare replace a server that stays down. Nothing happens unless each of its groups has every other member
-     * up, since only then can the group spare a vote during the move.
-     */
+    /** Has a spare replace a server that stays down, unless one of its groups lacks the majority that a move needs. */
     void replaceWithSpare(String name, Set<String> up) {
         Set<String> used = new HashSet<>();
         for (Group group : map.groups()) {
-            used.addAll(group.members());
-            if (group.members().contains(name)
-                    && !group.members().stream().allMatch(member -> member.equals(name) || up.contains(member))) {
+            List<String> members = group.members();
+            used.addAll(members);
+            if (members.contains(name) && members.stream().filter(up::contains).count() < Quorums.majority(members.size())) {
                 return;
             }
         }
         if (!used.contains(name)) {
             return;
         }
-        String region = server(name).region();
+        Server old = server(name);
         List<Server> spares = map.servers().stream()
-                .filter(server -> up.contains(server.name()) && !used.contains(server.name()))
-                .sorted(Comparator.comparing(server -> !server.region().equals(region)))
+                .filter(server -> up.contains(server.name()) && !used.contains(server.name()) && canInherit(server, old))
+                .sorted(Comparator.comparing(server -> !server.region().equals(old.region())))
                 .toList();
+        boolean replaced = tryEach(spares, old, (spare, moved) -> {
+            decision.edit(retirement(name, moved));
+            audit(name, moved, " to " + spare.name());
+        });
+        Set<String> lost = lostWith(old, up);
+        if (!replaced && !lost.isEmpty()) {
+            // It stays in the map, so that its groups can spread out again if it returns.
+            tryEach(spares, old, (spare, moved) -> {
+                decision.repair(new RosterRecord.Edited(List.of(), moved, List.of(), List.of(), List.of()), lost);
+                decision.audit("stand in for server", name, moved.size() + " groups move to " + spare.name() + ", since region " + old.region() + " is lost");
+            });
+        }
+    }
+
+    /** Whether some spare could take all of that server's groups. */
+    private boolean tryEach(List<Server> spares, Server old, BiConsumer<Server, List<Group>> decide) {
         for (Server spare : spares) {
             try {
-                remove(name, List.of(spare.name()), up);
-                return;
+                decide.accept(spare, movesOff(old, List.of(spare)));
+                return true;
             } catch (IllegalArgumentException | HopmailException unsuitable) {
                 // The next spare may be better placed.
             }
         }
+        return false;
     }
 
     Server server(String name) {

@@ -38,7 +38,7 @@ final class Settling {
             settled.clear();
             moving = topology.map().groups().stream()
                     .filter(group ->
-                            !group.leaving().isEmpty() && group.members().contains(server))
+                            group.moving() && group.members().contains(server))
                     .toList();
         }
         for (ClusterMap.Group group : moving) {

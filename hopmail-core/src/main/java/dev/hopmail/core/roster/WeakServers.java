@@ -75,7 +75,7 @@ final class WeakServers {
                 .filter(each -> each.id() == id && each.members().contains(server))
                 .findAny()
                 .orElse(null);
-        if (behind == null || group == null || !group.leaving().isEmpty()) {
+        if (behind == null || group == null || group.moving()) {
             return;
         }
         ServerChanges servers = new ServerChanges(decision);
@@ -112,7 +112,7 @@ final class WeakServers {
     }
 
     /** A server looks well once it has been relieved, so the audit trail, which outlasts this leader, keeps it out. */
-    private Set<String> unfit(Decision decision) {
+    Set<String> unfit(Decision decision) {
         Set<String> unfit = decision.state.audit.entries().stream()
                 .filter(entry -> entry.action().equals(ACTION) && decision.micros - entry.micros() < SHUNNED_MICROS)
                 .map(AuditEntry::subject)

@@ -217,7 +217,7 @@ class PlannerTest {
     void refusesTooFewServersAndOddGroups() {
         assertThatThrownBy(() -> local(List.of(3), 4, Layout.DEFAULT.withGroupSize(5)))
                 .hasMessageContaining("at least 5 servers");
-        assertThatThrownBy(() -> Layout.DEFAULT.withGroupSize(4)).hasMessageContaining("3 or 5");
+        assertThatThrownBy(() -> Layout.DEFAULT.withGroupSize(7)).hasMessageContaining("3 to 6");
     }
 
     @Test

@@ -136,14 +136,60 @@ class RosterTest {
     @Test
     void aSuitableSpareReplacesAServerThatStaysDown() {
         addSpare("wrongRegion", "east", "e");
+        addSpare("spare", "south", "d");
         leader.down("server-0");
         leader.pass(100);
-        assertThat(leader.map().retiring()).isEmpty();
-
-        addSpare("spare", "south", "d");
-        leader.pass(2);
         assertThat(leader.map().retiring()).containsExactly("server-0");
         assertThat(leader.map().groups()).allMatch(group -> group.members().contains("spare"));
+    }
+
+    @Test
+    void noGroupIsCrowdedWhileTheDeadServersRegionHasAnotherThatRuns() {
+        addSpare("wrongRegion", "east", "e");
+        addSpare("besideHosts", "north", "x");
+        leader.down("server-0");
+        leader.pass(100);
+
+        assertThat(groupsOn("wrongRegion")).isEmpty();
+        assertThat(refusal(leader.ask(new RosterRequest.RemoveServer("server-0", "wrongRegion"))))
+                .contains("in region east");
+    }
+
+    @Test
+    void aLostRegionExcusesOnlyTheMovesThatReplaceItsServers() {
+        addSpare("spare", "east", "e");
+        leader.down("server-0");
+        leader.pass(5);
+
+        assertThat(refusal(leader.ask(new RosterRequest.RemoveServer("server-2", "spare"))))
+                .contains("in region east");
+        assertThat(leader.ask(new RosterRequest.RemoveServer("server-0", "spare"))).isEqualTo(DONE);
+    }
+
+    @Test
+    void refusesASizeThatTheServersCannotHoldOrThatOneRegionWouldStall() {
+        addSpare("n", "north", "d");
+        addSpare("e", "east", "e");
+        ClusterMap before = leader.map();
+
+        assertThat(refusal(leader.ask(new RosterRequest.SetGroupSize(4)))).contains("one of 3 regions");
+        assertThat(refusal(leader.ask(new RosterRequest.SetGroupSize(6)))).contains("only 5 running servers");
+        assertThat(refusal(leader.ask(new RosterRequest.SetGroupSize(2)))).contains("3 to 6");
+        assertThat(leader.map()).isEqualTo(before);
+
+        addSpare("e2", "east", "f");
+        assertThat(refusal(leader.ask(new RosterRequest.SetGroupSize(6)))).contains("in region east");
+    }
+
+    @Test
+    void groupsChangeSizeAFewAtATime() {
+        addSpare("s", "south", "d");
+        assertThat(leader.ask(new RosterRequest.SetGroupSize(4))).isEqualTo(DONE);
+        leader.pass(30);
+        assertThat(groupsOn("s")).hasSize(4).allMatch(Group::moving);
+
+        finishMoves();
+        assertThat(groupsOn("s")).hasSameSizeAs(allGroups()).noneMatch(Group::moving);
     }
 
     @Test

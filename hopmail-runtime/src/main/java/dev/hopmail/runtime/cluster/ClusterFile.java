@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.cluster;
 
+import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.ClusterMap.Group;
 import dev.hopmail.core.cluster.ClusterMap.Host;
@@ -53,6 +54,7 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors, List<S
                 "seeds",
                 "agent_types",
                 "replace_after",
+                "near",
                 "connectors",
                 "server",
                 "group",
@@ -72,7 +74,8 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors, List<S
                 List.of(),
                 replaceAfterSeconds(root),
                 root.has("era") ? root.text("era", ClusterFile::era) : 0,
-                List.of());
+                List.of(),
+ new Quorums(0, root.has("near") ? root.texts("near", Names::checkRegion) : List.of()));
         Map<String, String> connectors = root.settings("connectors");
         List<String> lastingSeeds = lastingSeeds(root);
         return root.whole(() -> {
@@ -115,12 +118,17 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors, List<S
     }
 
     private static Server server(TomlTable table) {
-        table.only("name", "address", "region", "machine");
+        table.only("name", "address", "region", "machine", "site");
         return new Server(
                 table.text("name", name -> Names.check("server", name)),
                 table.text("address", Names::checkAddress),
                 table.text("region", Names::checkRegion),
-                table.text("machine", name -> Names.check("machine", name)));
+                table.text("machine", name -> Names.check("machine", name)),
+                site(table));
+    }
+
+    static String site(TomlTable table) {
+        return table.has("site") ? table.text("site", name -> Names.check("site", name)) : "";
     }
 
     private static Group group(TomlTable table, Set<String> servers) {
@@ -172,6 +180,9 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors, List<S
         }
         put(toml, "agent_types", map.agentTypes());
         put(toml, "replace_after", map.replaceAfterSeconds() == 0 ? "never" : map.replaceAfterSeconds() + "s");
+        if (!map.quorums().near().isEmpty()) {
+            put(toml, "near", map.quorums().near());
+        }
         String lastConnector = "";
         for (Map.Entry<String, String> setting : new TreeMap<>(connectors).entrySet()) {
             String[] nameAndKey = setting.getKey().split("\\.", 2);
@@ -190,6 +201,9 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors, List<S
             put(toml, "address", server.address());
             put(toml, "region", server.region());
             put(toml, "machine", server.machine());
+            if (!server.site().isEmpty()) {
+                put(toml, "site", server.site());
+            }
         }
         for (Group group : map.groups()) {
             toml.append("\n[[group]]\n");

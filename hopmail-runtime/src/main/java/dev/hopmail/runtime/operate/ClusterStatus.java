@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.operate;
 
+import dev.hopmail.core.cluster.Exposure;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer.MemberStatus;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param version of the map
  * @param trial whether it is all on one machine, and so cannot survive losing that
  * @param healthy whether it is {@link #whole}, every server answers, no group is stalled and there is no alert
+ * @param cannotSurvive the failures that would stall a group, even with all its members well
  */
 public record ClusterStatus(
         String cluster,
@@ -35,7 +37,8 @@ public record ClusterStatus(
         List<Server> servers,
         List<Group> groups,
         List<Host> hosts,
-        List<DepotStatus.Alert> alerts) {
+        List<DepotStatus.Alert> alerts,
+        List<String> cannotSurvive) {
     /** A member counts as caught up while it is no further than this behind its leader, in log entries. */
     private static final long LAG_ENTRIES = 5_000;
 
@@ -208,7 +211,7 @@ public record ClusterStatus(
                 && servers.stream().allMatch(Server::up)
                 && alerts.isEmpty();
         return new ClusterStatus(
-                map.cluster(), map.version(), map.trial(), healthy, map.bundle(), servers, groups, hosts, alerts);
+                map.cluster(), map.version(), map.trial(), healthy, map.bundle(), servers, groups, hosts, alerts, Exposure.of(map));
     }
 
     private static DepotStatus.Alert creationsWait(ClusterMap.Group home, List<Integer> depots) {
@@ -307,7 +310,7 @@ public record ClusterStatus(
                 .filter(member -> voters.contains(member.server())
                         && member.log().term() == leader.log().term())
                 .count();
-        return 2 * inItsTerm > voters.size();
+        return 2 * inItsTerm > voters.size() && !leader.log().joint();
     }
 
     /** The groups that lack a leader or a member. */

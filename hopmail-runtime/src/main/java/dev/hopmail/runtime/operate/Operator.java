@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.operate;
 
+import dev.hopmail.core.cluster.Reshaper;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
@@ -242,6 +243,20 @@ public final class Operator {
                 },
                 map -> name + " still has " + left.apply(map)
                         + " groups; the move goes on, and \"hopmail status\" shows what it waits for");
+    }
+
+    /** Waits until the groups are as the map wants them, telling {@code progress} how many are not. */
+    public ClusterMap awaitReshaped(Duration timeout, Consumer<Long> progress) {
+        return poll(
+                timeout,
+                this::map,
+                map -> {
+                    long left = Reshaper.pending(map);
+                    progress.accept(left);
+                    return left == 0;
+                },
+                map -> Reshaper.pending(map)
+                        + " groups have still to move; that goes on, and \"hopmail status\" shows what it waits for");
     }
 
     /** As {@link RosterRequest.AddHosts}. */

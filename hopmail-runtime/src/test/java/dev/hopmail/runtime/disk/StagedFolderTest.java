@@ -19,7 +19,7 @@ class StagedFolderTest {
 
     private static ClusterMap inEra(long era) {
         return new ClusterMap(
-                "grid", 1, List.of(), List.of(), List.of(), List.of(), 0, List.of(), List.of(), 0, era, List.of());
+                "grid", 1, List.of(), List.of(), List.of(), List.of(), 0, List.of(), List.of(), 0).inEra(era, List.of());
     }
 
     private static void stage(StagedFolder staged, long era, Runnable midway) {

@@ -40,7 +40,7 @@ class ClusterStatusTest {
 
     private static LogStatus log(long term, String leader, String waitingFor, String... unheard) {
         return new LogStatus(
-                term, leader, true, SERVERS, List.of(), 1, 9, 9, 0, waitingFor, "", List.of(unheard), "", 1);
+                term, leader, true, SERVERS, false, List.of(), 1, 9, 9, 0, waitingFor, "", List.of(unheard), "", 1);
     }
 
     private static ClusterStatus status(MemberStatus... accounts) {

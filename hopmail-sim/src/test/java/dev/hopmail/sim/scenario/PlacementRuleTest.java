@@ -1,5 +1,6 @@
 package dev.hopmail.sim.scenario;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,7 +29,7 @@ class PlacementRuleTest {
 
         assertThatThrownBy(() -> Placement.check(map, List.of(lopsided))).hasMessageContaining("in region region-0");
         var spread = new ClusterMap.Group(9, ClusterMap.Kind.DEPOT, List.of("server-1", "server-2", "server-3"));
-        assertThatThrownBy(() -> Placement.check(map, List.of(lopsided), List.of(spread)))
+        assertThatThrownBy(() -> Placement.check(map, List.of(lopsided), List.of(spread), Set.of()))
                 .hasMessageContaining("in region region-0");
     }
 
@@ -43,7 +44,7 @@ class PlacementRuleTest {
 
         for (String heir : List.of("s3", "s4", "s5")) {
             var repaired = new ClusterMap.Group(9, ClusterMap.Kind.DEPOT, List.of("s0", "s1", heir));
-            assertThatNoException().isThrownBy(() -> Placement.check(map, List.of(repaired), List.of(before)));
+            assertThatNoException().isThrownBy(() -> Placement.check(map, List.of(repaired), List.of(before), Set.of()));
             assertThatThrownBy(() -> Placement.check(map, List.of(repaired))).hasMessageContaining("in region north");
         }
     }
