@@ -99,7 +99,8 @@ public record Deployment(Workload workload, DeploymentChoices choices, List<Benc
             }
         }
         Layout layout = layout(workload, choices, depotsNeeded(workload), servers.size() - choices.homeServers());
-        return new Deployment(workload, choices, sites, placed(Planner.plan("bench", servers, hosts, layout, TYPES), choices));
+        return new Deployment(
+                workload, choices, sites, placed(Planner.plan("bench", servers, hosts, layout, TYPES), choices));
     }
 
     private static ClusterMap placed(ClusterMap plan, DeploymentChoices choices) {

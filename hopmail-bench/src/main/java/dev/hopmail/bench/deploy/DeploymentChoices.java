@@ -15,7 +15,7 @@ public record DeploymentChoices(
         int districtSize,
         int servers,
         int groupSize,
- boolean near,
+        boolean near,
         int homes,
         int homeServers,
         List<String> serverJvm,

@@ -1,6 +1,5 @@
 package dev.hopmail.cli.bench;
 
-import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.bench.Bench;
 import dev.hopmail.bench.Rehearsal;
 import dev.hopmail.bench.crew.Seating;
@@ -12,6 +11,7 @@ import dev.hopmail.bench.report.ReportText;
 import dev.hopmail.bench.workload.Workload;
 import dev.hopmail.bench.workload.WorkloadFile;
 import dev.hopmail.cli.Failures;
+import dev.hopmail.core.cluster.Quorums;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -71,7 +71,10 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--group-size", paramLabel = "N", description = "Replicas of each log: 3 (default) to 6.")
     private int groupSize;
 
-    @Option(names = "--quorum", paramLabel = "KIND", description = "Where a depot's majority is: spread (default) or near.")
+    @Option(
+            names = "--quorum",
+            paramLabel = "KIND",
+            description = "Where a depot's majority is: spread (default) or near.")
     private String quorum = "spread";
 
     @Option(
@@ -164,7 +167,16 @@ public final class BenchCommand implements Callable<Integer> {
         Workload read = WorkloadFile.read(file);
         Workload workload = read.adjusted(Objects.requireNonNullElse(seed, read.seed()), rateScale);
         DeploymentChoices choices = new DeploymentChoices(
-                districtSize, servers, groupSize, Quorums.isNear(quorum), homes, homeServers, serverJvm, hostJvm, tuning, untilDrained);
+                districtSize,
+                servers,
+                groupSize,
+                Quorums.isNear(quorum),
+                homes,
+                homeServers,
+                serverJvm,
+                hostJvm,
+                tuning,
+                untilDrained);
         if (machines == null) {
             require(
                     prepare == null && cluster == null && index == null && !listenAll,

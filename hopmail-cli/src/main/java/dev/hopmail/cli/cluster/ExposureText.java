@@ -10,7 +10,8 @@ final class ExposureText {
     static void print(List<String> failures, Output output) {
         if (!failures.isEmpty()) {
             output.line("");
-            output.line("This layout cannot survive these without a stall (see \"Group sizes\" in docs/operations.md):");
+            output.line(
+                    "This layout cannot survive these without a stall (see \"Group sizes\" in docs/operations.md):");
             failures.forEach(failure -> output.line("  - " + failure));
         }
     }

@@ -1,11 +1,11 @@
 package dev.hopmail.cli.cluster;
 
-import dev.hopmail.core.cluster.Exposure;
 import dev.hopmail.cli.FolderOption;
 import dev.hopmail.cli.Output;
 import dev.hopmail.cli.Table;
 import dev.hopmail.connectors.Connectors;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Exposure;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.runtime.cluster.ClusterFile;
 import dev.hopmail.runtime.cluster.ClusterFolder;

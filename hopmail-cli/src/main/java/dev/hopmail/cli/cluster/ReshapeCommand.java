@@ -29,7 +29,9 @@ abstract class ReshapeCommand extends OperatorCommand {
         Shape shape = new Shape(map.groupSize(), map.quorums().near(), Exposure.of(map));
         output.print(shape, () -> {
             output.line("Every group has " + shape.groupSize() + " members."
-                    + (shape.near().isEmpty() ? "" : " Depots have near quorums in " + String.join(", ", shape.near()) + "."));
+                    + (shape.near().isEmpty()
+                            ? ""
+                            : " Depots have near quorums in " + String.join(", ", shape.near()) + "."));
             ExposureText.print(shape.cannotSurvive(), output);
         });
         return 0;
@@ -37,7 +39,9 @@ abstract class ReshapeCommand extends OperatorCommand {
 
     @Command(name = "group-size", description = "Change how many members every group has, while the cluster runs.")
     static final class GroupSize extends ReshapeCommand {
-        @Parameters(paramLabel = "N", description = "3 to 6. With 4 or 6, a power cut ends by itself even if one server never returns.")
+        @Parameters(
+                paramLabel = "N",
+                description = "3 to 6. With 4 or 6, a power cut ends by itself even if one server never returns.")
         private int size;
 
         @Override
@@ -46,12 +50,19 @@ abstract class ReshapeCommand extends OperatorCommand {
         }
     }
 
-    @Command(name = "quorum", description = "Keep each depot's majority in its own region, or spread it over the regions.")
+    @Command(
+            name = "quorum",
+            description = "Keep each depot's majority in its own region, or spread it over the regions.")
     static final class Quorum extends ReshapeCommand {
-        @Parameters(paramLabel = "near|spread", description = "A near quorum commits sooner, but stalls while its region is lost.")
+        @Parameters(
+                paramLabel = "near|spread",
+                description = "A near quorum commits sooner, but stalls while its region is lost.")
         private String kind = "";
 
-        @Option(names = "--region", paramLabel = "NAME", description = "May be repeated. Default: every region that has the servers for it.")
+        @Option(
+                names = "--region",
+                paramLabel = "NAME",
+                description = "May be repeated. Default: every region that has the servers for it.")
         private List<String> regions = List.of();
 
         @Override

@@ -22,8 +22,8 @@ import picocli.CommandLine.Parameters;
             ServersCommand.Replace.class,
             ServersCommand.Remove.class,
             ServersCommand.Restart.class,
-ReshapeCommand.GroupSize.class,
-ReshapeCommand.Quorum.class
+            ReshapeCommand.GroupSize.class,
+            ReshapeCommand.Quorum.class
         })
 public final class ServersCommand {
     private ServersCommand() {}
@@ -86,7 +86,7 @@ public final class ServersCommand {
                     address == null ? Ports.free(1).getFirst() : address,
                     region.strip(),
                     machine == null ? map.servers().getFirst().machine() : machine,
- site);
+                    site);
         }
 
         /** Whether the command names that server or its address, and says nothing else of it. */

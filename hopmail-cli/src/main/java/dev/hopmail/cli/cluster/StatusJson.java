@@ -73,6 +73,6 @@ record StatusJson(
                 status.groups().stream().map(Group::of).toList(),
                 status.hosts().stream().map(Host::of).toList(),
                 status.alerts(),
- status.cannotSurvive());
+                status.cannotSurvive());
     }
 }

@@ -67,7 +67,7 @@ public record ClusterMap(
                 replaceAfterSeconds,
                 Era.FIRST,
                 List.of(),
- Quorums.AS_PLACED);
+                Quorums.AS_PLACED);
     }
 
     /** A map in which nothing is retiring or revoked. */
@@ -177,12 +177,27 @@ public record ClusterMap(
 
     /** This map with another goal for its groups. */
     public ClusterMap with(Quorums wanted) {
-        return new ClusterMap(cluster, version, servers, groups, hosts, agentTypes, bundle, retiring, revoked, replaceAfterSeconds, era, restores, wanted);
+        return new ClusterMap(
+                cluster,
+                version,
+                servers,
+                groups,
+                hosts,
+                agentTypes,
+                bundle,
+                retiring,
+                revoked,
+                replaceAfterSeconds,
+                era,
+                restores,
+                wanted);
     }
 
     /** How many members each group has, or will have once a change of size has ended. */
     public int groupSize() {
-        return quorums.size() != 0 ? quorums.size() : groups.getFirst().members().size();
+        return quorums.size() != 0
+                ? quorums.size()
+                : groups.getFirst().members().size();
     }
 
     /** This map on other servers, of which none is retiring. */
@@ -283,7 +298,12 @@ public record ClusterMap(
      *
      * @param site the building in its region, or empty if its machine shares one with no other server's
      */
-    public record Server(String name, String address, String region, String machine, @Since(5) String site) {
+    public record Server(
+            String name,
+            String address,
+            String region,
+            String machine,
+            @Since(5) String site) {
         public Server(String name, String address, String region, String machine) {
             this(name, address, region, machine, "");
         }
@@ -298,7 +318,13 @@ public record ClusterMap(
      * @param leaving former members, which keep running until the log has committed their removal
      * @param joining members that are not yet known to vote
      */
-    public record Group(int id, Kind kind, List<String> members, List<String> founders, List<String> leaving, @Since(5) List<String> joining) {
+    public record Group(
+            int id,
+            Kind kind,
+            List<String> members,
+            List<String> founders,
+            List<String> leaving,
+            @Since(5) List<String> joining) {
         public Group(int id, Kind kind, List<String> members, List<String> founders, List<String> leaving) {
             this(id, kind, members, founders, leaving, List.of());
         }

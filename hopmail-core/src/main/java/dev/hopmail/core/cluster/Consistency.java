@@ -35,8 +35,8 @@ public final class Consistency {
             Names.check("machine", server.machine());
             Names.checkRegion(server.region());
             if (!server.site().isEmpty()) {
- Names.check("site", server.site());
-}
+                Names.check("site", server.site());
+            }
         }
         Map<Integer, Kind> kinds = new HashMap<>();
         for (Group group : map.groups()) {

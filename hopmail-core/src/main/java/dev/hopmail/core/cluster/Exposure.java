@@ -17,12 +17,16 @@ public final class Exposure {
         if (map.trial()) {
             return List.of();
         }
-        List<Integer> sizes = map.groups().stream().map(group -> group.members().size()).sorted().toList();
+        List<Integer> sizes = map.groups().stream()
+                .map(group -> group.members().size())
+                .sorted()
+                .toList();
         int spare = Quorums.minority(sizes.getFirst());
         List<String> failures = new ArrayList<>();
         failures.add((spare + 1) + " servers of one group down at once");
         if (sizes.getFirst() % 2 == 1) {
-            failures.add("a reboot of a server's machine while " + (spare == 1 ? "another is" : "two others are") + " down");
+            failures.add(
+                    "a reboot of a server's machine while " + (spare == 1 ? "another is" : "two others are") + " down");
         }
         if (sizes.stream().anyMatch(size -> size % 2 == 1)) {
             failures.add("a power cut after which one server does not return");

@@ -1,6 +1,5 @@
 package dev.hopmail.core.cluster;
 
-import java.util.stream.Stream;
 import dev.hopmail.core.cluster.ClusterMap.Group;
 import dev.hopmail.core.cluster.ClusterMap.Host;
 import dev.hopmail.core.cluster.ClusterMap.Kind;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Makes a new cluster's first map. The same arguments give the same map. Hosts are {@code host-0}, {@code host-1} and
@@ -62,8 +62,12 @@ public final class Planner {
         for (Machine machine : machines) {
             for (int i = 0; i < machine.servers(); i++) {
                 String address = Names.address(machine.address(), port + 2 * i);
-                servers.add(
-                        new Server("server-" + (first + servers.size()), address, machine.region(), machine.name(), machine.site()));
+                servers.add(new Server(
+                        "server-" + (first + servers.size()),
+                        address,
+                        machine.region(),
+                        machine.name(),
+                        machine.site()));
             }
         }
         return servers;
@@ -147,7 +151,12 @@ public final class Planner {
         Set<String> all = plan.servers().stream().map(Server::name).collect(Collectors.toSet());
         ClusterMap wanted = plan.with(new Quorums(0, nearRegions(plan, List.of(), all)));
         List<Group> groups = Reshaper.finished(wanted, all).stream()
-                .map(group -> new Group(group.id(), group.kind(), group.members(), group.founders().isEmpty() ? List.of() : group.members(), List.of()))
+                .map(group -> new Group(
+                        group.id(),
+                        group.kind(),
+                        group.members(),
+                        group.founders().isEmpty() ? List.of() : group.members(),
+                        List.of()))
                 .toList();
         return wanted.reseated(plan.servers(), groups, plan.hosts(), plan.revoked());
     }
@@ -155,7 +164,9 @@ public final class Planner {
     /** Those regions, if the servers that are up can give each a near quorum. Given none, all that can have one. */
     public static List<String> nearRegions(ClusterMap map, List<String> asked, Set<String> up) {
         List<String> regions = new ArrayList<>(
-                asked.isEmpty() ? map.hosts().stream().map(Host::region).distinct().toList() : asked);
+                asked.isEmpty()
+                        ? map.hosts().stream().map(Host::region).distinct().toList()
+                        : asked);
         ClusterMap wanted = map.with(new Quorums(map.quorums().size(), List.copyOf(regions)));
         Placement rules = new Placement(wanted);
         List<String> unable = Reshaper.finished(wanted, up).stream()
@@ -167,8 +178,14 @@ public final class Planner {
         regions.removeAll(unable);
         if (regions.isEmpty() || regions.size() < asked.size()) {
             int size = map.groupSize();
-            throw new IllegalArgumentException("a near quorum of %d needs %d running servers in its region, at most %d to a site, and %d elsewhere, unlike %s"
-                    .formatted(size, Quorums.majority(size), Quorums.minority(size), Quorums.minority(size), Names.summary(unable)));
+            throw new IllegalArgumentException(
+                    "a near quorum of %d needs %d running servers in its region, at most %d to a site, and %d elsewhere, unlike %s"
+                            .formatted(
+                                    size,
+                                    Quorums.majority(size),
+                                    Quorums.minority(size),
+                                    Quorums.minority(size),
+                                    Names.summary(unable)));
         }
         return List.copyOf(regions);
     }

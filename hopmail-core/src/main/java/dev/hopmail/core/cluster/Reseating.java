@@ -85,8 +85,9 @@ public final class Reseating {
     }
 
     private ClusterMap with(List<Server> servers, List<Group> groups, List<Host> hosts, List<String> revoked) {
-        return contents.reseated(servers, groups, hosts, revoked).replacingAfter(site.replaceAfterSeconds())
-.with(new Quorums(site.groupSize(), site.quorums().near()));
+        return contents.reseated(servers, groups, hosts, revoked)
+                .replacingAfter(site.replaceAfterSeconds())
+                .with(new Quorums(site.groupSize(), site.quorums().near()));
     }
 
     private List<Group> groups(List<Host> hosts) {
@@ -133,7 +134,10 @@ public final class Reseating {
 
     /** On too few machines groups start smaller, and the roster enlarges them once more servers run. */
     private int groupSize() {
-        long places = running.stream().map(site.trial() ? Server::name : Server::machine).distinct().count();
+        long places = running.stream()
+                .map(site.trial() ? Server::name : Server::machine)
+                .distinct()
+                .count();
         return Math.clamp(places, Quorums.LEAST_SIZE, site.groupSize());
     }
 

@@ -1,7 +1,5 @@
 package dev.hopmail.core.cluster;
 
-import java.util.stream.Collectors;
-import java.util.function.Predicate;
 import dev.hopmail.core.cluster.ClusterMap.Group;
 import dev.hopmail.core.cluster.ClusterMap.Kind;
 import dev.hopmail.core.cluster.ClusterMap.Server;
@@ -16,6 +14,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -72,10 +72,14 @@ public final class Reshaper {
 
     /** How many groups are moving, have another size than they should, or could move among the servers in use. */
     public static long pending(ClusterMap map) {
-        Set<String> used = map.groups().stream().flatMap(group -> group.members().stream()).collect(Collectors.toSet());
+        Set<String> used =
+                map.groups().stream().flatMap(group -> group.members().stream()).collect(Collectors.toSet());
         Reshaper reshaper = new Reshaper(map, used, Set.of());
         return Stream.concat(
-                        map.groups().stream().filter(group -> group.moving() || reshaper.size(group) != group.members().size()),
+                        map.groups().stream()
+                                .filter(group -> group.moving()
+                                        || reshaper.size(group)
+                                                != group.members().size()),
                         reshaper.moves(Integer.MAX_VALUE, _ -> true).stream())
                 .map(Group::id)
                 .distinct()
@@ -87,7 +91,10 @@ public final class Reshaper {
         List<Group> moves = new ArrayList<>();
         for (Group group : List.copyOf(groups.values())) {
             boolean resizes = size(group) != group.members().size();
-            if (moves.size() < most && !group.moving() && movable.test(group) && (resizes || rules.misplaced(group.id(), group.members()) > 0)) {
+            if (moves.size() < most
+                    && !group.moving()
+                    && movable.test(group)
+                    && (resizes || rules.misplaced(group.id(), group.members()) > 0)) {
                 try {
                     move(group).ifPresent(moves::add);
                 } catch (IllegalArgumentException refused) {
@@ -99,7 +106,9 @@ public final class Reshaper {
     }
 
     private int size(Group group) {
-        return map.quorums().size() == 0 ? group.members().size() : map.quorums().size();
+        return map.quorums().size() == 0
+                ? group.members().size()
+                : map.quorums().size();
     }
 
     private Optional<Group> move(Group group) {
@@ -139,12 +148,14 @@ public final class Reshaper {
 
     /** One that is down, or else a follower: of the fullest region, and there on the fullest server. */
     private String leastNeeded(List<String> members) {
-        List<String> regions = members.stream().map(member -> server(member).region()).toList();
+        List<String> regions =
+                members.stream().map(member -> server(member).region()).toList();
         return Collections.max(
                 members,
                 Comparator.<String, Boolean>comparing(member -> !up.contains(member))
                         .thenComparing(member -> !member.equals(members.getFirst()))
-                        .thenComparingInt(member -> Collections.frequency(regions, server(member).region()))
+                        .thenComparingInt(member ->
+                                Collections.frequency(regions, server(member).region()))
                         .thenComparingInt(this::load));
     }
 

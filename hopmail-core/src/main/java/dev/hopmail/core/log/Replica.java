@@ -257,7 +257,7 @@ final class Replica {
                 Objects.requireNonNullElse(role.leader(), ""),
                 verified,
                 log.roll().electors(),
- log.roll().joint(),
+                log.roll().joint(),
                 log.roll().learners(),
                 log.roll().aimVersion(),
                 log.lastIndex(),

@@ -1,11 +1,11 @@
 package dev.hopmail.core.log;
 
-import java.util.stream.Stream;
 import dev.hopmail.core.log.LogFrame.ResumeAnswer;
 import dev.hopmail.core.log.LogFrame.ResumeRequest;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,9 @@ final class Resumption {
         this.durableBallot = log.ballot();
         RestartEvidence found = replica.storage.evidence();
         this.request = found != null && replica.damage.isEmpty() && !replica.copied ? requestFor(found) : null;
-        this.former = request == null ? List.of() : log.rollAt(request.evidence().index()).former();
+        this.former = request == null
+                ? List.of()
+                : log.rollAt(request.evidence().index()).former();
         this.rolledBack = found != null && isAhead(found);
     }
 
@@ -75,7 +77,8 @@ final class Resumption {
     void tick() {
         if (request != null && !replica.verified && replica.now() >= nextAskAt) {
             nextAskAt = replica.now() + replica.tuning.heartbeatMillis();
-            Stream.concat(request.voters().stream(), former.stream()).distinct()
+            Stream.concat(request.voters().stream(), former.stream())
+                    .distinct()
                     .filter(voter -> !voter.equals(replica.self))
                     .forEach(voter -> replica.network.send(voter, request));
         }
@@ -104,8 +107,11 @@ final class Resumption {
 
     private boolean heardEnoughOf(List<String> voters) {
         int own = voters.contains(replica.self) ? 1 : 0;
-        long verified = own + voters.stream().filter(verifiedWitnesses::contains).count();
-        long silent = voters.size() - own - voters.stream().filter(witnesses::contains).count();
+        long verified =
+                own + voters.stream().filter(verifiedWitnesses::contains).count();
+        long silent = voters.size()
+                - own
+                - voters.stream().filter(witnesses::contains).count();
         // If this disk is old it is one of the minority that may be, so of all voters but one some are sure to know.
         return verified > voters.size() / 2 || silent <= own;
     }

@@ -36,7 +36,8 @@ final class Reshaping {
         ClusterMap map = decision.state.map();
         if (Quorums.checkSize(size) != map.groupSize()) {
             Planner.checkResize(map, size, up);
-            decision.records.add(new RosterRecord.QuorumsChosen(new Quorums(size, map.quorums().near())));
+            decision.records.add(new RosterRecord.QuorumsChosen(
+                    new Quorums(size, map.quorums().near())));
             decision.audit("set group size", String.valueOf(size), "it was " + map.groupSize());
         }
     }
@@ -47,7 +48,8 @@ final class Reshaping {
             throw new IllegalArgumentException("a trial is all on one machine, so no member is nearer than another");
         }
         for (String region : order.regions()) {
-            if (!map.quorums().near().contains(region) && map.hosts().stream().noneMatch(host -> host.region().equals(region))) {
+            if (!map.quorums().near().contains(region)
+                    && map.hosts().stream().noneMatch(host -> host.region().equals(region))) {
                 throw new IllegalArgumentException("no host is in a region named " + region);
             }
         }
@@ -56,14 +58,16 @@ final class Reshaping {
                 ? Planner.nearRegions(map, order.regions(), up)
                 : order.regions().isEmpty() ? map.quorums().near() : order.regions();
         if (order.near() ? near.addAll(regions) : near.removeAll(regions)) {
-            decision.records.add(new RosterRecord.QuorumsChosen(new Quorums(map.quorums().size(), List.copyOf(near))));
+            decision.records.add(
+                    new RosterRecord.QuorumsChosen(new Quorums(map.quorums().size(), List.copyOf(near))));
             decision.audit("set quorum", Names.summary(regions), order.near() ? "near" : "spread");
         }
     }
 
     static void startMoves(Decision decision, Set<String> up, Set<String> unfit) {
         ClusterMap map = decision.state.map();
-        int room = MOST_MOVES - (int) map.groups().stream().filter(Group::moving).count();
+        int room =
+                MOST_MOVES - (int) map.groups().stream().filter(Group::moving).count();
         List<Group> moves = new Reshaper(map, up, unfit).moves(room, decision::canMove);
         if (moves.isEmpty()) {
             return;

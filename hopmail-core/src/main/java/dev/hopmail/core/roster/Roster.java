@@ -158,7 +158,10 @@ public final class Roster implements Service<RosterRecord> {
                 reply,
                 request instanceof SupervisorRequest.FetchPiece);
         Request change = request instanceof RosterRequest.Order order ? order.change() : request;
-        if (change instanceof RosterRequest.RemoveServer || change instanceof RosterRequest.AddHosts || change instanceof RosterRequest.SetGroupSize || change instanceof RosterRequest.SetNear) {
+        if (change instanceof RosterRequest.RemoveServer
+                || change instanceof RosterRequest.AddHosts
+                || change instanceof RosterRequest.SetGroupSize
+                || change instanceof RosterRequest.SetNear) {
             long askedNanos = context.env().nanos();
             BooleanSupplier heard = change instanceof RosterRequest.RemoveServer remove
                     ? () -> hasHeard(remove.heir()) && hasHeardGroupsOf(remove.name(), askedNanos)

@@ -1,9 +1,9 @@
 package dev.hopmail.core.roster;
 
-import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.HostProfile;
+import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.codec.Tag;
 import java.util.List;
 

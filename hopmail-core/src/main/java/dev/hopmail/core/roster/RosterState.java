@@ -66,7 +66,8 @@ final class RosterState {
             }
             case RosterRecord.EraTaken taken ->
                 map = map().inEra(taken.era(), List.of()).numbered(map().version() + 1);
-            case RosterRecord.QuorumsChosen chosen -> map = map().with(chosen.quorums()).numbered(map().version() + 1);
+            case RosterRecord.QuorumsChosen chosen ->
+                map = map().with(chosen.quorums()).numbered(map().version() + 1);
             case RosterRecord.Locking locking -> locks.apply(locking.record(), this);
             case RosterRecord.Edited edit -> {
                 locks.noteAdded(edit.hosts(), map());
@@ -129,7 +130,7 @@ final class RosterState {
                 old.replaceAfterSeconds(),
                 old.era(),
                 old.restores(),
- old.quorums());
+                old.quorums());
         shelf.trim(version, previousBundle);
     }
 
@@ -156,7 +157,7 @@ final class RosterState {
                 old.replaceAfterSeconds(),
                 old.era(),
                 old.restores(),
- old.quorums());
+                old.quorums());
     }
 
     static String revocationOfServer(String name) {

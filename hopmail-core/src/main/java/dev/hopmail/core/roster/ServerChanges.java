@@ -1,14 +1,12 @@
 package dev.hopmail.core.roster;
 
-import dev.hopmail.core.cluster.Quorums;
-import dev.hopmail.core.cluster.Placement;
-import java.util.stream.Collectors;
-import java.util.function.BiConsumer;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.ClusterMap.Group;
 import dev.hopmail.core.cluster.ClusterMap.Server;
+import dev.hopmail.core.cluster.Placement;
+import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.cluster.Spreader;
 import dev.hopmail.core.cluster.Topology;
 import java.util.ArrayList;
@@ -16,6 +14,8 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 
 /** Decides the adding, replacing and removing of servers. */
 final class ServerChanges {
@@ -86,7 +86,9 @@ final class ServerChanges {
      */
     private Set<String> lostWith(Server old, Set<String> up) {
         Set<String> lost = map.servers().stream().map(Server::region).collect(Collectors.toCollection(HashSet::new));
-        map.servers().stream().filter(server -> up.contains(server.name())).forEach(server -> lost.remove(server.region()));
+        map.servers().stream()
+                .filter(server -> up.contains(server.name()))
+                .forEach(server -> lost.remove(server.region()));
         return lost.contains(old.region()) ? lost : Set.of();
     }
 
@@ -103,7 +105,8 @@ final class ServerChanges {
                         .map(this::server)
                         .toList();
                 Server heir = spreader.ranked(pool, others).stream()
-                        .min(Comparator.<Server, Boolean>comparing(server -> others.stream().anyMatch(other -> other.machine().equals(server.machine())))
+                        .min(Comparator.<Server, Boolean>comparing(server -> others.stream()
+                                        .anyMatch(other -> other.machine().equals(server.machine())))
                                 .thenComparingInt(server -> rules.misplaced(group.id(), replacing(group, old, server))))
                         .orElseThrow(() -> new HopmailException(
                                 Problem.CONFLICT,
@@ -182,7 +185,8 @@ final class ServerChanges {
         for (Group group : map.groups()) {
             List<String> members = group.members();
             used.addAll(members);
-            if (members.contains(name) && members.stream().filter(up::contains).count() < Quorums.majority(members.size())) {
+            if (members.contains(name)
+                    && members.stream().filter(up::contains).count() < Quorums.majority(members.size())) {
                 return;
             }
         }
@@ -191,7 +195,8 @@ final class ServerChanges {
         }
         Server old = server(name);
         List<Server> spares = map.servers().stream()
-                .filter(server -> up.contains(server.name()) && !used.contains(server.name()) && canInherit(server, old))
+                .filter(server ->
+                        up.contains(server.name()) && !used.contains(server.name()) && canInherit(server, old))
                 .sorted(Comparator.comparing(server -> !server.region().equals(old.region())))
                 .toList();
         boolean replaced = tryEach(spares, old, (spare, moved) -> {
@@ -203,7 +208,11 @@ final class ServerChanges {
             // It stays in the map, so that its groups can spread out again if it returns.
             tryEach(spares, old, (spare, moved) -> {
                 decision.repair(new RosterRecord.Edited(List.of(), moved, List.of(), List.of(), List.of()), lost);
-                decision.audit("stand in for server", name, moved.size() + " groups move to " + spare.name() + ", since region " + old.region() + " is lost");
+                decision.audit(
+                        "stand in for server",
+                        name,
+                        moved.size() + " groups move to " + spare.name() + ", since region " + old.region()
+                                + " is lost");
             });
         }
     }

@@ -37,8 +37,7 @@ final class Settling {
             sightings.clear();
             settled.clear();
             moving = topology.map().groups().stream()
-                    .filter(group ->
-                            group.moving() && group.members().contains(server))
+                    .filter(group -> group.moving() && group.members().contains(server))
                     .toList();
         }
         for (ClusterMap.Group group : moving) {

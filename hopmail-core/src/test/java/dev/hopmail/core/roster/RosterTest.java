@@ -157,13 +157,14 @@ class RosterTest {
 
     @Test
     void aLostRegionExcusesOnlyTheMovesThatReplaceItsServers() {
-        addSpare("spare", "east", "e");
+        addSpare("spare", "west", "e");
         leader.down("server-0");
         leader.pass(5);
 
-        assertThat(refusal(leader.ask(new RosterRequest.RemoveServer("server-2", "spare"))))
-                .contains("in region east");
-        assertThat(leader.ask(new RosterRequest.RemoveServer("server-0", "spare"))).isEqualTo(DONE);
+        assertThat(refusal(leader.ask(new RosterRequest.RemoveServer("server-1", "spare"))))
+                .contains("in region west");
+        assertThat(leader.ask(new RosterRequest.RemoveServer("server-0", "spare")))
+                .isEqualTo(DONE);
     }
 
     @Test

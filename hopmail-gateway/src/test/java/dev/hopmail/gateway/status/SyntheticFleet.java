@@ -57,8 +57,8 @@ public final class SyntheticFleet {
         List<MemberStatus> members = new ArrayList<>();
         for (ClusterMap.Group group : topology.map().groups()) {
             String leader = group.members().getFirst();
-            LogStatus log =
-                    new LogStatus(1, leader, true, group.members(), false, List.of(), 1, 9, 9, 0, "", "", List.of(), "", 1);
+            LogStatus log = new LogStatus(
+                    1, leader, true, group.members(), false, List.of(), 1, 9, 9, 0, "", "", List.of(), "", 1);
             for (String server : group.members()) {
                 boolean busy = server.equals(leader) && group.kind() == ClusterMap.Kind.DEPOT;
                 Map<String, Long> counters = busy

@@ -1,6 +1,5 @@
 package dev.hopmail.runtime.cluster;
 
-import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.ClusterMap.Group;
 import dev.hopmail.core.cluster.ClusterMap.Host;
@@ -8,6 +7,7 @@ import dev.hopmail.core.cluster.ClusterMap.Kind;
 import dev.hopmail.core.cluster.ClusterMap.Server;
 import dev.hopmail.core.cluster.Consistency;
 import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.cluster.Quorums;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -75,7 +75,7 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors, List<S
                 replaceAfterSeconds(root),
                 root.has("era") ? root.text("era", ClusterFile::era) : 0,
                 List.of(),
- new Quorums(0, root.has("near") ? root.texts("near", Names::checkRegion) : List.of()));
+                new Quorums(0, root.has("near") ? root.texts("near", Names::checkRegion) : List.of()));
         Map<String, String> connectors = root.settings("connectors");
         List<String> lastingSeeds = lastingSeeds(root);
         return root.whole(() -> {

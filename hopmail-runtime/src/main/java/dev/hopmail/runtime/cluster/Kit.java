@@ -93,7 +93,9 @@ public record Kit(
         connectors.keySet().removeIf(setting -> own.contains(connectorOf(setting)));
         connectors.putAll(earlier.connectors());
         into.write(new ClusterFile(
-                merged.replacingAfter(map.replaceAfterSeconds()).with(map.quorums()).inEra(map.era(), List.of()),
+                merged.replacingAfter(map.replaceAfterSeconds())
+                        .with(map.quorums())
+                        .inEra(map.era(), List.of()),
                 connectors,
                 Stream.concat(earlier.lastingSeeds().stream(), file.lastingSeeds().stream())
                         .distinct()

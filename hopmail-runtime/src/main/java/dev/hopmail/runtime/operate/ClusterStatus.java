@@ -1,9 +1,9 @@
 package dev.hopmail.runtime.operate;
 
-import dev.hopmail.core.cluster.Exposure;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer.MemberStatus;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Exposure;
 import dev.hopmail.core.log.LogStatus;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -211,7 +211,16 @@ public record ClusterStatus(
                 && servers.stream().allMatch(Server::up)
                 && alerts.isEmpty();
         return new ClusterStatus(
-                map.cluster(), map.version(), map.trial(), healthy, map.bundle(), servers, groups, hosts, alerts, Exposure.of(map));
+                map.cluster(),
+                map.version(),
+                map.trial(),
+                healthy,
+                map.bundle(),
+                servers,
+                groups,
+                hosts,
+                alerts,
+                Exposure.of(map));
     }
 
     private static DepotStatus.Alert creationsWait(ClusterMap.Group home, List<Integer> depots) {

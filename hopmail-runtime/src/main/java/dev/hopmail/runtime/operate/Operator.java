@@ -1,6 +1,5 @@
 package dev.hopmail.runtime.operate;
 
-import dev.hopmail.core.cluster.Reshaper;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
@@ -10,6 +9,7 @@ import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.client.Precondition;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Reshaper;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.lock.Target;
 import dev.hopmail.core.log.LogStatus;

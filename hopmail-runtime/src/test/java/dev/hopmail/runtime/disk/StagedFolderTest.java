@@ -18,8 +18,8 @@ class StagedFolderTest {
             new Snapshot(1, 1, new MembershipEntry(List.of("server-0"), List.of(), Map.of()));
 
     private static ClusterMap inEra(long era) {
-        return new ClusterMap(
-                "grid", 1, List.of(), List.of(), List.of(), List.of(), 0, List.of(), List.of(), 0).inEra(era, List.of());
+        return new ClusterMap("grid", 1, List.of(), List.of(), List.of(), List.of(), 0, List.of(), List.of(), 0)
+                .inEra(era, List.of());
     }
 
     private static void stage(StagedFolder staged, long era, Runnable midway) {

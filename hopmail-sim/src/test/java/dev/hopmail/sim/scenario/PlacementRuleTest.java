@@ -1,6 +1,5 @@
 package dev.hopmail.sim.scenario;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +13,7 @@ import dev.hopmail.sim.cluster.Software;
 import dev.hopmail.sim.world.World;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -44,7 +44,8 @@ class PlacementRuleTest {
 
         for (String heir : List.of("s3", "s4", "s5")) {
             var repaired = new ClusterMap.Group(9, ClusterMap.Kind.DEPOT, List.of("s0", "s1", heir));
-            assertThatNoException().isThrownBy(() -> Placement.check(map, List.of(repaired), List.of(before), Set.of()));
+            assertThatNoException()
+                    .isThrownBy(() -> Placement.check(map, List.of(repaired), List.of(before), Set.of()));
             assertThatThrownBy(() -> Placement.check(map, List.of(repaired))).hasMessageContaining("in region north");
         }
     }
