@@ -78,6 +78,7 @@ public final class Depot implements Service<DepotRecord> {
         if (leader != null) {
             leader.afterEntry();
         }
+        state().relieve();
     }
 
     @Override
@@ -94,6 +95,7 @@ public final class Depot implements Service<DepotRecord> {
 
     @Override
     public void clear() {
+        state().close();
         machine = new DepotMachine(context);
     }
 
@@ -198,7 +200,7 @@ public final class Depot implements Service<DepotRecord> {
 
     @Override
     public void tick() {
-        machine.rules.state.tidy();
+        machine.rules.state.tidy(context.headroom().spare() < 0);
         uplinks.tick();
         hints.tick(context.env().nanos());
         if (leader != null) {
@@ -280,6 +282,11 @@ public final class Depot implements Service<DepotRecord> {
     @Override
     public long footprint() {
         return machine.rules.state.footprint();
+    }
+
+    @Override
+    public long spilledBytes() {
+        return state().spilledBytes();
     }
 
     @Override

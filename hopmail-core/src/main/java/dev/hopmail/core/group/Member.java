@@ -610,7 +610,7 @@ public final class Member<R> implements Node, GroupContext<R> {
 
         @Override
         public long footprint() {
-            return service.footprint();
+            return service.footprint() + service.spilledBytes();
         }
 
         @Override

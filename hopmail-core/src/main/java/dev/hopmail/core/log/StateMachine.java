@@ -29,7 +29,7 @@ public interface StateMachine {
      */
     void leadershipChanged(boolean leading);
 
-    /** About the memory that its state takes, if it knows. */
+    /** About the size of its state, in memory or spilled, if it knows. */
     default long footprint() {
         return Long.MAX_VALUE;
     }

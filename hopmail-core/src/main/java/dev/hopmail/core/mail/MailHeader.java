@@ -1,9 +1,12 @@
 package dev.hopmail.core.mail;
 
+import dev.hopmail.core.store.Arena;
 import dev.hopmail.core.store.Name;
 import dev.hopmail.core.store.Slab;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * object would cost every message a cache miss. {@link Mailbox}, {@link Outbox} and {@link Lanes} are views of them.
  * A view hands long work to a static method, so that the compiler need not allocate it. Letters and lanes lie in the store's arena.
  */
-public abstract class MailHeader {
+public abstract class MailHeader extends Spillable {
     public final String name;
 
     final MailStore store;
@@ -24,7 +27,7 @@ public abstract class MailHeader {
     int oldestUnsent;
 
     int mailboxSize;
-    int mailboxBytes;
+    long mailboxBytes;
     long mailboxFootprint;
     long returnedFootprint;
     long numbered;
@@ -76,6 +79,44 @@ public abstract class MailHeader {
 
     public final Lanes lanes() {
         return new Lanes(this);
+    }
+
+    /** By sender. */
+    protected Map<String, OutsideLane> outsideLanes() {
+        return Map.of();
+    }
+
+    /** Changes one of those, and counts the change. */
+    protected void changeLane(String sender, Consumer<OutsideLane> change) {
+        change.accept(Objects.requireNonNull(outsideLanes().get(sender)));
+    }
+
+    /** Its mailbox and its listed letters. Its queues and its outside lanes get in line by themselves. */
+    @Override
+    final boolean spillSome() {
+        outbox().enqueueLong();
+        return Gaps.spillSome(this);
+    }
+
+    @Override
+    final boolean maySpill() {
+        return mailboxFootprint >= store.spiller.longBytes
+                || (oldestListed != Arena.NONE && outboxFootprint >= store.spiller.longBytes);
+    }
+
+    public final boolean hasSpilled() {
+        return runs() > 0;
+    }
+
+    /** How many runs of the spill file it holds. */
+    public final long runs() {
+        return store.spiller.spilledBytes() == 0
+                ? 0
+                : mailbox().runs()
+                        + outbox().runs()
+                        + outsideLanes().values().stream()
+                                .mapToLong(OutsideLane::runs)
+                                .sum();
     }
 
     public final Name name(Name into) {

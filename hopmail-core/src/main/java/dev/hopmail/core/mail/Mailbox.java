@@ -11,7 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** An agent's saved and unhandled mail, oldest first. A view of its {@link MailHeader}. */
+/** An agent's saved and unhandled mail, oldest first. A view of its {@link MailHeader}. What has spilled lies in {@link Gaps}, and an entry that is asked for is brought back. */
 public final class Mailbox {
     /** A mailbox as it travels. */
     public record Image(List<Entry> entries, long numbered, boolean closed) {}
@@ -32,11 +32,15 @@ public final class Mailbox {
     /** Unless it is frozen it borrows from the arena, and must be encoded at once. */
     public Image image(boolean frozen) {
         if (size() == 0) {
-            return new Image(List.of(), agent.numbered, agent.closed);
+            return imageWithoutEntries();
         }
         CopyingList<Entry> entries = new CopyingList<>(StoredEntry::toEntry);
         entries().forEach(entries.stored::add);
         return new Image(frozen ? List.copyOf(entries) : entries, agent.numbered, agent.closed);
+    }
+
+    public Image imageWithoutEntries() {
+        return new Image(List.of(), agent.numbered, agent.closed);
     }
 
     private static Arena arena(MailHeader agent) {
@@ -84,18 +88,72 @@ public final class Mailbox {
             agent.oldestUnsent = address;
         }
         count(agent, address, 1);
+        if (agent.mailboxFootprint >= agent.store.spiller.longBytes) {
+            agent.store.spiller.grew(agent, at(agent, address).footprint());
+        }
+    }
+
+    /** All its entries, outside the arena. They share what has spilled. */
+    Stretches copy() {
+        Stretches copy = new Stretches(agent.store.spiller, false);
+        copy.hold(rowFrom(agent.oldestEntry));
+        gaps().forEach(gap -> {
+            copy.share(Gaps.of(agent, gap.address));
+            copy.hold(rowFrom(Gaps.after(agent, gap.address)));
+        });
+        return copy;
+    }
+
+    /** Up to the next gap. */
+    private Stream<StoredEntry> rowFrom(int address) {
+        return StoredEntry.list(arena(agent), address).takeWhile(block -> !isGap(agent, block.address));
+    }
+
+    private Stream<StoredEntry> blocks() {
+        return StoredEntry.list(arena(agent), agent.oldestEntry);
+    }
+
+    private Stream<StoredEntry> gaps() {
+        return blocks().filter(block -> isGap(agent, block.address));
+    }
+
+    private static boolean isGap(MailHeader agent, int address) {
+        return StoredEntry.isGap(arena(agent), address);
+    }
+
+    /** Adds all of those, and leaves them empty. */
+    void takeAll(Stretches entries) {
+        Stream<StoredEntry> end = entries.takeHeldEnd();
+        if (entries.size() > 0) {
+            Stretches own = new Stretches(agent.store.spiller, true);
+            own.takeAll(entries);
+            Gaps.insertGapAfter(agent, size() == 0 ? NONE : agent.newestEntry, own);
+            count(agent, own, 1);
+            skipSentFrom(agent, agent.oldestEntry);
+            agent.store.spiller.grew(agent, own.heldBytes());
+        }
+        end.forEachOrdered(entry -> append(agent, entry.copyTo(arena(agent))));
+    }
+
+    private static void count(MailHeader agent, Stretches entries, int sign) {
+        count(agent, sign * entries.size(), sign * entries.bytes(), sign * entries.footprint());
+        agent.returnedFootprint += sign * entries.returnedFootprint();
+    }
+
+    private static void count(MailHeader agent, int more, long moreBytes, long moreFootprint) {
+        agent.mailboxSize += more;
+        agent.mailboxBytes += moreBytes;
+        agent.mailboxFootprint += moreFootprint;
+        agent.store.inMailboxes += more;
+        agent.store.mailFootprint += moreFootprint;
     }
 
     private static void count(MailHeader agent, int address, int sign) {
         StoredEntry entry = new StoredEntry(arena(agent), address);
-        agent.mailboxSize += sign;
-        agent.mailboxBytes += sign * entry.bytes();
-        agent.mailboxFootprint += (long) sign * entry.footprint();
+        count(agent, sign, (long) sign * entry.bytes(), (long) sign * entry.footprint());
         if (entry.isReturned()) {
             agent.returnedFootprint += (long) sign * entry.footprint();
         }
-        agent.store.inMailboxes += sign;
-        agent.store.grow((long) sign * entry.footprint());
     }
 
     /** The entry that was just added. */
@@ -108,9 +166,27 @@ public final class Mailbox {
     private static int find(MailHeader agent, Name sender) {
         int address = agent.oldestEntry;
         while (address != NONE && !StoredEntry.hasPeer(arena(agent), address, sender)) {
+            if (isGap(agent, address)) {
+                return find(agent, StoredEntry.markOf(sender), entry -> entry.hasPeer(sender));
+            }
             address = StoredEntry.next(arena(agent), address);
         }
         return address;
+    }
+
+    /** The first entry that is wanted, which must have one of those marks. */
+    private static int find(MailHeader agent, long marks, Predicate<StoredEntry> wanted) {
+        for (int address = agent.oldestEntry; address != NONE; address = StoredEntry.next(arena(agent), address)) {
+            if (isGap(agent, address)) {
+                int index = Gaps.of(agent, address).find(marks, wanted);
+                if (index >= 0) {
+                    return Gaps.load(agent, address, index);
+                }
+            } else if (wanted.test(at(agent, address))) {
+                return address;
+            }
+        }
+        return NONE;
     }
 
     public boolean hasAnyFrom(Name sender) {
@@ -141,19 +217,16 @@ public final class Mailbox {
     }
 
     public @Nullable StoredEntry nextUnsentFrom(Predicate<String> sender) {
-        return entries()
-                .filter(entry -> !entry.isSent() && sender.test(entry.peer()))
-                .findFirst()
-                .orElse(null);
+        return first(StoredEntry.ALL_MARKS, entry -> !entry.isSent() && sender.test(entry.peer()));
     }
 
     private @Nullable StoredEntry firstFrom(Name sender, Predicate<StoredEntry> wanted) {
-        for (int address = agent.oldestEntry; address != NONE; address = StoredEntry.next(arena(agent), address)) {
-            if (StoredEntry.hasPeer(arena(agent), address, sender) && wanted.test(at(agent, address))) {
-                return at(agent, address);
-            }
-        }
-        return null;
+        return first(StoredEntry.markOf(sender), entry -> entry.hasPeer(sender) && wanted.test(entry));
+    }
+
+    private @Nullable StoredEntry first(long marks, Predicate<StoredEntry> wanted) {
+        int address = find(agent, marks, wanted);
+        return address == NONE ? null : at(agent, address);
     }
 
     /** The entry can be read until it is given to {@link #release}. */
@@ -162,13 +235,12 @@ public final class Mailbox {
     }
 
     private static StoredEntry takeOldestFrom(MailHeader agent, Name sender) {
-        int before = NONE;
-        int address = agent.oldestEntry;
-        while (address != NONE && !StoredEntry.hasPeer(arena(agent), address, sender)) {
-            before = address;
-            address = StoredEntry.next(arena(agent), address);
-        }
+        int address = find(agent, sender);
         Invariant.check(address != NONE, "only mail that is there is taken");
+        int before = NONE;
+        for (int other = agent.oldestEntry; other != address; other = StoredEntry.next(arena(agent), other)) {
+            before = other;
+        }
         unlink(agent, before, address);
         agent.taken += before == NONE ? 1 : 0;
         return at(agent, address);
@@ -192,29 +264,44 @@ public final class Mailbox {
             skipSentFrom(agent, next);
         }
         count(agent, address, -1);
+        Gaps.unlinked(agent, at(agent, address));
     }
 
     /** Drops its messages, and if asked its returned mail. Word of hops and effects stays, since no agent could go on without it. */
     public void purge(boolean returnedToo) {
-        int before = NONE;
-        for (StoredEntry entry : entries().toList()) {
-            if (entry.isLetter() || (returnedToo && entry.toEntry() instanceof Entry.Returned)) {
-                unlink(agent, before, entry.address);
-                release(entry);
-                agent.taken++;
+        int before = size();
+        retain(returnedToo ? StoredEntry.WORD_MARK : StoredEntry.NOTICE_MARK);
+        agent.taken += before - size();
+    }
+
+    /** Drops the entries that have none of those marks. */
+    private void retain(long marks) {
+        Predicate<StoredEntry> kept = entry -> marks != 0 && (entry.mark() & marks) != 0;
+        agent.oldestUnsent = NONE;
+        for (int before = NONE, address = agent.oldestEntry; address != NONE; address = Gaps.after(agent, before)) {
+            if (isGap(agent, address)) {
+                Stretches entries = Gaps.of(agent, address);
+                count(agent, entries, -1);
+                entries.retain(marks, kept);
+                count(agent, entries, 1);
+                if (entries.size() == 0) {
+                    Gaps.removeAfter(agent, before);
+                } else {
+                    before = address;
+                }
+            } else if (kept.test(at(agent, address))) {
+                before = address;
             } else {
-                before = entry.address;
+                unlink(agent, before, address);
+                release(at(agent, address));
             }
         }
+        skipSentFrom(agent, agent.oldestEntry);
     }
 
     /** Frees its blocks, when its agent leaves. */
     public void discard() {
-        while (agent.oldestEntry != NONE) {
-            StoredEntry entry = at(agent, agent.oldestEntry);
-            unlink(agent, NONE, entry.address);
-            release(entry);
-        }
+        retain(0);
     }
 
     /** For the leader: counts no entry as sent to the agent's host. */
@@ -229,12 +316,22 @@ public final class Mailbox {
         return agent.oldestUnsent != NONE;
     }
 
+    /**
+     * What has been sent stays in the heap. So while too much has been brought back for that, spilled mail is given only once all before it has been
+     * handled, or many hosts that return at once would fill the heap.
+     */
     public @Nullable StoredEntry nextUnsent() {
+        if (hasUnsent() && isGap(agent, agent.oldestUnsent)) {
+            boolean due = agent.oldestUnsent == agent.oldestEntry || agent.store.spiller.mayLoadAhead();
+            return due ? Gaps.of(agent, agent.oldestUnsent).entry(0) : null;
+        }
         return hasUnsent() ? at(agent, agent.oldestUnsent) : null;
     }
 
     public void markSent(StoredEntry entry) {
-        entry.markSent(true);
+        // Only nextUnsent gives one that is still in a gap.
+        at(agent, entry.address == NONE ? Gaps.load(agent, agent.oldestUnsent, 0) : entry.address)
+                .markSent(true);
         skipSentFrom(agent, agent.oldestUnsent);
     }
 
@@ -257,7 +354,20 @@ public final class Mailbox {
 
     /** Its part of {@link Arena#usedBytes}. */
     public long usedBytes() {
-        return entries().mapToLong(StoredEntry::length).sum();
+        return blocks().mapToLong(StoredEntry::length).sum();
+    }
+
+    long runs() {
+        return size() == 0
+                ? 0
+                : gaps().mapToLong(gap -> Gaps.of(agent, gap.address).runs()).sum();
+    }
+
+    /** When its oldest entry was sent, or 0 if that is a notice or there is none. It reads no run. */
+    public long oldestMicros() {
+        return isGap(agent, agent.oldestEntry)
+                ? Gaps.of(agent, agent.oldestEntry).oldestMicros()
+                : at(agent, agent.oldestEntry).sentMicros();
     }
 
     /** Entries taken from the head since this copy was made, which tells a reader when its turn has come. */
@@ -286,8 +396,19 @@ public final class Mailbox {
         return agent.closed;
     }
 
+    /** Only to be read. Each run is read as the stream reaches it. */
     public Stream<StoredEntry> entries() {
-        return StoredEntry.list(arena(agent), agent.oldestEntry);
+        return entries(StoredEntry.ALL_MARKS);
+    }
+
+    /** The same, for its notices other than returned mail. It reads only the runs that have one. */
+    public Stream<StoredEntry> word() {
+        return entries(StoredEntry.WORD_MARK).filter(entry -> !entry.isLetter() && !entry.isReturned());
+    }
+
+    private Stream<StoredEntry> entries(long marks) {
+        return blocks().flatMap(block ->
+                isGap(agent, block.address) ? Gaps.of(agent, block.address).entries(marks) : Stream.of(block));
     }
 
     public int size() {

@@ -10,12 +10,15 @@ import dev.hopmail.core.store.Name;
 import dev.hopmail.core.store.Slab;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +67,7 @@ public final class Outbox {
      */
     public Image image(boolean frozen) {
         if (isEmpty()) {
-            return new Image(Map.of(), agent.issued, List.of());
+            return imageWithoutLetters();
         }
         Map<String, CopyingList<Outgoing>> letters = new LinkedHashMap<>();
         letters()
@@ -74,7 +77,15 @@ public final class Outbox {
                         .add(letter));
         Map<String, List<Outgoing>> queues = new LinkedHashMap<>();
         letters.forEach((receiver, waiting) -> queues.put(receiver, frozen ? List.copyOf(waiting) : waiting));
-        return new Image(queues, agent.issued, agent.recalls == null ? List.of() : List.copyOf(agent.recalls.values()));
+        return new Image(queues, agent.issued, recalls());
+    }
+
+    public Image imageWithoutLetters() {
+        return new Image(Map.of(), agent.issued, recalls());
+    }
+
+    private List<Recall> recalls() {
+        return isEmpty() || agent.recalls == null ? List.of() : List.copyOf(agent.recalls.values());
     }
 
     private Outgoing copy(StoredEntry letter) {
@@ -84,9 +95,57 @@ public final class Outbox {
 
     private Stream<StoredEntry> letters() {
         return Stream.concat(
-                StoredEntry.list(arena(agent), agent.oldestListed),
+                listed(),
                 existingQueues().stream()
                         .flatMap(queue -> IntStream.range(0, queue.size()).mapToObj(queue::entry)));
+    }
+
+    /** Each receiver's letters, outside the arena. They share what has spilled. */
+    Map<String, Stretches> copy() {
+        Map<String, Stretches> copy = new LinkedHashMap<>();
+        listed().collect(Collectors.groupingBy(StoredEntry::peer))
+                .forEach((receiver, letters) -> copy.computeIfAbsent(
+                                receiver, _ -> new Stretches(agent.store.spiller, false))
+                        .hold(letters.stream()));
+        existingQueues().forEach(queue -> copy.put(queue.receiver(), queue.copy()));
+        return copy;
+    }
+
+    /** A copy of that receiver's creations, by number. */
+    Map<Long, Spawn> spawnsFor(String receiver) {
+        ReceiverQueue queue = existingQueue(agent, Name.of(receiver));
+        return new HashMap<>(queue == null ? Map.of() : queue.spawns());
+    }
+
+    /** Adds all of those, and leaves them empty. It must have no letter for that receiver. */
+    void takeAll(String receiver, Stretches letters, Map<Long, Spawn> spawns) {
+        Invariant.check(!hasMailFor(Name.of(receiver)), "a receiver has one queue");
+        ReceiverQueue queue = newQueue(receiver);
+        queue.takeAll(letters, spawns);
+        count(agent, queue.size(), queue.footprint());
+    }
+
+    private Stream<StoredEntry> listed() {
+        return StoredEntry.list(arena(agent), agent.oldestListed);
+    }
+
+    /** Moves the listed letters that would make a long queue to one, since only queues spill. */
+    void enqueueLong() {
+        if (agent.oldestListed != NONE) {
+            listed().collect(Collectors.groupingBy(
+                            StoredEntry::peer, LinkedHashMap::new, Collectors.summingLong(StoredEntry::footprint)))
+                    .forEach((receiver, footprint) -> {
+                        if (footprint >= agent.store.spiller.longBytes) {
+                            queueFor(receiver);
+                        }
+                    });
+        }
+    }
+
+    long runs() {
+        return isEmpty()
+                ? 0
+                : existingQueues().stream().mapToLong(ReceiverQueue::runs).sum();
     }
 
     private static Arena arena(MailHeader agent) {
@@ -128,6 +187,9 @@ public final class Outbox {
         }
         link(agent, last, address);
         count(agent, 1, content.footprint + (alone ? Footprint.QUEUE : 0L));
+        if ((alone ? content.footprint : agent.outboxFootprint) >= agent.store.spiller.longBytes) {
+            agent.store.spiller.grew(agent, content.footprint);
+        }
         return alone;
     }
 
@@ -172,7 +234,7 @@ public final class Outbox {
         agent.outboxSize += more;
         agent.outboxFootprint += moreFootprint;
         agent.store.inOutboxes += more;
-        agent.store.grow(moreFootprint);
+        agent.store.mailFootprint += moreFootprint;
         if (agent.outboxSize == 0 && agent.recalls != null) {
             agent.recalls = null;
         }
@@ -212,7 +274,7 @@ public final class Outbox {
             return null;
         }
         if (agent.store.slab.get(agent.queues) instanceof ReceiverQueue lone) {
-            return lone.entry(0).hasPeer(receiver) ? lone : null;
+            return lone.isFor(receiver) ? lone : null;
         }
         return several(agent).get(receiver.toString());
     }
@@ -266,6 +328,12 @@ public final class Outbox {
         int listed = listedWith(agent, seq);
         if (listed != NONE) {
             return enqueue(at(agent, listed));
+        }
+        // Nearly always one that is found without reading a run of each other queue.
+        for (ReceiverQueue queue : existingQueues()) {
+            if (queue.hasAtHand(seq)) {
+                return queue;
+            }
         }
         for (ReceiverQueue queue : existingQueues()) {
             if (queue.indexOf(seq) >= 0) {
@@ -324,15 +392,21 @@ public final class Outbox {
         remove(queue, 0, queue.indexAfter(seq));
     }
 
-    /** Removes refused mail, from {@code seq} through the other number. Nothing if {@code seq} is not here. */
-    public List<Outgoing> recall(ReceiverQueue queue, long seq, long through) {
+    /**
+     * Removes refused mail, from {@code seq} through the other number, once each letter has been given to the taker. Nothing if {@code seq} is not here.
+     * Mail may spill meanwhile, as by {@link Spiller#relieve}.
+     */
+    public void recall(ReceiverQueue queue, long seq, long through, Consumer<Entry.Letter> taker) {
         int from = queue.indexOf(seq);
         if (from < 0) {
-            return List.of();
+            return;
         }
-        List<Outgoing> recalled = queue.copy(from, queue.indexAfter(through));
-        remove(queue, from, from + recalled.size());
-        return recalled;
+        int until = Math.max(from, queue.indexAfter(through));
+        for (int index = from; index < until; index++) {
+            taker.accept(queue.get(index).letter());
+            agent.store.spiller.relieve();
+        }
+        remove(queue, from, until);
     }
 
     private void remove(ReceiverQueue queue, int from, int until) {
@@ -363,8 +437,16 @@ public final class Outbox {
 
     /** Its part of {@link Arena#usedBytes}. Checks its size on the way. */
     public long usedBytes() {
-        Invariant.check(letters().count() == size(), "an outbox counts its letters");
-        return letters().mapToLong(StoredEntry::length).sum();
+        Invariant.check(
+                listed().count()
+                                + existingQueues().stream()
+                                        .mapToInt(ReceiverQueue::size)
+                                        .sum()
+                        == size(),
+                "an outbox counts its letters");
+        return Stream.concat(listed(), existingQueues().stream().flatMap(ReceiverQueue::inArena))
+                .mapToLong(StoredEntry::length)
+                .sum();
     }
 
     /** As {@link Arena#foresee}, for the oldest listed letter. */
@@ -384,6 +466,17 @@ public final class Outbox {
         }
         enqueueAll();
         return agent.backloggedQueues > 0;
+    }
+
+    /** About when its oldest letter was sent, or {@link Long#MAX_VALUE}. It reads no run, and looks only at the oldest queues. */
+    public long oldestMicros() {
+        long listed = agent.oldestListed == NONE
+                ? Long.MAX_VALUE
+                : at(agent, agent.oldestListed).sentMicros();
+        return existingQueues().stream()
+                .limit(4L * MOST_LISTED)
+                .mapToLong(ReceiverQueue::oldestMicros)
+                .reduce(listed, Math::min);
     }
 
     public boolean isEmpty() {

@@ -1,17 +1,19 @@
 package dev.hopmail.core.mail;
 
+import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.store.Arena;
 import dev.hopmail.core.store.Footprint;
+import dev.hopmail.core.store.Name;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The part of an outbox that is for one receiver, oldest first. It is empty for good once it has left its outbox. */
-public final class ReceiverQueue {
+public final class ReceiverQueue extends Spillable {
     /** The leader's record of what it has transmitted. */
     public interface Tracker {}
 
@@ -20,7 +22,9 @@ public final class ReceiverQueue {
 
     private final MailHeader sender;
     private final String receiver;
-    // Its letters' blocks are those from head to end.
+    /** Its oldest letters, unless all are in the arena. */
+    private @Nullable Stretches spilled;
+    // The other letters' blocks are those from head to end.
     private int[] addresses = new int[2];
     private int head;
     private int end;
@@ -49,7 +53,7 @@ public final class ReceiverQueue {
     void add(int address, @Nullable Spawn spawn) {
         boolean wasBacklogged = backlogged();
         if (end == addresses.length) {
-            addresses = Arrays.copyOfRange(addresses, head, head + 2 * size() + 2);
+            addresses = Arrays.copyOfRange(addresses, head, head + 2 * (end - head) + 2);
             end -= head;
             head = 0;
         }
@@ -64,13 +68,125 @@ public final class ReceiverQueue {
             spawns = spawns == null ? new HashMap<>() : spawns;
             spawns.put(highestSeq, spawn);
         }
+        if (footprint >= spiller().longBytes) {
+            spiller().grew(this, letter.footprint());
+        }
+    }
+
+    private Spiller spiller() {
+        return sender.store.spiller;
+    }
+
+    private int spilledSize() {
+        return spilled == null ? 0 : spilled.size();
+    }
+
+    /** Fills a new one with all of those, and leaves them empty. */
+    void takeAll(Stretches letters, Map<Long, Spawn> creations) {
+        lowestSeq = letters.seq(0);
+        highestSeq = letters.seq(letters.size() - 1);
+        spawns = creations.isEmpty() ? null : creations;
+        Stream<StoredEntry> newest = letters.takeHeldEnd();
+        if (letters.size() > 0) {
+            spilled = new Stretches(spiller(), true);
+            spilled.takeAll(letters);
+            bytes = spilled.bytes();
+            footprint = spilled.footprint();
+            countBacklog(false);
+            spiller().grew(this, spilled.heldBytes());
+        }
+        newest.forEachOrdered(letter -> add(letter.copyTo(arena()), null));
+    }
+
+    /** All its letters, outside the arena. They share what has spilled. */
+    Stretches copy() {
+        Stretches copy = new Stretches(spiller(), false);
+        if (spilled != null) {
+            copy.share(spilled);
+        }
+        copy.hold(inArena());
+        return copy;
+    }
+
+    Map<Long, Spawn> spawns() {
+        return spawns == null ? Map.of() : spawns;
+    }
+
+    Stream<StoredEntry> inArena() {
+        return IntStream.range(head, end).mapToObj(at -> new StoredEntry(arena(), addresses[at]));
+    }
+
+    @Override
+    boolean maySpill() {
+        return spilled == null ? footprint >= spiller().longBytes : end > head || spilled.heldBytes() > 0;
+    }
+
+    @Override
+    boolean spillSome() {
+        if (!maySpill()) {
+            return false;
+        }
+        Stretches letters = spilled == null ? new Stretches(spiller(), true) : spilled;
+        if (letters.spillHeld()) {
+            return true;
+        }
+        Out blocks = spiller().blocks();
+        int until = head;
+        while (until < end && spiller().gather(new StoredEntry(arena(), addresses[until]), blocks)) {
+            until++;
+        }
+        if (letters.spill(Run.take(blocks))) {
+            spilled = letters;
+            for (; head < until; head++) {
+                arena().free(addresses[head], new StoredEntry(arena(), addresses[head]).length());
+            }
+            if (head == end) {
+                addresses = new int[2];
+                head = 0;
+                end = 0;
+            }
+        }
+        return true;
+    }
+
+    long runs() {
+        return spilled == null ? 0 : spilled.runs();
     }
 
     /** Removes the letters from one position until another. A long queue settles as cheaply as a short. */
     void remove(int from, int until) {
         boolean wasBacklogged = backlogged();
-        for (int index = from; index < until; index++) {
-            StoredEntry letter = entry(index);
+        int out = spilledSize();
+        if (spilled != null && from < Math.min(until, out)) {
+            removeSpilled(spilled, from, Math.min(until, out));
+        }
+        removeFromArena(Math.max(0, from - out), Math.max(0, until - out));
+        countBacklog(wasBacklogged);
+    }
+
+    private void removeSpilled(Stretches letters, int from, int until) {
+        if (spawns != null) {
+            long first = letters.seq(from);
+            long last = letters.seq(until - 1);
+            spawns.keySet().removeIf(seq -> first <= seq && seq <= last);
+        }
+        bytes -= letters.bytes();
+        footprint -= letters.footprint();
+        if (from == 0) {
+            letters.dropFirst(until);
+        } else {
+            Stretches rest = letters.splitAt(from);
+            rest.dropFirst(until - from);
+            letters.takeAll(rest);
+        }
+        bytes += letters.bytes();
+        footprint += letters.footprint();
+        spilled = letters.size() == 0 ? null : letters;
+    }
+
+    private void removeFromArena(int from, int until) {
+        for (int at = head + from; at < head + until; at++) {
+            StoredEntry letter = new StoredEntry(arena(), addresses[at]);
             bytes -= letter.bytes();
             footprint -= letter.footprint();
             if (spawns != null) {
@@ -80,7 +196,6 @@ public final class ReceiverQueue {
         }
         System.arraycopy(addresses, head, addresses, head + until - from, from);
         head += until - from;
-        countBacklog(wasBacklogged);
     }
 
     private void countBacklog(boolean wasBacklogged) {
@@ -89,10 +204,6 @@ public final class ReceiverQueue {
 
     long footprint() {
         return size() == 0 ? 0 : Footprint.QUEUE + footprint;
-    }
-
-    List<Outbox.Outgoing> copy(int from, int until) {
-        return IntStream.range(from, until).mapToObj(this::get).toList();
     }
 
     /** As {@link Arena#move}. */
@@ -113,7 +224,10 @@ public final class ReceiverQueue {
 
     /** The position of the first letter with a higher number, or the size. */
     public int indexAfter(long seq) {
-        int low = seq >= highestSeq ? size() : 0;
+        if (spilled != null && seq < spilled.seq(spilled.size() - 1)) {
+            return spilled.indexAfter(seq);
+        }
+        int low = seq >= highestSeq ? size() : spilledSize();
         for (int high = size(); low < high; ) {
             int middle = (low + high) >>> 1;
             if (seq(middle) <= seq) {
@@ -125,12 +239,28 @@ public final class ReceiverQueue {
         return low;
     }
 
+    /** Whether that number is of its oldest letter, or of one in the arena. It reads no run. */
+    boolean hasAtHand(long seq) {
+        return (spilled != null && seq <= spilled.seq(spilled.size() - 1)) ? seq == spilled.seq(0) : indexOf(seq) >= 0;
+    }
+
+    boolean isFor(Name name) {
+        return end > head ? StoredEntry.hasPeer(arena(), addresses[head], name) : receiver.equals(name.toString());
+    }
+
     public String receiver() {
         return receiver;
     }
 
     public StoredEntry entry(int index) {
-        return new StoredEntry(arena(), addresses[head + Objects.checkIndex(index, size())]);
+        return spilled != null && index < spilled.size()
+                ? spilled.entry(index)
+                : new StoredEntry(arena(), addresses[head + Objects.checkIndex(index - spilledSize(), end - head)]);
+    }
+
+    /** When its oldest letter was sent. It reads no run. */
+    public long oldestMicros() {
+        return spilled == null ? entry(0).sentMicros() : spilled.oldestMicros();
     }
 
     /** A copy, with its payload. */
@@ -139,7 +269,9 @@ public final class ReceiverQueue {
     }
 
     public long seq(int index) {
-        return entry(index).seq();
+        return spilled != null && index < spilled.size()
+                ? spilled.seq(index)
+                : entry(index).seq();
     }
 
     /** The length of that letter's payload. */
@@ -148,7 +280,12 @@ public final class ReceiverQueue {
     }
 
     public @Nullable Spawn spawn(int index) {
-        return spawns == null ? null : spawns.get(seq(index));
+        return spawns == null || spawns.isEmpty() ? null : spawns.get(seq(index));
+    }
+
+    /** The numbers of its letters that create the receiver, lowest first. It reads no run. */
+    public Stream<Long> creations() {
+        return spawns().keySet().stream().sorted();
     }
 
     /** Tells the creations with numbers above {@code after} where the letters of their turn end. */
@@ -159,7 +296,7 @@ public final class ReceiverQueue {
     }
 
     public int size() {
-        return end - head;
+        return spilledSize() + end - head;
     }
 
     public long bytes() {

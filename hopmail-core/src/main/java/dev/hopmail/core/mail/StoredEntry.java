@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  *         peer's length (4), flags (1), peer, content
  * </pre>
  *
- * <p>Its peer is its sender in a mailbox, and its receiver in an outbox. A notice has none.
+ * <p>Its peer is its sender in a mailbox, and its receiver in an outbox. A notice has none. A block lies in the arena or in a {@link Run}.
  */
 public final class StoredEntry {
     static final Codec<Content> CONTENTS = Codec.of(Content.class);
@@ -36,17 +36,59 @@ public final class StoredEntry {
     private static final int FLAGS = 36;
     private static final int PEER = 37;
 
+    /** The {@link #mark} of every notice. */
+    static final long NOTICE_MARK = 1;
+    /** And that of those which are not returned mail. */
+    static final long WORD_MARK = 2;
+
+    static final long ALL_MARKS = -1;
+
+    /** In place of its peer's length, so that no name is that of a {@linkplain Gaps gap}. */
+    private static final int GAP = -1;
+
     private static final int NOTICE = 1;
     /** The leader has sent it to its agent's host. Not replicated. */
     private static final int SENT = 2;
+    /** It has been brought back from a gap. Not replicated. */
+    private static final int LOADED = 4;
 
+    /** {@link Arena#NONE} unless it lies in the arena. */
     final int address;
 
     private final byte[] array;
+    private final int start;
 
     StoredEntry(Arena arena, int address) {
         this.address = address;
         this.array = arena.array(address);
+        this.start = Arena.offset(address);
+    }
+
+    StoredEntry(byte[] array, int start) {
+        this.address = Arena.NONE;
+        this.array = array;
+        this.start = start;
+    }
+
+    /** An entry of a mailbox, in an array of its own. */
+    static StoredEntry of(Entry entry) {
+        Name sender = Name.of(entry.sender());
+        StoredEntry block = switch (entry) {
+            case Entry.Letter letter -> of(sender, letter);
+            case Entry.Notice notice -> of(sender, notice.seq(), 0, EncodedContent.of(notice));
+        };
+        block.flag(NOTICE, entry instanceof Entry.Notice);
+        return block;
+    }
+
+    static StoredEntry of(Name peer, Entry.Letter letter) {
+        return of(peer, letter.seq(), letter.sentMicros(), EncodedContent.of(letter.content()));
+    }
+
+    private static StoredEntry of(Name peer, long seq, long sentMicros, EncodedContent content) {
+        byte[] array = new byte[PEER + peer.length() + content.length];
+        fill(array, 0, peer.array(), peer.from(), peer.length(), seq, sentMicros, content);
+        return new StoredEntry(array, 0);
     }
 
     /** Gives the address of a new block, which is in no list. */
@@ -56,12 +98,22 @@ public final class StoredEntry {
 
     static int store(
             Arena arena, byte[] peer, int peerFrom, int peerLength, long seq, long sentMicros, EncodedContent content) {
-        int length = PEER + peerLength + content.length;
-        int address = arena.allocate(length);
-        byte[] array = arena.array(address);
-        int at = Arena.offset(address);
+        int address = arena.allocate(PEER + peerLength + content.length);
+        fill(arena.array(address), Arena.offset(address), peer, peerFrom, peerLength, seq, sentMicros, content);
+        return address;
+    }
+
+    private static void fill(
+            byte[] array,
+            int at,
+            byte[] peer,
+            int peerFrom,
+            int peerLength,
+            long seq,
+            long sentMicros,
+            EncodedContent content) {
         Bytes.putInt(array, at + NEXT, Arena.NONE);
-        Bytes.putInt(array, at + LENGTH, length);
+        Bytes.putInt(array, at + LENGTH, PEER + peerLength + content.length);
         Bytes.putLong(array, at + SEQ, seq);
         Bytes.putLong(array, at + SENT_MICROS, sentMicros);
         Bytes.putInt(array, at + BYTES, content.bytes);
@@ -70,7 +122,42 @@ public final class StoredEntry {
         array[at + FLAGS] = 0;
         System.arraycopy(peer, peerFrom, array, at + PEER, peerLength);
         System.arraycopy(content.array, content.from, array, at + PEER + peerLength, content.length);
+    }
+
+    /** A new gap's block, whose entries are in that slot of the slab. */
+    static int storeGap(Arena arena, int slot) {
+        int address = store(arena, Name.of(""), slot, 0, new EncodedContent());
+        Bytes.putInt(arena.array(address), Arena.offset(address) + PEER_LENGTH, GAP);
         return address;
+    }
+
+    static boolean isGap(Arena arena, int address) {
+        return Bytes.intAt(arena.array(address), Arena.offset(address) + PEER_LENGTH) == GAP;
+    }
+
+    static int slotOfGap(Arena arena, int address) {
+        return (int) seq(arena, address);
+    }
+
+    /** Gives the address of a copy, which is in no list and has no mark of its own member. */
+    int copyTo(Arena arena) {
+        int copy = arena.copyOf(array, start, length());
+        link(arena, copy, Arena.NONE);
+        new StoredEntry(arena, copy).flag(SENT | LOADED, false);
+        return copy;
+    }
+
+    void copyTo(Out blocks) {
+        blocks.writeRaw(array, start, length());
+    }
+
+    /** A bit that every entry with that peer has, and few others, so that a search can pass over most runs unread. */
+    static long markOf(Name peer) {
+        return peer.length() == 0 ? NOTICE_MARK : 4L << Math.floorMod(peer.hash(), Long.SIZE - 2);
+    }
+
+    long mark() {
+        return markOf(peer(new Name())) | (isLetter() || isReturned() ? 0 : WORD_MARK);
     }
 
     static int store(Arena arena, Entry.Notice notice) {
@@ -108,7 +195,7 @@ public final class StoredEntry {
     }
 
     private int at(int field) {
-        return Arena.offset(address) + field;
+        return start + field;
     }
 
     // A list is walked by addresses, which costs no objects however little the compiler inlines.
@@ -171,6 +258,14 @@ public final class StoredEntry {
 
     boolean isSent() {
         return (array[at(FLAGS)] & SENT) != 0;
+    }
+
+    boolean isLoaded() {
+        return (array[at(FLAGS)] & LOADED) != 0;
+    }
+
+    void markLoaded() {
+        flag(LOADED, true);
     }
 
     void markSent(boolean sent) {

@@ -54,7 +54,7 @@ class QueueLimitsTest {
         }
         outbox.settle(Objects.requireNonNull(outbox.queueFor("first")), 1);
         assertThat(outbox.backlogged()).isTrue();
-        outbox.recall(Objects.requireNonNull(outbox.queueFor("second")), 4, 4);
+        outbox.recall(Objects.requireNonNull(outbox.queueFor("second")), 4, 4, _ -> {});
         assertThat(outbox.backlogged()).isFalse();
     }
 }

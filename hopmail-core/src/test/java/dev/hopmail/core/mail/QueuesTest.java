@@ -6,7 +6,9 @@ import dev.hopmail.api.Payload;
 import dev.hopmail.api.Undeliverable;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.Out;
+import dev.hopmail.core.node.SpillDisk;
 import dev.hopmail.core.store.Footprint;
+import dev.hopmail.core.store.MemorySpill;
 import dev.hopmail.core.store.Name;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,14 +18,24 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Mailboxes, outboxes and lanes in an arena, against lists and maps of objects, while their blocks are moved about. */
+/** Mailboxes, outboxes and lanes in an arena, against lists and maps of objects, while their blocks are moved about and spilled. */
+@ParameterizedClass
+@CsvSource({"1000000000, 4096, 32768", "0, 1, 64", "0, 1, 4000", "3000, 1000, 1500"})
 class QueuesTest {
     private static final int STEPS = 12_000;
 
     private final Random random = new Random(1);
-    private final MailStore store = new MailStore();
-    private final MailHeader agent = new MailHeader("agent", store) {};
+    private final MemorySpill disk = new MemorySpill();
+    private final MailStore store;
+    private final MailHeader agent;
+
+    QueuesTest(long cacheBytes, int longBytes, int runBytes) {
+        store = new MailStore(disk.disk(new SpillDisk.Sizes(cacheBytes, longBytes, runBytes, 4_096)));
+        agent = new MailHeader("agent", store) {};
+    }
 
     /** "Aa" and "BB" have one hash. */
     private String peer(int kinds) {
@@ -41,6 +53,14 @@ class QueuesTest {
     }
 
     private void compactAndCount(int step) {
+        disk.full(step / 150 % 5 == 4);
+        if (random.nextInt(4) == 0) {
+            store.spiller.relieve();
+        }
+        if (random.nextInt(20) == 0) {
+            store.spiller.tick(false);
+        }
+        store.checkRuns(agent.runs());
         if (step % 10 == 0) {
             store.arena.beginCompacting();
             agent.mailbox().move();
@@ -52,6 +72,24 @@ class QueuesTest {
                 .isEqualTo(agent.mailbox().usedBytes()
                         + agent.outbox().usedBytes()
                         + agent.lanes().usedBytes());
+    }
+
+    /** As in a hop, by way of its pieces or not. */
+    private void leaveAndComeBack() {
+        Backlog backlog = Backlog.of(agent);
+        agent.mailbox().discard();
+        agent.outbox().discard();
+        assertThat(List.of(
+                        store.arena.usedBytes(), store.footprint(), store.heapFootprint(), store.spiller.loadedBytes))
+                .containsOnly(0L);
+        Backlog landed = random.nextBoolean() ? backlog.copy() : new Backlog(store);
+        while (landed.size() < backlog.size()) {
+            landed.add(backlog.piece(landed.size(), random.nextInt(2_000)));
+            store.spiller.relieve();
+        }
+        assertThat(landed.footprint()).isEqualTo(backlog.footprint());
+        backlog.release();
+        landed.moveTo(agent);
     }
 
     @Test
@@ -88,6 +126,16 @@ class QueuesTest {
                 model.remove(oldest);
                 unsent.remove(oldest);
             }
+            if (step % 331 == 0) {
+                boolean returnedToo = random.nextBoolean();
+                mailbox.purge(returnedToo);
+                model.removeIf(entry -> returnedToo || entry instanceof Entry.Letter);
+                unsent.retainAll(model);
+            }
+            if (step % 89 == 0) {
+                leaveAndComeBack();
+                unsent = new ArrayList<>(model);
+            }
             if (step % 97 == 0) {
                 mailbox.rewind();
                 unsent = new ArrayList<>(model);
@@ -95,6 +143,10 @@ class QueuesTest {
             compactAndCount(step);
             StoredEntry next = mailbox.nextUnsent();
             assertThat(next == null ? null : next.toEntry()).isEqualTo(unsent.isEmpty() ? null : unsent.getFirst());
+            if (next != null && random.nextInt(5) == 0) {
+                mailbox.markSent(next);
+                unsent.removeFirst();
+            }
             assertThat(mailbox.image(step % 2 == 0).entries()).isEqualTo(model);
             assertThat(mailbox.footprint())
                     .isEqualTo(model.stream().mapToLong(Entry::footprint).sum());
@@ -126,7 +178,7 @@ class QueuesTest {
             } else if (random.nextInt(10) == 0) {
                 Sent first = model.get(random.nextInt(model.size()));
                 long through = first.seq() + random.nextInt(9);
-                outbox.recall(Objects.requireNonNull(outbox.queueFor(first.receiver())), first.seq(), through);
+                outbox.recall(Objects.requireNonNull(outbox.queueFor(first.receiver())), first.seq(), through, _ -> {});
                 model.removeIf(sent ->
                         sent.receiver().equals(first.receiver()) && sent.seq() >= first.seq() && sent.seq() <= through);
             } else {
@@ -135,6 +187,9 @@ class QueuesTest {
                     outbox.settle(Objects.requireNonNull(outbox.queueWith(saved.seq())), saved.seq());
                 }
                 model.removeIf(sent -> sent.receiver().equals(saved.receiver()) && sent.seq() <= saved.seq());
+            }
+            if (step % 89 == 0) {
+                leaveAndComeBack();
             }
             compactAndCount(step);
             Map<String, List<Outbox.Outgoing>> expected = new LinkedHashMap<>();
@@ -154,7 +209,8 @@ class QueuesTest {
                                     .sum());
         }
         outbox.discard();
-        assertThat(List.of(store.arena.usedBytes(), store.footprint())).containsOnly(0L);
+        assertThat(List.of(store.arena.usedBytes(), store.footprint(), store.footprintBeyondArena(), disk.usedBytes()))
+                .containsOnly(0L);
     }
 
     @Test

@@ -2,6 +2,11 @@ package dev.hopmail.sim.check;
 
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.depot.Depot;
+import dev.hopmail.core.depot.state.DepotItem;
+import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.group.Chunks;
+import dev.hopmail.core.group.Service;
 import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimServer;
@@ -109,12 +114,27 @@ public final class Progress {
     /** A hash of a snapshot's bytes that ignores their order, as members may list their items differently. */
     private static long contents(SimServer.Running member) {
         long hash = 0;
-        for (Iterator<byte[]> chunks = member.service().snapshot(Integer.MAX_VALUE); chunks.hasNext(); ) {
+        for (Iterator<byte[]> chunks = snapshot(member.service()); chunks.hasNext(); ) {
             for (byte next : chunks.next()) {
                 hash += Long.rotateLeft(0x9E3779B97F4A7C15L * (next + 257), next);
             }
         }
         return hash;
+    }
+
+    /** A depot writes spilled mail in items of its own, so its snapshot first passes through a state that never spills. */
+    private static Iterator<byte[]> snapshot(Service<?> service) {
+        Iterator<byte[]> chunks = service.snapshot(Integer.MAX_VALUE);
+        if (!(service instanceof Depot depot)) {
+            return chunks;
+        }
+        DepotState plain = new DepotState();
+        chunks.forEachRemaining(chunk -> Chunks.unpack(DepotItem.class, chunk, plain::restore));
+        depot.state().checkTotals();
+        if (depot.state().totals.mail.backlogs() > plain.totals.mail.backlogs()) {
+            throw new Violation("Progress", "a depot at rest has not released a backlog");
+        }
+        return plain.snapshot(Integer.MAX_VALUE);
     }
 
     private List<LogStatus> logs(int group) {

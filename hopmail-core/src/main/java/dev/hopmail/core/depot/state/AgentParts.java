@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.state;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.core.codec.Slice;
+import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.OutsideLane;
@@ -42,8 +43,16 @@ final class AgentParts {
 
     /** Gives the agent's last item, and any before it to the sink. Each must be encoded at once. */
     static DepotItem of(Resident agent, Consumer<DepotItem> sink) {
-        AgentImage image = agent.view();
-        if (isSmall(image, agent.footprint())) {
+        return of(agent, agent.view(), agent.footprint(), sink);
+    }
+
+    /** The same, without that backlog of its own. */
+    static DepotItem without(Backlog backlog, Resident agent, Consumer<DepotItem> sink) {
+        return of(agent, agent.viewWithoutBacklog(), agent.footprint() - backlog.footprint(), sink);
+    }
+
+    private static DepotItem of(Resident agent, AgentImage image, long footprint, Consumer<DepotItem> sink) {
+        if (isSmall(image, footprint)) {
             return new DepotItem.Seated(image, agent.attachment);
         }
         sink.accept(new DepotItem.Seated(image.bare(), agent.attachment));

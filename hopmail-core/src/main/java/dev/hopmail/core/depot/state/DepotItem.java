@@ -5,6 +5,7 @@ import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.log.LogPosition;
+import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.OutsideLane;
@@ -43,6 +44,10 @@ public sealed interface DepotItem {
             List<Skips.Kept> skipped,
             Map<String, Long> lanes)
             implements DepotItem {}
+
+    /** More of the backlog of an agent that had spilled some. It comes at any time after that agent's other items. */
+    @Tag(70)
+    record Queued(String agent, Backlog.Piece piece) implements DepotItem {}
 
     /** Begins a large agent that is in a parcel. Its parts follow, and then {@link Packed}. */
     @Tag(12)

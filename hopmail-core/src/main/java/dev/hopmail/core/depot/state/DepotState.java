@@ -3,7 +3,10 @@ package dev.hopmail.core.depot.state;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.log.LogPosition;
+import dev.hopmail.core.mail.Backlog;
+import dev.hopmail.core.mail.Spiller;
 import dev.hopmail.core.node.Invariant;
+import dev.hopmail.core.node.SpillDisk;
 import dev.hopmail.core.parcel.Inbound;
 import dev.hopmail.core.parcel.Outbound;
 import dev.hopmail.core.parcel.Parcel;
@@ -21,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +44,7 @@ public final class DepotState {
     /** Likewise, by home: an entry by which it had recorded all the retirements that this depot has forgotten. */
     public final Map<Integer, LogPosition> retirements = new TreeMap<>();
 
-    public final Totals totals = new Totals();
+    public final Totals totals;
 
     private final NameIndex<Resident> agents = new NameIndex<>(new NameIndex.Naming<>() {
         @Override
@@ -55,7 +59,8 @@ public final class DepotState {
     });
     private final NumberIndex<Resident> attached = new NumberIndex<>();
 
-    private final Compaction compaction = new Compaction(totals.mail.arena, agents);
+    private final Compaction compaction;
+    private final BacklogStreams streams = new BacklogStreams();
 
     private long attachments;
     DepotItem.@Nullable Restore restore;
@@ -67,6 +72,16 @@ public final class DepotState {
     private @Nullable Chunks<DepotItem> snapshot;
     /** The agent of a parcel whose parts are being restored. */
     private @Nullable Resident packing;
+
+    /** One that never spills. */
+    public DepotState() {
+        this(SpillDisk.NONE);
+    }
+
+    public DepotState(SpillDisk disk) {
+        totals = new Totals(disk);
+        compaction = new Compaction(totals.mail.arena, agents);
+    }
 
     public @Nullable Resident agent(Name name) {
         return agents.get(name);
@@ -157,11 +172,28 @@ public final class DepotState {
                         && totals.mail.footprint() == sum(agent -> agent.footprint() - agent.footprintOutsideArena()),
                 "every change to an agent is counted");
         Invariant.check(totals.mail.arena.usedBytes() == sum(Resident::bytesInArena), "every block has one owner");
+        totals.mail.checkRuns(sum(Resident::runs));
     }
 
     /** Does a little of what housekeeping is due. It changes nothing that is replicated. */
-    public void tidy() {
+    public void tidy(boolean heapIsShort) {
+        totals.mail.spiller.tick(heapIsShort);
         compaction.step();
+    }
+
+    /** As {@link Spiller#relieve}. */
+    public void relieve() {
+        totals.mail.spiller.relieve();
+    }
+
+    /** What it holds in its spill file. Members differ in this. */
+    public long spilledBytes() {
+        return totals.mail.spiller.spilledBytes();
+    }
+
+    /** Deletes that file, when it is given up. */
+    public void close() {
+        totals.mail.spiller.close();
     }
 
     private long sum(ToLongFunction<Resident> part) {
@@ -216,12 +248,24 @@ public final class DepotState {
 
     private DepotItem capture(Resident agent) {
         agent.snapshot = snapshots;
-        return AgentParts.of(agent, Objects.requireNonNull(snapshot)::add);
+        if (!agent.hasSpilled()) {
+            return AgentParts.of(agent, Objects.requireNonNull(snapshot)::add);
+        }
+        Backlog backlog = Backlog.of(agent);
+        String name = agent.name;
+        stream(backlog, piece -> new DepotItem.Queued(name, piece));
+        return AgentParts.without(backlog, agent, Objects.requireNonNull(snapshot)::add);
+    }
+
+    /** Has the snapshot under way write a backlog's pieces, after the item that is being made, and then release it. */
+    void stream(Backlog backlog, Function<Backlog.Piece, DepotItem> asItem) {
+        streams.add(backlog, asItem);
     }
 
     /** Copies only references now. Each agent is encoded when its turn comes, or just before it first changes. */
     public Iterator<byte[]> snapshot(int stepBytes) {
         int number = ++snapshots;
+        streams.abandon();
         List<DepotItem> fixed = new ArrayList<>(pointers.values());
         fixed.add(
                 new DepotItem.Header(attachments, outbound.issued(), inbound.landed(), List.of(), List.copyOf(audit)));
@@ -241,15 +285,19 @@ public final class DepotState {
                 while (!left.isEmpty() && !awaitsSnapshot(left.getFirst())) {
                     pass();
                 }
-                if (!first.hasNext() && left.isEmpty() && number == snapshots) {
+                boolean more = first.hasNext() || !left.isEmpty() || streams.hasNext();
+                if (!more && number == snapshots) {
                     // So that no later change has to ask whether its agent is in it.
                     snapshot = null;
                 }
-                return first.hasNext() || !left.isEmpty();
+                return more;
             }
 
             @Override
             public DepotItem next() {
+                if (streams.hasNext()) {
+                    return streams.next(stepBytes);
+                }
                 if (!first.hasNext()) {
                     return capture(pass());
                 }
@@ -287,6 +335,7 @@ public final class DepotState {
             }
             case DepotItem.Part part -> extend(part.agent(), agent -> AgentParts.restore(agent, part));
             case DepotItem.Annex annex -> extend(annex.agent(), agent -> AgentParts.restore(agent, annex));
+            case DepotItem.Queued queued -> extend(queued.agent(), queued.piece()::addTo);
             case DepotItem.Packing(AgentImage image) -> packing = new Resident(image, totals.mail);
             case DepotItem.Packed(Parcel.Id id) -> {
                 outbound.restore(pack(id, Objects.requireNonNull(packing)));
@@ -300,6 +349,7 @@ public final class DepotState {
             case DepotItem.Pointer pointer -> pointers.put(pointer.agent(), pointer);
             case DepotItem.Shipping shipping -> outbound.restore(refrozen(shipping.parcel()));
         }
+        relieve();
     }
 
     private void extend(String name, Consumer<Resident> addition) {

@@ -3,7 +3,6 @@ package dev.hopmail.core.depot.state;
 import dev.hopmail.api.Undeliverable;
 import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.core.mail.Entry;
-import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.Recall;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.mail.Spawn;
@@ -168,14 +167,13 @@ final class MailRules {
         Recall order = rules.follows(OldRule.RECALLS_UNGUARDED)
                 ? null
                 : sender.outbox().recallOf(queue, seq);
-        for (Outbox.Outgoing outgoing : sender.outbox().recall(queue, seq, through)) {
-            Entry.Letter letter = outgoing.letter();
+        sender.outbox().recall(queue, seq, through, letter -> {
             if (order != null && letter.seq() <= order.through()) {
                 RecallRules.takeBack(rules, sender, queue.receiver(), letter, order);
             } else {
                 giveBack(rules, sender, new Undeliverable(queue.receiver(), letter.payload(), reason));
             }
-        }
+        });
     }
 
     static void giveBack(Rules rules, Resident sender, Undeliverable mail) {

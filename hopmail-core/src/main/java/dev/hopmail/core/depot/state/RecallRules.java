@@ -19,6 +19,7 @@ final class RecallRules {
         for (int i = 0; !order.discard() && i < queue.size() && queue.seq(i) <= barred.through(); i++) {
             if (queue.seq(i) > barred.saved()) {
                 takeBack(rules, sender, queue.receiver(), queue.get(i).letter(), order);
+                rules.state.relieve();
             }
         }
         sender.outbox().settle(queue, barred.through());

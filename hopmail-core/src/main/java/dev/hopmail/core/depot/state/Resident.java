@@ -7,6 +7,7 @@ import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.depot.state.compat.UntrackedFirsts;
+import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.MailStore;
 import dev.hopmail.core.mail.Mailbox;
@@ -25,6 +26,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** An agent that lives in this depot. Change one only through {@link DepotState#edit}. */
@@ -108,7 +111,7 @@ public final class Resident extends AgentHeader {
         mailbox().restore(image.mailbox());
         lanes().restore(image.lanes());
         outbox().restore(image.outbox());
-        image.outside().forEach((sender, lane) -> outside.put(sender, new OutsideLane(lane)));
+        image.outside().forEach((sender, lane) -> outside.put(sender, new OutsideLane(lane, store)));
         epochs = image.epochs();
         effects = new Effects(image.effects());
         health = image.health().fine() ? Health.FINE : image.health();
@@ -137,7 +140,26 @@ public final class Resident extends AgentHeader {
 
     /** For a parcel. It shares the large values, so this resident must never change again. */
     AgentImage frozenImage() {
-        return image(true, memory().frozenImage(), mailbox().image(true), outbox().image(true));
+        return image(true, memory().frozenImage(), mailbox().image(true), outbox().image(true), OutsideLane::image);
+    }
+
+    /** The same, without what a {@link Backlog} has. */
+    AgentImage frozenWithoutBacklog() {
+        return withoutBacklog(true, memory().frozenImage());
+    }
+
+    /** As {@link #view}, without what a {@link Backlog} has. */
+    AgentImage viewWithoutBacklog() {
+        return withoutBacklog(false, memory());
+    }
+
+    private AgentImage withoutBacklog(boolean frozen, Memory.Image memory) {
+        return image(
+                frozen,
+                memory,
+                mailbox().imageWithoutEntries(),
+                outbox().imageWithoutLetters(),
+                OutsideLane::imageWithoutSlots);
     }
 
     /** For a snapshot, which must encode it at once. */
@@ -146,12 +168,17 @@ public final class Resident extends AgentHeader {
     }
 
     AgentImage view(Memory.Image memory, Mailbox.Image mailbox, Outbox.Image outbox) {
-        return image(false, memory, mailbox, outbox);
+        return image(false, memory, mailbox, outbox, OutsideLane::image);
     }
 
-    private AgentImage image(boolean frozen, Memory.Image memory, Mailbox.Image mailbox, Outbox.Image outbox) {
+    private AgentImage image(
+            boolean frozen,
+            Memory.Image memory,
+            Mailbox.Image mailbox,
+            Outbox.Image outbox,
+            Function<OutsideLane, OutsideLane.Image> ofLane) {
         Map<String, OutsideLane.Image> outsideImages = outside.isEmpty() ? Map.of() : new LinkedHashMap<>();
-        outside.forEach((sender, lane) -> outsideImages.put(sender, lane.image()));
+        outside.forEach((sender, lane) -> outsideImages.put(sender, ofLane.apply(lane)));
         return new AgentImage(
                 name,
                 type,
@@ -216,7 +243,19 @@ public final class Resident extends AgentHeader {
     }
 
     void closeLane(String sender) {
-        keptBytes -= Objects.requireNonNull(outside.remove(sender)).counted();
+        OutsideLane lane = Objects.requireNonNull(outside.remove(sender));
+        keptBytes -= lane.counted();
+        lane.discard();
+    }
+
+    @Override
+    protected Map<String, OutsideLane> outsideLanes() {
+        return outside;
+    }
+
+    @Override
+    protected void changeLane(String sender, Consumer<OutsideLane> change) {
+        super.changeLane(sender, change.andThen(lane -> keptBytes += lane.recount()));
     }
 
     /** Closes a lane so that its next opening goes on from its last number, and takes no repeat for a new message. */
@@ -248,7 +287,7 @@ public final class Resident extends AgentHeader {
             closedLanes.remove(sender);
             keptBytes -= Footprint.NAME;
         }
-        OutsideLane lane = new OutsideLane(new OutsideLane.Image(0, 0, last, List.of()));
+        OutsideLane lane = new OutsideLane(new OutsideLane.Image(0, 0, last, List.of()), store());
         outside.put(sender, lane);
         keptBytes += lane.recount();
         return lane;
@@ -260,9 +299,8 @@ public final class Resident extends AgentHeader {
                 + (effects.recorded() == 0
                         ? 0
                         : (int) mailbox()
-                                .entries()
-                                .filter(entry -> !entry.isLetter()
-                                        && entry.toEntry() instanceof Entry.EffectEnded ended
+                                .word()
+                                .filter(entry -> entry.toEntry() instanceof Entry.EffectEnded ended
                                         && ended.outcome().status() != Outcome.Status.UNKNOWN)
                                 .count());
     }
@@ -397,6 +435,7 @@ public final class Resident extends AgentHeader {
         mailbox().discard();
         outbox().discard();
         lanes().discard();
+        outside.values().forEach(OutsideLane::discard);
     }
 
     /** Moves its blocks out of the pages that are being emptied. */

@@ -9,8 +9,8 @@ import dev.hopmail.core.mail.Entry;
 
 /** What every rule shares: the state, its listener, and the steps that several kinds of record take. */
 public final class Rules {
-    public final DepotState state = new DepotState();
-    final RestoreRules restores = new RestoreRules(this);
+    public final DepotState state;
+    final RestoreRules restores;
     public DepotEvents events = DepotEvents.NONE;
     /** The proposing leader's clock, for the record being applied. */
     public long micros;
@@ -28,6 +28,8 @@ public final class Rules {
 
     Rules(GroupContext<DepotRecord> context) {
         this.context = context;
+        state = new DepotState(context.env().spill());
+        restores = new RestoreRules(this);
     }
 
     /** It has been created on its host, or an operator has moved it there. */

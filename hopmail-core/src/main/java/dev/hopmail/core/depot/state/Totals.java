@@ -1,6 +1,7 @@
 package dev.hopmail.core.depot.state;
 
 import dev.hopmail.core.mail.MailStore;
+import dev.hopmail.core.node.SpillDisk;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -8,11 +9,15 @@ import java.util.Set;
 /** Running sums over a depot's residents, so that neither status nor the memory budget has to walk them. Not replicated. */
 public final class Totals {
     /** It counts mail, lanes, values and timers by itself. */
-    public final MailStore mail = new MailStore();
+    public final MailStore mail;
 
     private final Set<Resident> unusual = new LinkedHashSet<>();
     private long footprint;
     private long effects;
+
+    Totals(SpillDisk disk) {
+        mail = new MailStore(disk);
+    }
 
     /** Counts a resident as it is now, in place of how it was. */
     void count(Resident agent) {
@@ -61,7 +66,10 @@ public final class Totals {
 
     long footprint() {
         // The arena knows its true size, which stands in for whatever an estimate has left out.
-        return footprint + Math.max(mail.footprint(), mail.arena.usedBytes()) + mail.arena.wastedBytes();
+        return footprint
+                + Math.max(mail.heapFootprint(), mail.arena.usedBytes())
+                + mail.arena.wastedBytes()
+                + mail.footprintBeyondArena();
     }
 
     public long effects() {

@@ -52,7 +52,7 @@ class DepotStateTest {
         assertThat(state.footprint()).isGreaterThan(estimate + (10 << 20));
 
         for (int step = 0; step < 10; step++) {
-            state.tidy();
+            state.tidy(false);
             state.remove(agents.removeLast());
             add("newcomer-" + step).mailbox().add(letter(0, 1));
             state.checkTotals();

@@ -9,7 +9,6 @@ import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,14 +98,8 @@ public final class Recalls implements Reviewer {
         if (order == null) {
             return;
         }
-        List<Long> creations = new ArrayList<>();
-        long through = 0;
-        for (int i = 0; i < queue.size() && queue.seq(i) <= order.through(); i++) {
-            through = queue.seq(i);
-            if (queue.spawn(i) != null) {
-                creations.add(through);
-            }
-        }
+        long through = queue.seq(queue.indexAfter(order.through()) - 1);
+        List<Long> creations = queue.creations().filter(seq -> seq <= through).toList();
         router.route(Envelope.of(
                 queue.receiver(), 0, new Body.Bar(sender.name, router.placeOf(sender), through, creations)));
     }

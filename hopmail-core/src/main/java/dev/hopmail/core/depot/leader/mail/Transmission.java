@@ -210,11 +210,10 @@ public final class Transmission implements ReceiverQueue.Tracker {
 
     /** The position of the first unacknowledged letter that creates the receiver, or -1. */
     int creation() {
-        for (int index = queue.indexAfter(acknowledgedSeq); index < queue.size(); index++) {
-            if (queue.spawn(index) != null) {
-                return index;
-            }
-        }
-        return -1;
+        return queue.creations()
+                .filter(seq -> seq > acknowledgedSeq)
+                .findFirst()
+                .map(queue::indexOf)
+                .orElse(-1);
     }
 }

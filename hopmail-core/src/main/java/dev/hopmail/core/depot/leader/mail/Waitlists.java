@@ -63,8 +63,7 @@ final class Waitlists {
         Waitlist list = transmission.waitlist;
         return list != null
                 && list.unknownName
-                && (list.requests > 4
-                        || list.askedMicros - transmission.queue.entry(0).sentMicros() > MISSING_MICROS);
+                && (list.requests > 4 || list.askedMicros - transmission.queue.oldestMicros() > MISSING_MICROS);
     }
 
     private record Repeat(Waitlist list, int request, long at) {}
