@@ -121,4 +121,7 @@ public interface GroupContext<R> {
      * @param kind one of a few fixed words, since each kind has bounds of its own
      */
     void event(String kind, String subject, String text);
+
+    /** Sends to each of that group's members, at best effort. */
+    default void tellMembers(int group, Frame frame) {}
 }

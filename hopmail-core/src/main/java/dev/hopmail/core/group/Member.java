@@ -549,6 +549,11 @@ public final class Member<R> implements Node, GroupContext<R> {
     }
 
     @Override
+    public void tellMembers(int target, Frame frame) {
+        topology.members(target).forEach(member -> peers.send(peers.peer(member, target), frame));
+    }
+
+    @Override
     public boolean reportedDown(int depot, String host) {
         return leaders.reportedDown(depot, host);
     }

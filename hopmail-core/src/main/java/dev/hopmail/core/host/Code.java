@@ -7,6 +7,11 @@ public interface Code {
     /** Makes that bundle current, fetching it if need be, then calls {@code ready} from any thread. 0 is no bundle. */
     void require(long bundle, Runnable ready);
 
+    /** Whether it could switch to that bundle at once. If not, it begins to fetch it. */
+    default boolean prefetch(long bundle) {
+        return true;
+    }
+
     /** The current bundle. When it changes, each agent gets a new instance before its next turn. */
     long bundle();
 

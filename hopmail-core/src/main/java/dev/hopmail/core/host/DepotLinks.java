@@ -103,7 +103,9 @@ final class DepotLinks {
             return;
         }
         alive(link);
-        if (frame instanceof DepotFrame.Redistricted update) {
+        if (frame instanceof DepotFrame.Prefetch(long bundle) && code.prefetch(bundle)) {
+            link.send(new HostFrame.Prefetched(bundle));
+        } else if (frame instanceof DepotFrame.Redistricted update) {
             adopt(update.district());
         } else if (frame instanceof DepotFrame.Time time) {
             clock.heard(link.peer().name(), time);

@@ -302,7 +302,7 @@ public final class Host implements Node {
                 performer.perform(order);
             }
             case DepotFrame.AskAttempts question -> performer.answer(question);
-            case DepotFrame.Welcome _, DepotFrame.Redistricted _, DepotFrame.Time _ -> {}
+            case DepotFrame.Welcome _, DepotFrame.Redistricted _, DepotFrame.Prefetch _, DepotFrame.Time _ -> {}
         }
     }
 

@@ -11,6 +11,8 @@ import java.util.regex.Pattern;
 /** Decides the uploading and activating of code bundles. */
 final class BundleChanges {
     private static final Pattern SHA_256 = Pattern.compile("[0-9a-f]{64}");
+    /** Hosts fetch so much in under a second. */
+    private static final int UNSTAGED_BYTES = 1 << 20;
 
     private final Decision decision;
     private final BundleShelf shelf;
@@ -87,22 +89,43 @@ final class BundleChanges {
                 decision.micros,
                 decision.caller);
         decision.records.add(new RosterRecord.Stored(bundle));
-        decision.records.add(new RosterRecord.Activated(bundle.version()));
+        decision.records.add(switchTo(bundle));
         decision.audit("deploy", "version " + bundle.version(), bundle.name() + ", SHA-256 " + bundle.sha256());
     }
 
     void activate(long version) {
         long active = decision.state.map().bundle();
-        if (version != active) {
+        long staged = decision.state.stagedBundle();
+        if (version == active) {
+            if (staged != 0) {
+                decision.records.add(new RosterRecord.Staged(0));
+                decision.audit("activate", "version " + version, "it stays, in place of the staged version " + staged);
+            }
+        } else if (version == 0 || version != staged) {
             String name = version == 0 ? "no bundle" : stored(shelf, version).name();
-            decision.records.add(new RosterRecord.Activated(version));
+            decision.records.add(version == 0 ? new RosterRecord.Activated(0) : switchTo(stored(shelf, version)));
             decision.audit("activate", "version " + version, name + ", in place of version " + active);
+        }
+    }
+
+    /** Hosts still have the version before the active one. */
+    private RosterRecord switchTo(Bundle bundle) {
+        return bundle.bytes() <= UNSTAGED_BYTES || bundle.version() == decision.state.bundles().previous()
+                ? new RosterRecord.Activated(bundle.version())
+                : new RosterRecord.Staged(bundle.version());
+    }
+
+    /** Ends a {@link Rollout}, unless an operator has decided otherwise meanwhile. */
+    void finish(RosterFrame.Fetched fleet) {
+        if (decision.state.stagedBundle() == fleet.version()) {
+            decision.records.add(new RosterRecord.Activated(fleet.version()));
+            decision.audit("activate", "version " + fleet.version(), fleet.ready() + " of " + fleet.live() + " live hosts had fetched it");
         }
     }
 
     static Answer fetch(BundleShelf shelf, SupervisorRequest.FetchPiece fetch) {
         Bundle bundle = stored(shelf, fetch.version());
-        byte[] piece = shelf.piece(bundle, fetch.index());
+        byte[] piece = fetch.index() == SupervisorRequest.FetchPiece.NO_BYTES ? new byte[0] : shelf.piece(bundle, fetch.index());
         if (piece == null) {
             throw new IllegalArgumentException("version " + fetch.version() + " has no piece " + fetch.index());
         }

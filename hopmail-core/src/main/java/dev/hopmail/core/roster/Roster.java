@@ -56,6 +56,7 @@ public final class Roster implements Service<RosterRecord> {
     private final WeakServers weak;
     private Watchers watchers;
     private HostReports reports = new HostReports(0);
+    private @Nullable Rollout rollout;
     private boolean deciding;
     private long reviewedNanos;
 
@@ -142,6 +143,7 @@ public final class Roster implements Service<RosterRecord> {
 
     @Override
     public void follow() {
+        rollout = null;
         queue.clear();
         deciding = false;
     }
@@ -369,6 +371,8 @@ public final class Roster implements Service<RosterRecord> {
         }
         if (frame instanceof RosterFrame.Watch watch) {
             watch(link, watch);
+        } else if (frame instanceof RosterFrame.Fetched fetched && rollout != null) {
+ rollout.heard(link.peerGroup(), fetched);
         } else if (frame instanceof GroupFrame.Lagging(String why)) {
             weak.heard(link.peer().name(), link.peerGroup(), why);
         } else if (frame instanceof RosterFrame.Relay relay && context.leading()) {
@@ -472,6 +476,16 @@ public final class Roster implements Service<RosterRecord> {
         watchers.closed(link);
     }
 
+    private void rollOut() {
+        long staged = state.stagedBundle();
+        if (rollout == null || rollout.version() != staged) {
+            rollout = staged == 0 ? null : new Rollout(context, staged);
+        }
+        if (rollout != null && rollout.tick() instanceof RosterFrame.Fetched fleet) {
+            decideAlone(decision -> new BundleChanges(decision).finish(fleet));
+        }
+    }
+
     @Override
     public void tick() {
         if (!context.leading() || !state.founded()) {
@@ -481,6 +495,7 @@ public final class Roster implements Service<RosterRecord> {
         if (context.env().eras().own().none()) {
             context.env().eras().heard(map.statedEra());
         }
+        rollOut();
         watchers.push(map);
         watchers.recordChanges(map, context);
         if (context.env().nanos() - reviewedNanos < REVIEW_NANOS || !watchers.complete() || deciding) {

@@ -15,20 +15,26 @@ public sealed interface RosterAnswer extends Answer {
      * The stored bundles, oldest first.
      *
      * @param previous the version that was active before this one, or 0
+     * @param staged the version that hosts are fetching before it becomes active, or 0
      */
     @Tag(50)
-    record Bundles(List<Bundle> bundles, long active, long previous) implements RosterAnswer {
+    record Bundles(List<Bundle> bundles, long active, long previous, long staged) implements RosterAnswer {
         /** A cluster has one bundle, so a second team's jar would otherwise stop the first team's agents. */
         public void requireActiveTypes(List<String> types, String jar) {
+            requireTypesOf(active, types, jar);
+            requireTypesOf(staged, types, jar);
+        }
+
+        private void requireTypesOf(long version, List<String> types, String jar) {
             List<String> missing = bundles.stream()
-                    .filter(bundle -> bundle.version() == active)
+                    .filter(bundle -> bundle.version() == version)
                     .flatMap(bundle -> bundle.agentTypes().stream())
                     .filter(type -> !types.contains(type))
                     .toList();
             if (!missing.isEmpty()) {
                 throw new HopmailException(
                         Problem.CONFLICT,
-                        jar + " lacks " + String.join(", ", missing) + ", which version " + active
+                        jar + " lacks " + String.join(", ", missing) + ", which version " + version
                                 + " has, so such agents would pause; add the classes, or allow it with --drop-types");
             }
         }

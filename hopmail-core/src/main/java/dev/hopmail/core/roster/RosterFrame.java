@@ -40,6 +40,18 @@ public sealed interface RosterFrame extends Frame {
     @Tag(112)
     record Relay(long id, Identity caller, SupervisorRequest request) implements RosterFrame {}
 
+    /** From the roster to each depot, again and again while a bundle is staged. Answered with {@link Fetched}. */
+    @Tag(220)
+    record Fetch(long version) implements RosterFrame, Control {}
+
+    /** How many of a district's live hosts have that bundle. */
+    @Tag(221)
+    record Fetched(long version, int ready, int live) implements RosterFrame, Control {}
+
+    /** From a depot to the others: its live hosts that lack that bundle. */
+    @Tag(222)
+    record Lacking(long version, List<String> hosts) implements RosterFrame, Control {}
+
     /** Measures the line between two servers. {@code sentAt} is on the sender's clock, and comes back in the answer. */
     @Tag(115)
     record Ping(long sentAt) implements RosterFrame, Control {}

@@ -60,6 +60,10 @@ public sealed interface RosterRecord {
     @Tag(6)
     record Stored(Bundle bundle) implements RosterRecord {}
 
+    /** That version becomes active once hosts have fetched it. 0 calls that off. */
+    @Tag(60)
+    record Staged(long version) implements RosterRecord {}
+
     /** Makes room for an upload: drops the other uploads, and the versions that no rollback needs. */
     @Tag(14)
     record Cleared(String upload) implements RosterRecord {}

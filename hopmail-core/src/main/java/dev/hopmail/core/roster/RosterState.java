@@ -34,6 +34,7 @@ final class RosterState {
     private @Nullable ClusterMap map;
     private List<String> builtInTypes = List.of();
     private long previousBundle;
+    private long stagedBundle;
     private long restoreStamp;
 
     boolean founded() {
@@ -55,7 +56,12 @@ final class RosterState {
     }
 
     RosterAnswer.Bundles bundles() {
-        return new RosterAnswer.Bundles(shelf.bundles(), map().bundle(), previousBundle);
+        return new RosterAnswer.Bundles(shelf.bundles(), map().bundle(), previousBundle, stagedBundle());
+    }
+
+    /** It is 0 if there is none, or if it has made room for an upload. */
+    long stagedBundle() {
+        return shelf.bundle(stagedBundle) == null ? 0 : stagedBundle;
     }
 
     void apply(RosterRecord record, long micros) {
@@ -93,6 +99,10 @@ final class RosterState {
             case RosterRecord.Uploaded piece -> shelf.put(piece);
             case RosterRecord.Stored stored -> shelf.store(stored.bundle());
             case RosterRecord.Cleared cleared -> shelf.clear(cleared.upload(), map().bundle(), previousBundle);
+            case RosterRecord.Staged staged -> {
+                stagedBundle = staged.version();
+                shelf.trim(map().bundle(), previousBundle);
+            }
             case RosterRecord.Activated activated -> activate(activated.version());
             case RosterRecord.Audited audited -> audit.add(audited.entry(), false);
             case RosterRecord.HostAudited audited -> audit.add(audited.entry(), true);
@@ -132,6 +142,7 @@ final class RosterState {
                 old.restores(),
                 old.quorums());
         shelf.trim(version, previousBundle);
+        stagedBundle = 0;
     }
 
     /** The map that an edit leads to. */
@@ -199,6 +210,9 @@ final class RosterState {
         if (map != null) {
             records.add(new RosterRecord.Restored(map, builtInTypes, previousBundle));
         }
+        if (stagedBundle() != 0) {
+ records.add(new RosterRecord.Staged(stagedBundle));
+}
         return records;
     }
 }

@@ -172,4 +172,8 @@ public sealed interface DepotFrame extends Frame {
             return agent.hashCode();
         }
     }
+
+    /** That bundle is staged. Repeated until the host answers with {@link HostFrame.Prefetched}. */
+    @Tag(223)
+    record Prefetch(long bundle) implements DepotFrame, Control {}
 }

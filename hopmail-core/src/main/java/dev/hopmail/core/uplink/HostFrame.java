@@ -64,6 +64,10 @@ public sealed interface HostFrame extends Frame {
         }
     }
 
+    /** It could switch to that bundle at once. */
+    @Tag(224)
+    record Prefetched(long bundle) implements HostFrame, Control {}
+
     /** Asks for a pulse once the turns ahead of it have been applied, and so times the queues that they pass. */
     @Tag(78)
     record Ping(long nanos) implements HostFrame {}

@@ -30,7 +30,7 @@ final class BundleRoutes {
                     .needingTag(),
             Route.order("/v1/bundles/{version}/activate", BundleRoutes::activate));
 
-    record Shelf(long active, long previous, List<Stored> bundles) {}
+    record Shelf(long active, long previous, long staged, List<Stored> bundles) {}
 
     record Stored(
             long version,
@@ -86,7 +86,7 @@ final class BundleRoutes {
     private static void answer(Call call, RosterAnswer.Bundles shelf) {
         call.answer(new Shelf(
                 shelf.active(),
-                shelf.previous(),
+                shelf.previous(), shelf.staged(),
                 shelf.bundles().stream().map(Stored::of).toList()));
     }
 }

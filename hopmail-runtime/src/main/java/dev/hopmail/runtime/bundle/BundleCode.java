@@ -1,5 +1,10 @@
 package dev.hopmail.runtime.bundle;
 
+import dev.hopmail.core.roster.Bundle;
+import java.util.function.BooleanSupplier;
+import java.nio.file.Files;
+import java.util.Objects;
+import java.util.stream.Stream;
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.json.Values;
 import dev.hopmail.core.host.Code;
@@ -42,7 +47,9 @@ public final class BundleCode implements Code {
 
     // Kept so that a rollback needs no download.
     private Loaded previous = Loaded.NONE;
+    private Loaded next = Loaded.NONE;
     private long wanted;
+    private long staged;
     private boolean fetching;
     private int erasLeft;
     private final CompletableFuture<String> runaway = new CompletableFuture<>();
@@ -80,17 +87,27 @@ public final class BundleCode implements Code {
             wanted = bundle;
             waiting.add(ready);
         }
-        advance(null, 0);
+        advance();
     }
 
     @Override
+    public boolean prefetch(long bundle) {
+        synchronized (this) {
+            staged = bundle;
+        }
+        advance();
+        return atHand(bundle) != null;
+    }
+
+    /** The jars stay, since each is checked against its new digest before it is used again. */
+    @Override
     public synchronized void forget() {
         erasLeft++;
-        delete(current.jar());
-        delete(previous.jar());
         current = Loaded.NONE;
         previous = Loaded.NONE;
+        next = Loaded.NONE;
         wanted = 0;
+        staged = 0;
         waiting.clear();
     }
 
@@ -140,82 +157,116 @@ public final class BundleCode implements Code {
         return runaway;
     }
 
-    /** Switches to the wanted bundle if it is at hand, and otherwise sees that it is being fetched. */
-    private void advance(@Nullable Loaded fetched, int fetchedInEra) {
-        List<Runnable> ready;
+    /** Switches to the wanted bundle if it is at hand, and sees that what is missing is being fetched. */
+    private void advance() {
+        List<Runnable> ready = List.of();
         synchronized (this) {
-            Loaded next = atHand(fetchedInEra == erasLeft ? fetched : null);
-            if (fetched != null && !fetched.equals(next)) {
-                delete(fetched.jar());
+            Loaded found = atHand(wanted);
+            if (found != null) {
+                switchTo(found);
+                ready = List.copyOf(waiting);
+                waiting.clear();
             }
-            if (next == null) {
-                if (!fetching) {
-                    fetching = true;
-                    Thread.ofPlatform().name("bundle-fetch").daemon().start(this::fetchWanted);
-                }
-                return;
+            if (missing() != 0 && !fetching) {
+                fetching = true;
+                Thread.ofPlatform().name("bundle-fetch").daemon().start(this::fetchMissing);
             }
-            if (next.version() != current.version()) {
-                if (!next.equals(previous)) {
-                    delete(previous.jar());
-                }
-                previous = current;
-                current = next;
-                Values.forgetClasses();
-                LOG.info("running bundle {}: {}", next.version(), next.types().keySet());
-            }
-            ready = List.copyOf(waiting);
-            waiting.clear();
         }
         ready.forEach(Runnable::run);
     }
 
-    private synchronized @Nullable Loaded atHand(@Nullable Loaded fetched) {
-        for (Loaded candidate : List.of(current, previous, fetched == null ? current : fetched, Loaded.NONE)) {
-            if (candidate.version() == wanted) {
-                return candidate;
-            }
+    private synchronized void switchTo(Loaded found) {
+        if (found.version() == current.version()) {
+            return;
         }
-        return null;
+        Stream.of(previous, next).filter(old -> !old.equals(found)).forEach(old -> delete(old.jar()));
+        previous = current;
+        current = found;
+        next = Loaded.NONE;
+        staged = 0;
+        if (found.jar() instanceof Path jar) {
+            JarFolder.touch(jar);
+            // After a restart, the jar for a rollback is only on disk.
+            jars.trim(Stream.of(jar, previous.jar()).filter(Objects::nonNull).toList(), previous.jar() == null ? 1 : 0);
+        }
+        Values.forgetClasses();
+        LOG.info("running bundle {}: {}", found.version(), found.types().keySet());
     }
 
-    private synchronized int erasLeft() {
-        return erasLeft;
+    private synchronized @Nullable Loaded atHand(long version) {
+        return Stream.of(current, previous, next, Loaded.NONE).filter(loaded -> loaded.version() == version).findFirst().orElse(null);
+    }
+
+    /** The version to fetch now, or 0. */
+    private synchronized long missing() {
+        return atHand(wanted) == null ? wanted : atHand(staged) == null ? staged : 0;
+    }
+
+    private synchronized boolean isMissing(long version, int era) {
+        return era == erasLeft && version != 0 && version == missing();
     }
 
     private static void delete(@Nullable Path jar) {
-        if (jar != null && !jar.toFile().delete()) {
+        if (jar != null && !jar.toFile().delete() && Files.exists(jar)) {
             LOG.warn("cannot delete {}", jar);
         }
     }
 
-    private synchronized long wanted() {
-        return wanted;
-    }
-
-    private void fetchWanted() {
-        int era = erasLeft();
-        long version = wanted();
-        Loaded fetched = null;
-        for (long backoffMillis = 200;
-                fetched == null && version == wanted() && atHand(null) == null;
-                backoffMillis = Math.min(2 * backoffMillis, MOST_BACKOFF_MILLIS)) {
-            Path jar = null;
+    private void fetchMissing() {
+        int era;
+        long version;
+        synchronized (this) {
+            era = erasLeft;
+            version = missing();
+        }
+        for (long backoffMillis = 200; isMissing(version, era); backoffMillis = Math.min(2 * backoffMillis, MOST_BACKOFF_MILLIS)) {
             try {
-                jar = jars.newFile();
-                fetched = new Loaded(version, Download.load(source, version, jar, () -> version == wanted()), jar);
+                fetched(load(version, () -> isMissing(version, era)), era);
             } catch (IOException | RuntimeException e) {
-                delete(jar);
                 if (e instanceof IOException) {
                     jars.failed();
                 }
                 LOG.warn("cannot load bundle {} yet, so bundle {} stays: {}", version, bundle(), e.toString());
+                synchronized (this) {
+                    // Its depot asks again if it still is.
+                    staged = 0;
+                }
                 Download.pause(backoffMillis + ThreadLocalRandom.current().nextLong(backoffMillis));
             }
         }
         synchronized (this) {
             fetching = false;
         }
-        advance(fetched, era);
+        advance();
+    }
+
+    private synchronized void fetched(Loaded loaded, int era) {
+        if (era == erasLeft) {
+            delete(next.jar());
+            next = loaded;
+        }
+    }
+
+    private Loaded load(long version, BooleanSupplier stillWanted) throws IOException {
+        if (jars.mayHave(version)) {
+            Bundle bundle = source.fetch(version, SupervisorRequest.FetchPiece.NO_BYTES).bundle();
+            Path kept = jars.find(bundle);
+            if (kept != null) {
+                return open(bundle, kept);
+            }
+        }
+        Path file = jars.newFile();
+        try {
+            Bundle bundle = Download.fetch(source, version, file, stillWanted);
+            return open(bundle, jars.keep(bundle, file));
+        } catch (IOException | RuntimeException e) {
+            delete(file);
+            throw e;
+        }
+    }
+
+    /** The jar is closed once its classes have been collected. */
+    private static Loaded open(Bundle bundle, Path jar) throws IOException {
+        return new Loaded(bundle.version(), new BundleLoader(jar).agents(bundle.agentTypes()::contains), jar);
     }
 }

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.bundle;
 
+import java.util.function.LongConsumer;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.ServerAnswer;
@@ -24,9 +25,11 @@ import java.util.concurrent.TimeUnit;
 /** What an operator does with bundles. Each call blocks, and a refusal is a {@link HopmailException}. */
 public final class Bundles {
     private static final Duration SPREADING = Duration.ofSeconds(3);
+    private static final long POLL_MILLIS = 250;
 
     private final ClientNode client;
     private final Operator operator;
+    private LongConsumer onStaged = _ -> {};
 
     public Bundles(ClientNode client) {
         this(client, new Operator(client));
@@ -37,8 +40,14 @@ public final class Bundles {
         this.operator = operator;
     }
 
+    /** Tells that listener of each version that has to wait while hosts fetch it. */
+    public Bundles onStaged(LongConsumer listener) {
+        onStaged = listener;
+        return this;
+    }
+
     /**
-     * Stores a jar and makes it the active bundle. Deploying the same bytes again makes no new version.
+     * Stores a jar and makes it the active bundle, once hosts have fetched it. Deploying the same bytes again makes no new version.
      *
      * @param dropTypes allows it to lack types of the active bundle, whose agents then pause
      */
@@ -66,9 +75,13 @@ public final class Bundles {
         return change(new RosterRequest.Activate(version));
     }
 
-    /** Activates the version that was active before this one. */
+    /** Calls off a staged version, or else activates the one that was active before. */
     public RosterAnswer.Bundles rollBack() {
-        long previous = list().previous();
+        RosterAnswer.Bundles stored = list();
+        if (stored.staged() != 0) {
+            return activate(stored.active());
+        }
+        long previous = stored.previous();
         if (previous == 0) {
             throw new HopmailException(Problem.CONFLICT, "there is no earlier version to roll back to");
         }
@@ -81,7 +94,7 @@ public final class Bundles {
 
     /** Also gives the servers a moment to hear of it, or a creation right after a deploy would find no such type. */
     private RosterAnswer.Bundles change(RosterRequest request) {
-        RosterAnswer.Bundles stored = (RosterAnswer.Bundles) operator.ask(request);
+        RosterAnswer.Bundles stored = awaitStaged((RosterAnswer.Bundles) operator.ask(request));
         ClusterMap map = operator.map();
         long deadlineNanos = System.nanoTime() + SPREADING.toNanos();
         CompletableFuture.allOf(map.servers().stream()
@@ -90,6 +103,23 @@ public final class Bundles {
                 .handle((_, _) -> true)
                 .completeOnTimeout(false, SPREADING.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
+        return stored;
+    }
+
+    private RosterAnswer.Bundles awaitStaged(RosterAnswer.Bundles ordered) {
+        long version = ordered.staged();
+        if (version == 0) {
+            return ordered;
+        }
+        onStaged.accept(version);
+        RosterAnswer.Bundles stored = ordered;
+        while (stored.staged() == version) {
+            Download.pause(POLL_MILLIS);
+            stored = list();
+        }
+        if (stored.active() != version && stored.previous() != version) {
+            throw new HopmailException(Problem.CONFLICT, "version " + version + " is stored, but another deploy or a rollback replaced it before it became active");
+        }
         return stored;
     }
 

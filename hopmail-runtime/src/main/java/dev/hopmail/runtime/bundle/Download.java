@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.bundle;
 
+import java.util.concurrent.CancellationException;
 import dev.hopmail.api.Agent;
 import dev.hopmail.core.roster.Bundle;
 import dev.hopmail.core.roster.RosterAnswer;
@@ -21,11 +22,12 @@ import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import org.slf4j.LoggerFactory;
 
-/** Brings one bundle to a host, a piece at a time, and loads it only if it is the jar that was deployed. */
+/** Brings one bundle to a host, a piece at a time, and checks that it is the jar that was deployed. */
 final class Download {
     // Every host hears of a deploy at once. Each waits a random time of up to this before each further piece, which
     // holds it to about 2 MiB/s and keeps hosts out of step. A jar of one piece is not delayed.
     private static final int MOST_PAUSE_MILLIS = 250;
+    private static final int MOST_YIELD_MILLIS = 5_000;
     private static final Pattern SIGNATURE = Pattern.compile("(?i)META-INF/[^/]+\\.SF");
 
     /** Blocks until it has a piece, or throws. */
@@ -35,17 +37,21 @@ final class Download {
 
     private Download() {}
 
-    static Map<String, Class<? extends Agent>> load(Source source, long version, Path file, BooleanSupplier stillWanted)
-            throws IOException {
+    /** Fills that file. */
+    static Bundle fetch(Source source, long version, Path file, BooleanSupplier stillWanted) throws IOException {
+        long askedNanos = System.nanoTime();
         RosterAnswer.Piece first = source.fetch(version, 0);
         Bundle bundle = first.bundle();
         try (OutputStream out = Files.newOutputStream(file)) {
             out.write(first.bytes());
             for (int index = 1; index < bundle.pieces(); index++) {
                 if (!stillWanted.getAsBoolean()) {
-                    throw new IOException("another version is wanted now");
+                    throw new CancellationException("another version is wanted now");
                 }
-                pause(ThreadLocalRandom.current().nextInt(MOST_PAUSE_MILLIS));
+                // As long again as the last piece took, which leaves half of a thin line to mail.
+                long tookMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - askedNanos);
+                pause(Math.min(tookMillis, MOST_YIELD_MILLIS) + ThreadLocalRandom.current().nextInt(MOST_PAUSE_MILLIS));
+                askedNanos = System.nanoTime();
                 out.write(source.fetch(version, index).bytes());
             }
         }
@@ -54,8 +60,7 @@ final class Download {
             throw new IOException("its SHA-256 is " + sha256 + ", not " + bundle.sha256());
         }
         removeSignatures(file);
-        // The jar is closed once its classes have been collected.
-        return new BundleLoader(file).agents(bundle.agentTypes()::contains);
+        return bundle;
     }
 
     /** Shading makes a library's signature void, and a {@code jar:} URL would then open no resource. */

@@ -174,6 +174,61 @@ class BundleCodeTest {
         assertThat(kept.toFile().list()).hasSize(2);
     }
 
+    /** A new process, whose {@link #fetches} are only those that carry bytes. */
+    private BundleCode restart() {
+        fetches.clear();
+        return new BundleCode(new BuiltInCode(), kept, (version, index) -> {
+            RosterAnswer.Piece piece = piece(version, index < 0 ? new byte[0] : bytes);
+            if (index < 0) {
+                fetches.removeLast();
+            }
+            return piece;
+        });
+    }
+
+    @Test
+    void aStagedBundleIsFetchedOnceAndRunsOnlyWhenRequired() {
+        BundleCode code = restart();
+        require(code, 1).join();
+        while (!code.prefetch(2)) {
+            Download.pause(1);
+        }
+
+        assertThat(code.bundle()).isEqualTo(1);
+        assertThat(require(code, 2)).isDone();
+        assertThat(code.bundle()).isEqualTo(2);
+        assertThat(fetches).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void aRestartedHostFetchesNeitherItsJarNorTheOneBefore() {
+        BundleCode first = restart();
+        require(first, 1).join();
+        require(first, 2).join();
+
+        BundleCode second = restart();
+        require(second, 2).join();
+        require(second, 1).join();
+
+        assertThat(second.instantiate("Relay")).isNotNull();
+        assertThat(fetches).isEmpty();
+    }
+
+    @Test
+    void aKeptJarThatIsDamagedOrAnotherClustersIsFetchedAgain() throws IOException {
+        require(restart(), 1).join();
+        Files.write(kept.toFile().listFiles()[0].toPath(), new byte[bytes.length]);
+        require(restart(), 1).join();
+        assertThat(fetches).containsExactly(1L);
+
+        bytes[10] ^= 1;
+        sha256 = Jars.sha256(Files.write(jar, bytes));
+        require(restart(), 1).join();
+
+        assertThat(fetches).containsExactly(1L);
+        assertThat(kept.toFile().listFiles()).singleElement().satisfies(file -> assertThat(file).hasBinaryContent(bytes));
+    }
+
     @Test
     void aHostWithoutADiskRunsItsBundle() {
         BundleCode code =

@@ -210,6 +210,11 @@ public final class SimHost {
         }
 
         @Override
+ public boolean prefetch(long bundle) {
+ return codeFetched.isDone();
+}
+
+        @Override
         public long bundle() {
             return 0;
         }

@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.leader;
 
+import dev.hopmail.core.roster.RosterFrame;
+import dev.hopmail.core.depot.leader.host.Deploys;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
@@ -115,6 +117,7 @@ public final class DepotLeader implements DepotEvents {
     private final WindDown windDown;
     private final Shipper shipper;
     private final Reports reports;
+    private final Deploys deploys;
     private final Departures departures;
     private final Rescue rescue;
     private final OpenAttempts openAttempts;
@@ -161,7 +164,8 @@ public final class DepotLeader implements DepotEvents {
         windDown = new WindDown(context, hosts, admission);
         shipper = new Shipper(context, state.outbound, id -> context.proposeLazily(new DepotRecord.Landed(id)));
         reports = new Reports(context, state);
-        departures = new Departures(context, hosts, reports, shipper, mapCheck, this::wake);
+        deploys = new Deploys(context, uplinks);
+        departures = new Departures(context, hosts, deploys, reports, shipper, mapCheck, this::wake);
         rescue = new Rescue(context, uplinks, hosts, departures, shipper);
         openAttempts = new OpenAttempts(context, state, hosts);
         effects = new EffectDispatcher(context, departures::goBack, openAttempts, uplinks, this::wake);
@@ -262,6 +266,8 @@ public final class DepotLeader implements DepotEvents {
     public void fromGroup(int group, Frame frame) {
         switch (frame) {
             case RouteFrame.Relay relay -> desk.relay(relay);
+            case RosterFrame.Fetch(long version) -> deploys.fetch(version);
+ case RosterFrame.Lacking lacking -> deploys.heard(group, lacking);
             case RouteFrame.Recorded recorded -> {
                 Resident agent = reports.recorded(recorded);
                 if (agent != null) {
@@ -370,6 +376,7 @@ public final class DepotLeader implements DepotEvents {
                 uplink.link.send(admission.pulse(session), Frame.PATIENCE_NANOS);
             }
             case HostFrame.Ping(long nanos) -> admission.pulseOnceApplied(session, nanos);
+            case HostFrame.Prefetched(long bundle) -> deploys.prefetched(session.host, bundle);
             case HostFrame.Offer offer -> {
                 if (offer.term() == context.term()) {
                     context.afterCommit(() -> hosts.offered(session, uplink, offer, this::sessionBegan));
@@ -496,6 +503,7 @@ public final class DepotLeader implements DepotEvents {
 
         shipper.tick();
         reports.tick();
+        deploys.tick();
         departures.tick();
         rescue.tick();
         admission.tick();

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.hop;
 
+import dev.hopmail.core.depot.leader.host.Deploys;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.HopFailure;
 import dev.hopmail.client.AgentInfo;
@@ -34,6 +35,7 @@ public final class Departures implements Reviewer {
 
     private final GroupContext<DepotRecord> context;
     private final HostSessions hosts;
+    private final Deploys deploys;
     private final Reports reports;
     private final Shipper shipper;
     private final MapCheck mapCheck;
@@ -46,6 +48,7 @@ public final class Departures implements Reviewer {
     public Departures(
             GroupContext<DepotRecord> context,
             HostSessions hosts,
+            Deploys deploys,
             Reports reports,
             Shipper shipper,
             MapCheck mapCheck,
@@ -53,6 +56,7 @@ public final class Departures implements Reviewer {
         this.mapCheck = mapCheck;
         this.context = context;
         this.hosts = hosts;
+        this.deploys = deploys;
         this.reports = reports;
         this.shipper = shipper;
         this.wake = wake;
@@ -163,6 +167,9 @@ public final class Departures implements Reviewer {
         if (!shipper.welcomesHop(host.depot()) || !hasCredit(agent, host)) {
             return forRoom(agent, host);
         }
+        if (lacksCode(host) && !hostName.equals(agent.host)) {
+            return new Reason(Kind.CODE, host.depot());
+        }
         // The brake that ends a chase: the chain grows no longer until the home has caught up.
         if (host.depot() != context.group()
                 && reports.atChainLimit(agent)
@@ -258,6 +265,10 @@ public final class Departures implements Reviewer {
                 : context.reportedDown(host.depot(), host.name());
     }
 
+    boolean lacksCode(ClusterMap.Host host) {
+ return deploys.isLate(host);
+}
+
     boolean hasCredit(Resident agent, ClusterMap.Host host) {
         return host.depot() == context.group()
                 || (shipper.hasCredit(host.depot(), agent.footprint()) && fitsInMemory(agent, host));
@@ -328,6 +339,7 @@ public final class Departures implements Reviewer {
             case CREDIT, BULKY_CREDIT -> "that host's depot to take more agents";
             case MEMORY -> "memory: that host's depot has none for an agent of this size";
             case HOME -> "its home to record where it is";
+            case CODE -> "that host to fetch the deployed code";
             case MAP -> "a map that has that host";
         };
     }

@@ -93,7 +93,7 @@ final class Destinations {
     }
 
     private boolean shunned(ClusterMap.Host host) {
-        return shunnedUntil.containsKey(host.name());
+        return shunnedUntil.containsKey(host.name()) || departures.lacksCode(host);
     }
 
     /** For an agent that has not run where it was put. It may have yet to hear that it was recovered. */

@@ -22,6 +22,8 @@ final class WaitingHops<A> {
         BULKY_CREDIT,
         MEMORY,
         HOME,
+        /** Its host's copy of the active bundle. */
+        CODE,
         /** A newer map, which has its host. */
         MAP
     }

@@ -223,6 +223,10 @@ public final class Uplinks {
         return (int) byHost.values().stream().filter(Uplinks::isHeard).count();
     }
 
+    List<Uplink> heard() {
+ return byHost.values().stream().filter(Uplinks::isHeard).toList();
+}
+
     private static boolean isHeard(Uplink uplink) {
         return uplink.open && uplink.silentTicks <= HEARD_TICKS;
     }

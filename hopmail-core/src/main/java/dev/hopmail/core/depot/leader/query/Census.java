@@ -260,7 +260,7 @@ public final class Census {
                                 "code-late",
                                 host.name(),
                                 "it has not loaded the deployed code in " + session.uplink.codeLateSeconds
-                                        + " s, so its agents run the old code and those that arrive wait; see its log, or drain it"));
+                                        + " s, so its agents run the old code, and hops to it wait; see its log, or drain it"));
             }
             if (session.down && others > 0) {
                 alerts.add(new DepotStatus.Alert("unseated", host.name(), others + " agents wait for a live host"));

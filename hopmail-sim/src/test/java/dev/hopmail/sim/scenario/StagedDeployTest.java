@@ -1,0 +1,91 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.roster.RosterAnswer;
+import dev.hopmail.core.roster.RosterRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class StagedDeployTest {
+    private final Rig rig = new Rig();
+    private final RosterDesk desk = new RosterDesk(rig);
+    private final CompletableFuture<Void> fetched = new CompletableFuture<>();
+
+    private void deployWhileFetching(List<String> hosts) {
+        rig.runSeconds(1);
+        hosts.forEach(host -> rig.cluster.host(host).holdCodeUntil(fetched));
+        desk.deploy(new byte[2 << 20], "New");
+    }
+
+    private List<String> allHosts() {
+        return desk.current().map().hosts().stream().map(ClusterMap.Host::name).toList();
+    }
+
+    private List<Long> activeAndStaged() {
+        RosterAnswer.Bundles stored = (RosterAnswer.Bundles) desk.ask(new RosterRequest.ListBundles());
+        return List.of(stored.active(), stored.staged());
+    }
+
+    @Test
+    void aLargeJarIsActiveOnceHostsHaveItThoughTheRostersLeaderIsLost() {
+        deployWhileFetching(allHosts());
+        rig.runSeconds(10);
+        rig.isolate(rig.leaderOf(ClusterMap.ROSTER).machine());
+        rig.runSeconds(20);
+        assertThat(activeAndStaged()).containsExactly(0L, 1L);
+
+        fetched.complete(null);
+        rig.runSeconds(2);
+        assertThat(activeAndStaged()).containsExactly(1L, 0L);
+    }
+
+    @Test
+    void anOfflineHostDelaysNobody() {
+        rig.runSeconds(1);
+        rig.isolate(rig.machine("host-1"));
+        deployWhileFetching(List.of("host-1"));
+        rig.runSeconds(2);
+        assertThat(activeAndStaged()).containsExactly(1L, 0L);
+    }
+
+    @Test
+    void aHopToASlowHostWaitsWhileItsAgentRunsOn() {
+        String slow = allHosts().getLast();
+        rig.create("a", "host-1");
+        assertThat(rig.depotOf(slow)).isNotEqualTo(rig.depotOf("host-1"));
+        deployWhileFetching(List.of(slow));
+        rig.runSeconds(8);
+        assertThat(activeAndStaged()).containsExactly(1L, 0L);
+
+        var hop = rig.client.move("a", slow);
+        for (int second = 0; second < 8; second++) {
+            rig.send("a", "m" + second);
+            rig.runSeconds(1);
+            assertThat(rig.diary("a").getLast()).contains("m" + second);
+            assertThat(rig.hostOf("a")).isEqualTo("host-1");
+        }
+        fetched.complete(null);
+        assertThat(rig.await(hop).host()).isEqualTo(slow);
+    }
+
+    @Test
+    void activatingTheActiveVersionCallsItOff() {
+        deployWhileFetching(allHosts());
+        assertThatThrownBy(() -> desk.deploy(2, "Other")).hasMessageContaining("lacks New");
+        desk.ask(new RosterRequest.Activate(0));
+        fetched.complete(null);
+        rig.runSeconds(10);
+        assertThat(activeAndStaged()).containsExactly(0L, 0L);
+    }
+
+    @Test
+    void aJarThatNoHostCanLoadDoesNotStayStaged() {
+        deployWhileFetching(allHosts());
+        rig.runSeconds(121);
+        assertThat(activeAndStaged()).containsExactly(1L, 0L);
+    }
+}
