@@ -1,5 +1,6 @@
 package dev.hopmail.sim;
 
+import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.sim.check.Ledger;
 import dev.hopmail.sim.check.NoFalseAlarm;
 import dev.hopmail.sim.check.Progress;
@@ -58,6 +59,8 @@ public final class Simulation {
         Disaster disaster = new Disaster(stage, cluster, load, nemesis, seed);
 
         cluster.network().fragments(plan.fragmentBytes());
+        // Bulletins would otherwise leave homes and pointers little to do.
+        cluster.network().tap((_, _, frame, _) -> seed % 2 == 0 || !(frame instanceof RouteFrame.Bulletin));
         if (plan.bitsPerSecond() > 0) {
             cluster.network().bandwidth(cluster.machines(), plan.bitsPerSecond());
         }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot;
 
+import dev.hopmail.core.route.Bulletins;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.codec.In;
@@ -41,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One member's depot: the replicated state, its links to the district's hosts and, while it leads, the leader's work. */
 public final class Depot implements Service<DepotRecord> {
+    /** Hints lie in the part of the heap that the budget leaves over. */
+    private static final int HINTS_SHARE = 64;
+
     private final GroupContext<DepotRecord> context;
     private final Uplinks uplinks;
     private final Distributions distributions = new Distributions();
@@ -53,9 +57,9 @@ public final class Depot implements Service<DepotRecord> {
         this.context = context;
         this.mapCheck = new MapCheck(context);
         this.uplinks = new Uplinks(context);
-        // Hints last a quarter as long as pointers, at most. One that is several hops old is slower than the home.
+        // Bulletins keep hints true, so they may last as long as pointers.
         this.hints = new Hints(
-                context.tuning().pointerTtlMillis() * 125_000L, context.env().nanos());
+                context.tuning().pointerTtlMillis() * 500_000L, context.env().nanos());
         this.machine = new DepotMachine(context);
     }
 
@@ -144,6 +148,8 @@ public final class Depot implements Service<DepotRecord> {
                     intake.addTurn(uplink, bytes);
                 }
             }
+        } else if (fromServer && frame instanceof RouteFrame.Bulletin bulletin) {
+ Bulletins.read(link.peerGroup(), bulletin, hints);
         } else if (fromServer && !mapCheck.takes(link, frame) && leader != null) {
             // Acknowledgments come with most bursts, and have no order to keep.
             if (!(frame instanceof RouteFrame.Saved)) {
@@ -203,6 +209,7 @@ public final class Depot implements Service<DepotRecord> {
         machine.rules.state.tidy(context.headroom().spare() < 0);
         uplinks.tick();
         hints.tick(context.env().nanos());
+        hints.growTo(context.headroom().budget() / HINTS_SHARE);
         if (leader != null) {
             leader.tick();
             mapCheck.tick();

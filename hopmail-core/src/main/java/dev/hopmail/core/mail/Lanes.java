@@ -233,6 +233,11 @@ public final class Lanes {
         return tables(agent).usedBytes(agent.lanes);
     }
 
+    /** Whether mail has ever come from another depot. */
+    public boolean everUsed() {
+ return agent.floor != 0 || size() > 0;
+}
+
     public long sweeps() {
         return agent.sweeps;
     }

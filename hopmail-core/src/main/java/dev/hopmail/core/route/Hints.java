@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class Hints {
     // A bucket is one cache line: four entries, each a hash and then incarnation (40 bits), depot (16), period (8).
     private static final int BUCKET_LONGS = 8;
-    private static final int MAX_LONGS = 1 << 22;
+    private static final int MAX_LONGS = 1 << 24;
     // Under a link's fragment.
     private static final int PIECE_LONGS = 2_000;
 
@@ -24,6 +24,7 @@ public final class Hints {
 
     private final long periodNanos;
     private long[] table = new long[32 * BUCKET_LONGS];
+    private long mostLongs = MAX_LONGS / 4;
     private int evictions;
     private long agedAt;
     private int period;
@@ -135,8 +136,13 @@ public final class Hints {
         }
     }
 
+    /** Sets how far it may grow from now on. */
+    public void growTo(long mostBytes) {
+ mostLongs = Math.min(MAX_LONGS, mostBytes / Long.BYTES);
+}
+
     private void growIfCrowded() {
-        if (evictions > table.length / 256 && table.length < MAX_LONGS) {
+        if (evictions > table.length / 256 && 2L * table.length <= mostLongs) {
             long[] old = table;
             table = new long[2 * old.length];
             for (int i = 0; i < old.length; i += 2) {

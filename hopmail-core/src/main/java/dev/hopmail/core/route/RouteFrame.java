@@ -13,6 +13,7 @@ import java.util.List;
 public sealed interface RouteFrame extends Frame
         permits Envelope,
                 RouteFrame.AskHost,
+                RouteFrame.Bulletin,
                 RouteFrame.HostAnswer,
                 RouteFrame.Relay,
                 RouteFrame.Report,
@@ -27,6 +28,15 @@ public sealed interface RouteFrame extends Frame
     /** Stands for the answers to lone letters that were saved just where their sender believed their receivers to be. */
     @Tag(48)
     record Saved(Rounds rounds) implements RouteFrame, Control {
+        @Override
+        public boolean patient() {
+            return true;
+        }
+    }
+
+    /** The agents that have just landed at the sending depot, for {@link Bulletins#read}. */
+    @Tag(66)
+    record Bulletin(byte[] arrivals) implements RouteFrame {
         @Override
         public boolean patient() {
             return true;

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.mail;
 
+import dev.hopmail.core.route.Bulletins;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.depot.state.DepotItem;
@@ -31,6 +32,7 @@ public final class Router {
     private final DepotState state;
     private final BiConsumer<Resident, Envelope> deliver;
     private final Hints hints;
+    private final Bulletins bulletins;
     private final Holding awaitingParcels = new Holding();
     private final Forwarding forwarding;
     private final EnvelopeWriter writer;
@@ -51,6 +53,7 @@ public final class Router {
         this.own = own;
         this.forwarding = new Forwarding(context, this::route);
         this.hints = hints;
+        this.bulletins = new Bulletins(context);
         this.writer = new EnvelopeWriter(context.group());
     }
 
@@ -162,8 +165,8 @@ public final class Router {
     }
 
     /**
-     * Gives the sender instead, if it lives here. A lane is swept just after its sender's hint has lapsed, and that hint is
-     * still used, or each stranger would cost its home a lookup.
+     * Gives the sender instead, if it lives here. A sweep is in no hurry, so it uses a hint that has just lapsed
+     * sooner than cost a home a lookup.
      */
     @Nullable
     Resident askMark(Resident receiver, Name sender) {
@@ -269,10 +272,14 @@ public final class Router {
 
     public void landed(Resident agent) {
         learn(agent.name, placeOf(agent));
+        if (agent.lanes().everUsed()) {
+            bulletins.landed(Hints.key(agent.name(ownName)), agent.incarnation);
+        }
         awaitingParcels.release(agent.name).forEach(this::route);
     }
 
     public void tick() {
+        bulletins.tick();
         long now = context.env().nanos();
         for (Envelope envelope : awaitingParcels.expire(now)) {
             // The agent may have retired here. If the home itself sent it, the parcel is slow, and the sender must
