@@ -77,6 +77,11 @@ public final class LoadSchedule {
                 .at(KeyedRandom.firstShare(KeyedRandom.seed(workload.seed(), KeyedRandom.Purpose.STATE, agent, -1)));
     }
 
+    /** The size of the checker's model of its state: its bytes, or one for each of its {@link Readings}. */
+    int modelBytes(int agent) {
+        return group(agent).form() == AgentGroup.Form.RAW ? stateBytes(agent) : Math.max(1, stateBytes(agent) / Readings.BYTES_EACH);
+    }
+
     /** Each agent's first host. */
     public int[] startingHosts() {
         int[] hosts = new int[workload.agents()];

@@ -78,7 +78,16 @@ final class Move {
         turn.note(note.toBytes(scratch));
     }
 
+    private boolean typed() {
+        return script.group(self).form() != AgentGroup.Form.RAW;
+    }
+
     private void grow(int firstPage) {
+        if (typed()) {
+            Readings.write(turn, script.group(self).form(), new Pages.Smudge(0, Pages.initial(script, self)));
+            note.ready();
+            return;
+        }
         int stateBytes = script.stateBytes(self);
         int end = Math.min(Pages.count(stateBytes), firstPage + PAGES_PER_TURN);
         for (int page = firstPage; page < end; page++) {
@@ -100,13 +109,13 @@ final class Move {
         long id = BenchLetter.id(letter.sender(), letter.seq());
         control.hash = KeyedRandom.fold(control.hash, id);
         control.applied++;
-        int stateBytes = script.stateBytes(self);
-        Pages.patch(
-                turn,
-                Pages.Smudge.of(
-                        scratch.filler.seeded(control.hash),
-                        stateBytes,
-                        scratch.bytes(Math.min(group.dirty(), stateBytes))));
+        int stateBytes = script.modelBytes(self);
+        Pages.Smudge smudge = Pages.Smudge.of(scratch.filler.seeded(control.hash), stateBytes, scratch.bytes(Math.min(group.dirty(), stateBytes)));
+        if (group.form() == AgentGroup.Form.RAW) {
+            Pages.patch(turn, smudge);
+        } else {
+            Readings.write(turn, group.form(), smudge);
+        }
 
         KeyedRandom dice = scratch.luck.seeded(letter.luck());
         block(group.work().at(dice.share()));
@@ -152,7 +161,7 @@ final class Move {
         BenchLetter letter = new BenchLetter(send.stream(), self, ++control.sent, due, send.luck());
         byte[] payload = letter.seal(
                 send.receiver(), scratch.bytes(BenchLetter.HEADER_BYTES + script.payloadBytes(letter)), scratch.filler);
-        turn.send(script.name(send.receiver(), scratch.name), payload);
+        turn.send(script.name(send.receiver(), scratch.name), typed() ? Readings.Report.of(payload) : payload);
         note.sent(letter, send.receiver());
         return payload.length;
     }

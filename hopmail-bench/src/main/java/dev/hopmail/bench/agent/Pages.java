@@ -1,5 +1,6 @@
 package dev.hopmail.bench.agent;
 
+import dev.hopmail.client.AgentState;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Turn;
@@ -58,7 +59,7 @@ public final class Pages {
 
     /** All the bytes that an agent starts with. */
     public static byte[] initial(LoadSchedule script, int agent) {
-        int stateBytes = script.stateBytes(agent);
+        int stateBytes = script.modelBytes(agent);
         ByteBuffer all = ByteBuffer.allocate(stateBytes);
         for (int page = 0; page < count(stateBytes); page++) {
             all.put(fresh(script, agent, stateBytes, page));
@@ -66,11 +67,12 @@ public final class Pages {
         return all.array();
     }
 
-    /** The checksum of the pages in a state, which equals that of their bytes in one array. */
-    public static long checksum(Map<String, byte[]> state) {
+    /** The checksum of the pages or readings in a state, which equals that of the checker's array. */
+    public static long checksum(AgentState state) {
         CRC32C crc = new CRC32C();
+ crc.update(Readings.model(state));
         for (StateKey<byte[]> key : KEYS) {
-            byte[] page = state.get(key.name());
+            byte[] page = state.values().get(key.name());
             if (page == null) {
                 break;
             }

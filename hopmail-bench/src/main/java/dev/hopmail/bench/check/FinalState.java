@@ -11,6 +11,6 @@ public record FinalState(Location location, Control control, long checksum) {
         return new FinalState(
                 state.location(),
                 new Control(state.get(Control.KEY).orElseThrow(() -> new IllegalStateException("its state is empty"))),
-                Pages.checksum(state.values()));
+                Pages.checksum(state));
     }
 }

@@ -106,11 +106,13 @@ public final class WorkloadFile {
 
     private AgentGroup group(Section table) {
         int first = groups.isEmpty() ? 0 : groups.getLast().agents().end();
+        AgentGroup.Form form = table.text("form", "raw", AgentGroup.Form::parse);
+ boolean raw = form == AgentGroup.Form.RAW;
         AgentGroup group = new AgentGroup(
                 name(table, "agents"),
                 new Range(first, first + (int) table.integer("count", 240, 1, MOST_AGENTS - first)),
                 table.mix("state", "4KiB", Units::size),
-                (int) Math.min(table.text("dirty", "64B", Units::size), STATE_BYTES),
+                form, raw ? (int) Math.min(table.text("dirty", "64B", Units::size), STATE_BYTES) : 1,
                 fixedSelector(table, "where"),
                 table.raw("hop").isString() && table.raw("hop").asString().equals("never")
                         ? 0
@@ -120,6 +122,7 @@ public final class WorkloadFile {
                 table.mix("work", "0ms", Units::time),
                 table.share("breaker", 0));
         table.finish();
+        table.require(raw || group.state().largest() <= 4 << 20, "state", "the limit for typed state is 4MiB");
         table.require(group.state().largest() <= STATE_BYTES, "state", "the limit is " + (STATE_BYTES >> 20) + "MiB");
         table.require(
                 Math.min(group.dirty(), group.state().largest()) <= Limits.TURN_BYTES - (2 << 20),
