@@ -23,7 +23,7 @@ public class Notes implements Agent {
     static final StateKey<String> ALL = StateKey.of("all", String.class);
     public void onMessage(Turn turn, Message message) {
         if (message.is(Fill.class)) {
-            turn.set(StateKey.bytes(message.as(Fill.class).key()), new byte[message.as(Fill.class).bytes()]);
+            turn.set(StateKey.bytes(message.as(Fill.class).key()), Noise.bytes(message.as(Fill.class).bytes()));
         } else {
             turn.set(ALL, turn.get(ALL, "") + message.as(Note.class).text() + " ");
         }

@@ -42,7 +42,7 @@ public final class BenchAgent implements Agent {
         if (payload.kind().isEmpty()) {
             move.apply(payload.bytes());
         } else if (message.is(Readings.Report.class)) {
- move.apply(message.as(Readings.Report.class).letter());
+            move.apply(message.as(Readings.Report.class).letter());
         } else {
             move.obey(Codec.of(Cue.class).decode(payload.bytes()));
         }

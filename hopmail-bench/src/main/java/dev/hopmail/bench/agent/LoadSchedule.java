@@ -79,7 +79,9 @@ public final class LoadSchedule {
 
     /** The size of the checker's model of its state: its bytes, or one for each of its {@link Readings}. */
     int modelBytes(int agent) {
-        return group(agent).form() == AgentGroup.Form.RAW ? stateBytes(agent) : Math.max(1, stateBytes(agent) / Readings.BYTES_EACH);
+        return group(agent).form() == AgentGroup.Form.RAW
+                ? stateBytes(agent)
+                : Math.max(1, stateBytes(agent) / Readings.BYTES_EACH);
     }
 
     /** Each agent's first host. */

@@ -110,7 +110,8 @@ final class Move {
         control.hash = KeyedRandom.fold(control.hash, id);
         control.applied++;
         int stateBytes = script.modelBytes(self);
-        Pages.Smudge smudge = Pages.Smudge.of(scratch.filler.seeded(control.hash), stateBytes, scratch.bytes(Math.min(group.dirty(), stateBytes)));
+        Pages.Smudge smudge = Pages.Smudge.of(
+                scratch.filler.seeded(control.hash), stateBytes, scratch.bytes(Math.min(group.dirty(), stateBytes)));
         if (group.form() == AgentGroup.Form.RAW) {
             Pages.patch(turn, smudge);
         } else {

@@ -1,13 +1,12 @@
 package dev.hopmail.bench.agent;
 
-import dev.hopmail.client.AgentState;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Turn;
+import dev.hopmail.client.AgentState;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
@@ -70,7 +69,7 @@ public final class Pages {
     /** The checksum of the pages or readings in a state, which equals that of the checker's array. */
     public static long checksum(AgentState state) {
         CRC32C crc = new CRC32C();
- crc.update(Readings.model(state));
+        crc.update(Readings.model(state));
         for (StateKey<byte[]> key : KEYS) {
             byte[] page = state.values().get(key.name());
             if (page == null) {

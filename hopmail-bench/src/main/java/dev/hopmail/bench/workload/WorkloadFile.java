@@ -107,12 +107,13 @@ public final class WorkloadFile {
     private AgentGroup group(Section table) {
         int first = groups.isEmpty() ? 0 : groups.getLast().agents().end();
         AgentGroup.Form form = table.text("form", "raw", AgentGroup.Form::parse);
- boolean raw = form == AgentGroup.Form.RAW;
+        boolean raw = form == AgentGroup.Form.RAW;
         AgentGroup group = new AgentGroup(
                 name(table, "agents"),
                 new Range(first, first + (int) table.integer("count", 240, 1, MOST_AGENTS - first)),
                 table.mix("state", "4KiB", Units::size),
-                form, raw ? (int) Math.min(table.text("dirty", "64B", Units::size), STATE_BYTES) : 1,
+                form,
+                raw ? (int) Math.min(table.text("dirty", "64B", Units::size), STATE_BYTES) : 1,
                 fixedSelector(table, "where"),
                 table.raw("hop").isString() && table.raw("hop").asString().equals("never")
                         ? 0

@@ -44,7 +44,9 @@ public final class DeployCommand extends ClientCommand {
 
     @Override
     protected void run(ClientNode client) throws IOException {
-        Bundles bundles = new Bundles(client).onStaged(staged -> output.progress("Hosts are fetching version " + staged + ". It becomes active by itself, within two minutes..."));
+        Bundles bundles = new Bundles(client)
+                .onStaged(staged -> output.progress("Hosts are fetching version " + staged
+                        + ". It becomes active by itself, within two minutes..."));
         if (list) {
             RosterAnswer.Bundles stored = bundles.list();
             output.print(stored, () -> show(stored));
@@ -80,7 +82,9 @@ public final class DeployCommand extends ClientCommand {
                     bundle.version(),
                     bundle.version() == stored.active()
                             ? "active"
-                            : bundle.version() == stored.previous() ? "previous" : bundle.version() == stored.staged() ? "staged" : "",
+                            : bundle.version() == stored.previous()
+                                    ? "previous"
+                                    : bundle.version() == stored.staged() ? "staged" : "",
                     bundle.name(),
                     Words.time(bundle.micros()),
                     bundle.operator(),

@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot;
 
-import dev.hopmail.core.route.Bulletins;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.codec.In;
@@ -27,6 +26,7 @@ import dev.hopmail.core.node.FrameBytes;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.roster.MapCheck;
+import dev.hopmail.core.route.Bulletins;
 import dev.hopmail.core.route.Desk;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.route.Hints;
@@ -149,7 +149,7 @@ public final class Depot implements Service<DepotRecord> {
                 }
             }
         } else if (fromServer && frame instanceof RouteFrame.Bulletin bulletin) {
- Bulletins.read(link.peerGroup(), bulletin, hints);
+            Bulletins.read(link.peerGroup(), bulletin, hints);
         } else if (fromServer && !mapCheck.takes(link, frame) && leader != null) {
             // Acknowledgments come with most bursts, and have no order to keep.
             if (!(frame instanceof RouteFrame.Saved)) {

@@ -235,8 +235,8 @@ public final class Lanes {
 
     /** Whether mail has ever come from another depot. */
     public boolean everUsed() {
- return agent.floor != 0 || size() > 0;
-}
+        return agent.floor != 0 || size() > 0;
+    }
 
     public long sweeps() {
         return agent.sweeps;

@@ -110,7 +110,8 @@ final class BundleChanges {
 
     /** Hosts still have the version before the active one. */
     private RosterRecord switchTo(Bundle bundle) {
-        return bundle.bytes() <= UNSTAGED_BYTES || bundle.version() == decision.state.bundles().previous()
+        return bundle.bytes() <= UNSTAGED_BYTES
+                        || bundle.version() == decision.state.bundles().previous()
                 ? new RosterRecord.Activated(bundle.version())
                 : new RosterRecord.Staged(bundle.version());
     }
@@ -119,13 +120,18 @@ final class BundleChanges {
     void finish(RosterFrame.Fetched fleet) {
         if (decision.state.stagedBundle() == fleet.version()) {
             decision.records.add(new RosterRecord.Activated(fleet.version()));
-            decision.audit("activate", "version " + fleet.version(), fleet.ready() + " of " + fleet.live() + " live hosts had fetched it");
+            decision.audit(
+                    "activate",
+                    "version " + fleet.version(),
+                    fleet.ready() + " of " + fleet.live() + " live hosts had fetched it");
         }
     }
 
     static Answer fetch(BundleShelf shelf, SupervisorRequest.FetchPiece fetch) {
         Bundle bundle = stored(shelf, fetch.version());
-        byte[] piece = fetch.index() == SupervisorRequest.FetchPiece.NO_BYTES ? new byte[0] : shelf.piece(bundle, fetch.index());
+        byte[] piece = fetch.index() == SupervisorRequest.FetchPiece.NO_BYTES
+                ? new byte[0]
+                : shelf.piece(bundle, fetch.index());
         if (piece == null) {
             throw new IllegalArgumentException("version " + fetch.version() + " has no piece " + fetch.index());
         }

@@ -10,6 +10,7 @@ final class Rollout {
     private static final long ASK_NANOS = 500_000_000;
     /** How long a silent depot, or the slower half of the hosts, is waited for at least. */
     private static final long GRACE_NANOS = 5_000_000_000L;
+
     private static final long MOST_NANOS = 120_000_000_000L;
 
     private final GroupContext<RosterRecord> context;
@@ -49,7 +50,8 @@ final class Rollout {
         if (answers.size() < context.topology().depots().size() && elapsed < GRACE_NANOS) {
             return null;
         }
-        int ready = answers.values().stream().mapToInt(RosterFrame.Fetched::ready).sum();
+        int ready =
+                answers.values().stream().mapToInt(RosterFrame.Fetched::ready).sum();
         int live = answers.values().stream().mapToInt(RosterFrame.Fetched::live).sum();
         if (halfNanos == null && 2 * ready >= live) {
             halfNanos = elapsed;

@@ -372,7 +372,7 @@ public final class Roster implements Service<RosterRecord> {
         if (frame instanceof RosterFrame.Watch watch) {
             watch(link, watch);
         } else if (frame instanceof RosterFrame.Fetched fetched && rollout != null) {
- rollout.heard(link.peerGroup(), fetched);
+            rollout.heard(link.peerGroup(), fetched);
         } else if (frame instanceof GroupFrame.Lagging(String why)) {
             weak.heard(link.peer().name(), link.peerGroup(), why);
         } else if (frame instanceof RosterFrame.Relay relay && context.leading()) {
@@ -481,7 +481,8 @@ public final class Roster implements Service<RosterRecord> {
         if (rollout == null || rollout.version() != staged) {
             rollout = staged == 0 ? null : new Rollout(context, staged);
         }
-        if (rollout != null && rollout.tick() instanceof RosterFrame.Fetched fleet) {
+        RosterFrame.Fetched fleet = rollout == null ? null : rollout.tick();
+        if (fleet != null) {
             decideAlone(decision -> new BundleChanges(decision).finish(fleet));
         }
     }

@@ -211,8 +211,8 @@ final class RosterState {
             records.add(new RosterRecord.Restored(map, builtInTypes, previousBundle));
         }
         if (stagedBundle() != 0) {
- records.add(new RosterRecord.Staged(stagedBundle));
-}
+            records.add(new RosterRecord.Staged(stagedBundle));
+        }
         return records;
     }
 }

@@ -27,9 +27,9 @@ public sealed interface SupervisorRequest extends Request {
     /** Answered with {@link RosterAnswer.Piece}. */
     @Tag(70)
     record FetchPiece(long version, int index) implements SupervisorRequest {
- /** In place of an index, to learn only what the bundle is. */
- public static final int NO_BYTES = -1;
-}
+        /** In place of an index, to learn only what the bundle is. */
+        public static final int NO_BYTES = -1;
+    }
 
     /** The calling host is being shut down and wants draining, or has started again and no longer does. */
     @Tag(71)

@@ -138,8 +138,8 @@ public final class Hints {
 
     /** Sets how far it may grow from now on. */
     public void growTo(long mostBytes) {
- mostLongs = Math.min(MAX_LONGS, mostBytes / Long.BYTES);
-}
+        mostLongs = Math.min(MAX_LONGS, mostBytes / Long.BYTES);
+    }
 
     private void growIfCrowded() {
         if (evictions > table.length / 256 && 2L * table.length <= mostLongs) {

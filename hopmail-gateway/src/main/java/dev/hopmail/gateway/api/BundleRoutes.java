@@ -86,7 +86,8 @@ final class BundleRoutes {
     private static void answer(Call call, RosterAnswer.Bundles shelf) {
         call.answer(new Shelf(
                 shelf.active(),
-                shelf.previous(), shelf.staged(),
+                shelf.previous(),
+                shelf.staged(),
                 shelf.bundles().stream().map(Stored::of).toList()));
     }
 }

@@ -1,13 +1,9 @@
 package dev.hopmail.runtime.bundle;
 
-import dev.hopmail.core.roster.Bundle;
-import java.util.function.BooleanSupplier;
-import java.nio.file.Files;
-import java.util.Objects;
-import java.util.stream.Stream;
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.json.Values;
 import dev.hopmail.core.host.Code;
+import dev.hopmail.core.roster.Bundle;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.SupervisorCaller;
 import dev.hopmail.core.roster.SupervisorRequest;
@@ -15,13 +11,17 @@ import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.net.NodeLoop;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -184,7 +184,8 @@ public final class BundleCode implements Code {
         current = found;
         next = Loaded.NONE;
         staged = 0;
-        if (found.jar() instanceof Path jar) {
+        Path jar = found.jar();
+        if (jar != null) {
             JarFolder.touch(jar);
             // After a restart, the jar for a rollback is only on disk.
             jars.trim(Stream.of(jar, previous.jar()).filter(Objects::nonNull).toList(), previous.jar() == null ? 1 : 0);
@@ -194,7 +195,10 @@ public final class BundleCode implements Code {
     }
 
     private synchronized @Nullable Loaded atHand(long version) {
-        return Stream.of(current, previous, next, Loaded.NONE).filter(loaded -> loaded.version() == version).findFirst().orElse(null);
+        return Stream.of(current, previous, next, Loaded.NONE)
+                .filter(loaded -> loaded.version() == version)
+                .findFirst()
+                .orElse(null);
     }
 
     /** The version to fetch now, or 0. */
@@ -219,7 +223,9 @@ public final class BundleCode implements Code {
             era = erasLeft;
             version = missing();
         }
-        for (long backoffMillis = 200; isMissing(version, era); backoffMillis = Math.min(2 * backoffMillis, MOST_BACKOFF_MILLIS)) {
+        for (long backoffMillis = 200;
+                isMissing(version, era);
+                backoffMillis = Math.min(2 * backoffMillis, MOST_BACKOFF_MILLIS)) {
             try {
                 fetched(load(version, () -> isMissing(version, era)), era);
             } catch (IOException | RuntimeException e) {
@@ -249,7 +255,8 @@ public final class BundleCode implements Code {
 
     private Loaded load(long version, BooleanSupplier stillWanted) throws IOException {
         if (jars.mayHave(version)) {
-            Bundle bundle = source.fetch(version, SupervisorRequest.FetchPiece.NO_BYTES).bundle();
+            Bundle bundle =
+                    source.fetch(version, SupervisorRequest.FetchPiece.NO_BYTES).bundle();
             Path kept = jars.find(bundle);
             if (kept != null) {
                 return open(bundle, kept);

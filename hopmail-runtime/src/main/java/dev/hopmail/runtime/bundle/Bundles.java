@@ -1,6 +1,5 @@
 package dev.hopmail.runtime.bundle;
 
-import java.util.function.LongConsumer;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.ServerAnswer;
@@ -21,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 
 /** What an operator does with bundles. Each call blocks, and a refusal is a {@link HopmailException}. */
 public final class Bundles {
@@ -118,7 +118,10 @@ public final class Bundles {
             stored = list();
         }
         if (stored.active() != version && stored.previous() != version) {
-            throw new HopmailException(Problem.CONFLICT, "version " + version + " is stored, but another deploy or a rollback replaced it before it became active");
+            throw new HopmailException(
+                    Problem.CONFLICT,
+                    "version " + version
+                            + " is stored, but another deploy or a rollback replaced it before it became active");
         }
         return stored;
     }

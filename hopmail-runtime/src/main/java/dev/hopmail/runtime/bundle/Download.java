@@ -1,7 +1,5 @@
 package dev.hopmail.runtime.bundle;
 
-import java.util.concurrent.CancellationException;
-import dev.hopmail.api.Agent;
 import dev.hopmail.core.roster.Bundle;
 import dev.hopmail.core.roster.RosterAnswer;
 import java.io.IOException;
@@ -11,7 +9,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -50,7 +48,8 @@ final class Download {
                 }
                 // As long again as the last piece took, which leaves half of a thin line to mail.
                 long tookMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - askedNanos);
-                pause(Math.min(tookMillis, MOST_YIELD_MILLIS) + ThreadLocalRandom.current().nextInt(MOST_PAUSE_MILLIS));
+                pause(Math.min(tookMillis, MOST_YIELD_MILLIS)
+                        + ThreadLocalRandom.current().nextInt(MOST_PAUSE_MILLIS));
                 askedNanos = System.nanoTime();
                 out.write(source.fetch(version, index).bytes());
             }

@@ -61,14 +61,17 @@ final class JarFolder {
 
     /** Gives a new file's lasting path, once it holds that bundle. */
     Path keep(Bundle bundle, Path file) throws IOException {
-        return file.startsWith(own) ? Files.move(file, own.resolve(name(bundle, file)), StandardCopyOption.ATOMIC_MOVE) : file;
+        return file.startsWith(own)
+                ? Files.move(file, own.resolve(name(bundle, file)), StandardCopyOption.ATOMIC_MOVE)
+                : file;
     }
 
     boolean mayHave(long version) {
         return !temporary && files(version + "-").findAny().isPresent();
     }
 
-    @Nullable Path find(Bundle bundle) throws IOException {
+    @Nullable
+    Path find(Bundle bundle) throws IOException {
         for (File file : files(bundle.version() + "-").toList()) {
             if (file.getName().equals(name(bundle, file.toPath()))) {
                 return file.toPath();

@@ -226,7 +226,9 @@ class BundleCodeTest {
         require(restart(), 1).join();
 
         assertThat(fetches).containsExactly(1L);
-        assertThat(kept.toFile().listFiles()).singleElement().satisfies(file -> assertThat(file).hasBinaryContent(bytes));
+        assertThat(kept.toFile().listFiles())
+                .singleElement()
+                .satisfies(file -> assertThat(file).hasBinaryContent(bytes));
     }
 
     @Test

@@ -210,9 +210,9 @@ public final class SimHost {
         }
 
         @Override
- public boolean prefetch(long bundle) {
- return codeFetched.isDone();
-}
+        public boolean prefetch(long bundle) {
+            return codeFetched.isDone();
+        }
 
         @Override
         public long bundle() {

@@ -265,7 +265,7 @@ class MemoryBudgetTest {
     void runningTotalsEqualARecountAndReturnToNothing() {
         rig.create("busy", "host-1");
         rig.on("work", (turn, _) -> {
-            turn.set(StateKey.bytes("value"), new byte[70_000]);
+            turn.set(StateKey.bytes("value"), Noise.bytes(70_000));
             turn.setTimer("later", turn.now().plusSeconds(86_400), LARGE);
             turn.send("nobody", LARGE);
             turn.send("peer", "hello");

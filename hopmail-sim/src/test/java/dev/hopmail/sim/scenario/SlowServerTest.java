@@ -34,7 +34,7 @@ final class SlowServerTest {
         rig.on("arrival", (turn, _) -> turn.setTimer("write", Duration.ofMillis(20)));
         rig.on("timer write", (turn, _) -> {
             turns++;
-            turn.set(StateKey.bytes("reading"), new byte[turnBytes]);
+            turn.set(StateKey.bytes("reading"), Noise.bytes(turnBytes));
             turn.setTimer("write", Duration.ofMillis(20));
         });
         rig.create("writer", "host-1");

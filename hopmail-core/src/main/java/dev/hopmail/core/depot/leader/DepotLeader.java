@@ -1,7 +1,5 @@
 package dev.hopmail.core.depot.leader;
 
-import dev.hopmail.core.roster.RosterFrame;
-import dev.hopmail.core.depot.leader.host.Deploys;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
@@ -22,6 +20,7 @@ import dev.hopmail.core.depot.leader.hop.Reports;
 import dev.hopmail.core.depot.leader.hop.Rescue;
 import dev.hopmail.core.depot.leader.host.Admission;
 import dev.hopmail.core.depot.leader.host.AgentSession;
+import dev.hopmail.core.depot.leader.host.Deploys;
 import dev.hopmail.core.depot.leader.host.EarlyDelivery;
 import dev.hopmail.core.depot.leader.host.EarlyPosts;
 import dev.hopmail.core.depot.leader.host.EnvelopePool;
@@ -70,6 +69,7 @@ import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.parcel.Position;
 import dev.hopmail.core.parcel.Shipper;
 import dev.hopmail.core.roster.MapCheck;
+import dev.hopmail.core.roster.RosterFrame;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Desk;
 import dev.hopmail.core.route.Envelope;
@@ -267,7 +267,7 @@ public final class DepotLeader implements DepotEvents {
         switch (frame) {
             case RouteFrame.Relay relay -> desk.relay(relay);
             case RosterFrame.Fetch(long version) -> deploys.fetch(version);
- case RosterFrame.Lacking lacking -> deploys.heard(group, lacking);
+            case RosterFrame.Lacking lacking -> deploys.heard(group, lacking);
             case RouteFrame.Recorded recorded -> {
                 Resident agent = reports.recorded(recorded);
                 if (agent != null) {

@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.leader.hop;
 
-import dev.hopmail.core.depot.leader.host.Deploys;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.HopFailure;
 import dev.hopmail.client.AgentInfo;
@@ -10,6 +9,7 @@ import dev.hopmail.core.depot.leader.effect.EffectDispatcher;
 import dev.hopmail.core.depot.leader.hop.WaitingHops.Kind;
 import dev.hopmail.core.depot.leader.hop.WaitingHops.Reason;
 import dev.hopmail.core.depot.leader.host.AgentSession;
+import dev.hopmail.core.depot.leader.host.Deploys;
 import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.leader.host.Reviewer;
 import dev.hopmail.core.depot.state.Binding;
@@ -266,8 +266,8 @@ public final class Departures implements Reviewer {
     }
 
     boolean lacksCode(ClusterMap.Host host) {
- return deploys.isLate(host);
-}
+        return deploys.isLate(host);
+    }
 
     boolean hasCredit(Resident agent, ClusterMap.Host host) {
         return host.depot() == context.group()

@@ -44,7 +44,8 @@ public final class Deploys {
         List<Uplinks.Uplink> live = uplinks.heard();
         List<Uplinks.Uplink> lacking = live.stream().filter(this::lacksCode).toList();
         lacking.forEach(uplink -> uplink.link.send(new DepotFrame.Prefetch(version)));
-        context.tellMembers(ClusterMap.ROSTER, new RosterFrame.Fetched(version, live.size() - lacking.size(), live.size()));
+        context.tellMembers(
+                ClusterMap.ROSTER, new RosterFrame.Fetched(version, live.size() - lacking.size(), live.size()));
     }
 
     private boolean lacksCode(Uplinks.Uplink uplink) {
@@ -61,14 +62,21 @@ public final class Deploys {
         if (lacking.hosts().isEmpty()) {
             lateByDepot.remove(depot);
         } else {
-            lateByDepot.put(depot, new Late(lacking.version(), Set.copyOf(lacking.hosts()), context.env().nanos()));
+            lateByDepot.put(
+                    depot,
+                    new Late(
+                            lacking.version(),
+                            Set.copyOf(lacking.hosts()),
+                            context.env().nanos()));
         }
     }
 
     /** Whether that host is thought to lack the active bundle. */
     public boolean isLate(ClusterMap.Host host) {
         Late late = lateByDepot.get(host.depot());
-        return late != null && late.version() == context.topology().map().bundle() && late.hosts().contains(host.name());
+        return late != null
+                && late.version() == context.topology().map().bundle()
+                && late.hosts().contains(host.name());
     }
 
     /** The list for a staged bundle goes out before it is needed, since all depots hear of the activation at once. */
@@ -82,12 +90,18 @@ public final class Deploys {
             staged = 0;
         }
         lateByDepot.values().removeIf(late -> now - late.heardNanos() > LAPSE_NANOS);
-        List<String> hosts = uplinks.heard().stream().filter(this::lacksCode).map(uplink -> uplink.host).toList();
+        List<String> hosts = uplinks.heard().stream()
+                .filter(this::lacksCode)
+                .map(uplink -> uplink.host)
+                .toList();
         if (hosts.isEmpty() && !lateByDepot.containsKey(context.group())) {
             return;
         }
-        RosterFrame.Lacking lacking = new RosterFrame.Lacking(staged == 0 ? context.topology().map().bundle() : staged, hosts);
+        RosterFrame.Lacking lacking =
+                new RosterFrame.Lacking(staged == 0 ? context.topology().map().bundle() : staged, hosts);
         heard(context.group(), lacking);
-        context.topology().depots().stream().filter(depot -> depot != context.group()).forEach(depot -> context.send(depot, lacking));
+        context.topology().depots().stream()
+                .filter(depot -> depot != context.group())
+                .forEach(depot -> context.send(depot, lacking));
     }
 }

@@ -224,8 +224,8 @@ public final class Uplinks {
     }
 
     List<Uplink> heard() {
- return byHost.values().stream().filter(Uplinks::isHeard).toList();
-}
+        return byHost.values().stream().filter(Uplinks::isHeard).toList();
+    }
 
     private static boolean isHeard(Uplink uplink) {
         return uplink.open && uplink.silentTicks <= HEARD_TICKS;

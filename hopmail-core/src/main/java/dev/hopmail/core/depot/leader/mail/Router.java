@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.leader.mail;
 
-import dev.hopmail.core.route.Bulletins;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.depot.state.DepotItem;
@@ -11,6 +10,7 @@ import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.node.FrameDraft;
 import dev.hopmail.core.route.Body;
+import dev.hopmail.core.route.Bulletins;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.route.EnvelopeBytes;
 import dev.hopmail.core.route.EnvelopeWriter;

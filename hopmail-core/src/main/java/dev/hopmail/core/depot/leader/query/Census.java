@@ -255,12 +255,11 @@ public final class Census {
                         "its parked agents (" + parked + ") wait for it to return, or to be moved"));
             }
             if (session.inSession() && session.uplink != null && session.uplink.codeLateSeconds >= CODE_LATE_SECONDS) {
-                alerts.add(
-                        new DepotStatus.Alert(
-                                "code-late",
-                                host.name(),
-                                "it has not loaded the deployed code in " + session.uplink.codeLateSeconds
-                                        + " s, so its agents run the old code, and hops to it wait; see its log, or drain it"));
+                alerts.add(new DepotStatus.Alert(
+                        "code-late",
+                        host.name(),
+                        "it has not loaded the deployed code in " + session.uplink.codeLateSeconds
+                                + " s, so its agents run the old code, and hops to it wait; see its log, or drain it"));
             }
             if (session.down && others > 0) {
                 alerts.add(new DepotStatus.Alert("unseated", host.name(), others + " agents wait for a live host"));
