@@ -9,7 +9,7 @@ region, and two depots swelled from about 2,500 agents to 32,000 and 22,500 whil
 
 All ran once in the finite simulator, with seed 1: 54 hosts, nine servers in three regions, and 2,000 messages a second among 1,080
 agents. From second 2, 600 crews talk on six neighbouring hosts. A leader carries far less there than on a real core, so only the ratios count.
-`experiments/moving-hosts.patch` has the moves and the experiment.
+Release 0.4.0 has the moves and the experiment, in `experiments/moving-hosts.patch`.
 
 The moves were the best possible, ordered one second after the load began. A real balancer would be later, and sometimes wrong.
 
@@ -43,8 +43,8 @@ substation would ship one each time.
 Fewer, larger depots lost, since they leave servers without a leader. The simulator charges by the frame and not by the packet, so it
 understates what they save. More depots than servers would soften a failover, which now doubles the heir's load, but were not measured.
 
-**Moving hosts does add to striping once a crowd outgrows its whole region**, by 38% more goodput here. It is not in the product, because the patch is
-only the mechanism. It has no balancer, nothing moves a host back, each agent hears an arrival although its host is the same, and a command under way is cut
+**Moving hosts does add to striping once a crowd outgrows its whole region**, by 38% more goodput here. It [came into the product later](moving-hosts.md), because the patch was
+only the mechanism. It had no balancer, nothing moved a host back, each agent heard an arrival although its host was the same, and a command under way was cut
 short as by a crash. Below that load it made the first seconds worse, and on a WAN the later ones too. With random moves of hosts and leaders beside
 every fault, it passed seeds 1 to 300.
 

@@ -66,6 +66,7 @@ export interface Host {
   state: "up" | "down" | "unknown";
   draining: boolean;
   drainKnown: boolean;
+  movingFrom: number | null;
   agents: number | null;
   parked: number | null;
 }

@@ -12,12 +12,14 @@ export const hostsPage: Page = ({ caller, feed, signal }) => {
   const label = "Name, region or state";
   const input = el("input", { placeholder: label, ariaLabel: label, autocomplete: "off" });
   const list = el("div", "card");
-  const ordinary = (host: Host) => Number(host.state === "up" && !host.draining);
+  const ordinary = (host: Host) => Number(host.state === "up" && !host.draining && !host.movingFrom);
   const show = () => {
     const text = input.value.trim();
     const hosts = (feed.latest?.hosts ?? [])
       .filter((host) =>
-        [host.name, host.region, host.state, host.draining ? "draining" : ""].some((word) => word.includes(text)),
+        [host.name, host.region, host.state, host.draining ? "draining" : "", host.movingFrom ? "moving" : ""].some(
+          (word) => word.includes(text),
+        ),
       )
       .sort((a, b) => ordinary(a) - ordinary(b));
     const rows = hosts
@@ -26,7 +28,7 @@ export const hostsPage: Page = ({ caller, feed, signal }) => {
         hostLink(host.name),
         badge(host.state),
         host.region,
-        String(host.depot),
+        host.movingFrom ? `moving from ${host.movingFrom} to ${host.depot}` : String(host.depot),
         host.agents === null ? "unknown" : count(host.agents) + (host.parked ? ` (${count(host.parked)} parked)` : ""),
         drainProgress([host], feed.trouble !== ""),
         el("div", "buttons", drainButton(caller, host.name, [host])),

@@ -5,6 +5,7 @@ import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.runtime.operate.Operator;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +15,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "hosts",
-        description = "Add or remove hosts, and add districts.",
-        subcommands = {HostsCommand.Add.class, HostsCommand.Remove.class})
+        description = "Add, move or remove hosts, and add districts.",
+        subcommands = {HostsCommand.Add.class, HostsCommand.Move.class, HostsCommand.Remove.class})
 public final class HostsCommand {
     private HostsCommand() {}
 
@@ -65,6 +66,43 @@ public final class HostsCommand {
                     .distinct()
                     .toList();
             output.print(added, "Added " + Names.summary(names) + " to " + Names.summary(depots) + ". " + next);
+            return 0;
+        }
+    }
+
+    @Command(name = "move", description = "Move hosts to another district while they run, with their agents.")
+    static final class Move extends OperatorCommand {
+        @Parameters(paramLabel = "HOST", arity = "1..*", description = "Hosts to move.")
+        private List<String> names = List.of();
+
+        @Option(names = "--depot", paramLabel = "ID", description = "To that depot's district.")
+        private int depot;
+
+        @Option(names = "--new-district", description = "To a new district, with a depot of its own.")
+        private boolean newDistrict;
+
+        @Option(
+                names = "--wait",
+                paramLabel = "TIME",
+                description = "How long to follow the move; 0s to return at once. Default: 2m.")
+        private Duration wait = Duration.ofMinutes(2);
+
+        @Override
+        int run(Operator operator) throws IOException {
+            if (newDistrict == (depot != 0)) {
+                throw new IllegalArgumentException("give either --depot or --new-district");
+            }
+            operator.moveHosts(names, depot);
+            ClusterMap map = wait.isZero() ? operator.map() : operator.awaitMoved(names, wait);
+            refreshFolder(map);
+            int target = map.hosts().stream()
+                    .filter(host -> names.contains(host.name()))
+                    .mapToInt(ClusterMap.Host::depot)
+                    .findFirst()
+                    .orElse(depot);
+            output.print(
+                    Map.of("hosts", names, "depot", target, "moved", !wait.isZero()),
+                    (wait.isZero() ? "Moving " : "Moved ") + Names.summary(names) + " to depot " + target + ".");
             return 0;
         }
     }

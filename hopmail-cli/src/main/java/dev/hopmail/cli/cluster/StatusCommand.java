@@ -104,7 +104,7 @@ public final class StatusCommand extends OperatorCommand {
     private void hosts(ClusterStatus status) {
         list(
                 status.hosts(),
-                host -> !host.up() || host.draining(),
+                host -> !host.up() || host.draining() || host.movingFrom() != 0,
                 "hosts",
                 new Table("HOST", "STATE", "REGION", "DEPOT", "AGENTS"),
                 host -> new Object[] {
@@ -118,6 +118,7 @@ public final class StatusCommand extends OperatorCommand {
         }
         return (host.up() ? "up" : "DOWN")
                 + (!host.draining() ? "" : host.drained() ? ", drained" : ", draining")
+                + (host.movingFrom() == 0 ? "" : ", moving from depot " + host.movingFrom())
                 + (host.parked() == 0 ? "" : ", " + host.parked() + " parked");
     }
 

@@ -47,7 +47,8 @@ record StatusJson(
             boolean draining,
             boolean drainKnown,
             @Nullable Integer agents,
-            @Nullable Integer parked) {
+            @Nullable Integer parked,
+            @Nullable Integer movingFrom) {
         static Host of(ClusterStatus.Host host) {
             return new Host(
                     host.name(),
@@ -58,7 +59,8 @@ record StatusJson(
                     host.draining(),
                     host.drainKnown(),
                     host.known() ? host.agents() : null,
-                    host.known() ? host.parked() : null);
+                    host.known() ? host.parked() : null,
+                    host.movingFrom() == 0 ? null : host.movingFrom());
         }
     }
 

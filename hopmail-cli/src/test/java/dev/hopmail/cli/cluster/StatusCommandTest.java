@@ -10,7 +10,7 @@ class StatusCommandTest {
     @ParameterizedTest
     @CsvSource({"true, 0, drained", "true, 1, draining", "false, 0, draining"})
     void aHostIsDrainedOnlyOnceItsDepotKnows(boolean drainKnown, int agents, String word) {
-        var host = new ClusterStatus.Host("host-1", "north", 2, true, true, true, drainKnown, agents, 0);
+        var host = new ClusterStatus.Host("host-1", "north", 2, true, true, true, drainKnown, agents, 0, 0);
 
         assertThat(StatusCommand.state(host)).isEqualTo("up, " + word);
     }

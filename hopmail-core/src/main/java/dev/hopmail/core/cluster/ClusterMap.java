@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The roster's state, as every server and client holds it. Within an era, a higher version replaces a lower.
@@ -372,14 +373,47 @@ public record ClusterMap(
         DEPOT
     }
 
-    /** A process that runs agents, in the district of one depot. */
-    public record Host(String name, String region, String machine, int depot, boolean draining) {
+    /**
+     * A host's unfinished change of district.
+     *
+     * @param from the depot that it is leaving
+     * @param version of the map that began it, which tells it from the host's other moves
+     */
+    public record Move(int from, long version) {}
+
+    /** A process that runs agents, in the district of one depot. {@code move} is null once it has all its agents there. */
+    public record Host(
+            String name,
+            String region,
+            String machine,
+            int depot,
+            boolean draining,
+            @Since(5) @Nullable Move move) {
+        /** One that is not moving. */
+        public Host(String name, String region, String machine, int depot, boolean draining) {
+            this(name, region, machine, depot, draining, null);
+        }
+
+        public Host movingTo(int newDepot, long mapVersion) {
+            return new Host(name, region, machine, newDepot, draining, new Move(depot, mapVersion));
+        }
+
+        /** The depot that it is leaving, or 0. */
+        public int movingFrom() {
+            return move == null ? 0 : move.from();
+        }
+
+        /** That of its {@link Move}, or 0. */
+        public long moveVersion() {
+            return move == null ? 0 : move.version();
+        }
+
         public Host inDistrict(int newDepot) {
             return new Host(name, region, machine, newDepot, draining);
         }
 
         public Host withDraining(boolean nowDraining) {
-            return new Host(name, region, machine, depot, nowDraining);
+            return new Host(name, region, machine, depot, nowDraining, move);
         }
     }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link ClusterMap} indexed for lookups. Immutable, so a process shares one. */
@@ -16,6 +17,7 @@ public final class Topology {
     private final Map<String, ClusterMap.Host> hosts = new HashMap<>();
     private final Map<Integer, ClusterMap.Group> groups = new HashMap<>();
     private final Map<Integer, List<ClusterMap.Host>> districts = new HashMap<>();
+    private final List<ClusterMap.Host> moving;
     private final List<Integer> homes;
     private final List<Integer> depots;
     private final List<String> revokedServers;
@@ -29,6 +31,7 @@ public final class Topology {
             hosts.put(host.name(), host);
             districts.computeIfAbsent(host.depot(), _ -> new ArrayList<>()).add(host);
         }
+        moving = map.hosts().stream().filter(host -> host.move() != null).toList();
         homes = ids(ClusterMap.Kind.HOME);
         depots = ids(ClusterMap.Kind.DEPOT);
         revokedServers = map.revokedServers();
@@ -72,6 +75,17 @@ public final class Topology {
 
     public List<ClusterMap.Host> district(int depot) {
         return districts.getOrDefault(depot, List.of());
+    }
+
+    /** The hosts that are changing district. */
+    public List<ClusterMap.Host> movingHosts() {
+        return moving;
+    }
+
+    /** A depot's district, and the hosts that have not quite left it. */
+    public List<ClusterMap.Host> districtAndLeavers(int depot) {
+        return Stream.concat(district(depot).stream(), moving.stream().filter(host -> host.movingFrom() == depot))
+                .toList();
     }
 
     public List<Integer> homes() {

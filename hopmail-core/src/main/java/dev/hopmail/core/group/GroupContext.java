@@ -93,6 +93,9 @@ public interface GroupContext<R> {
     /** Sends to another group's leader, at best effort. */
     void send(int group, Frame frame);
 
+    /** Sends to each of the roster's members, at best effort. */
+    default void tellRoster(Frame frame) {}
+
     /** Whether that group's leader has been heard from lately. */
     boolean reachable(int group);
 

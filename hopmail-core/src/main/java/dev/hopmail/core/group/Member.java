@@ -519,6 +519,11 @@ public final class Member<R> implements Node, GroupContext<R> {
     }
 
     @Override
+    public void tellRoster(Frame frame) {
+        topology.members(ClusterMap.ROSTER).forEach(member -> peers.send(peers.peer(member, ClusterMap.ROSTER), frame));
+    }
+
+    @Override
     public boolean reachable(int target) {
         return target == group || leaders.reachable(target);
     }

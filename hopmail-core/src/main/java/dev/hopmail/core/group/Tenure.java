@@ -107,9 +107,7 @@ final class Tenure {
         // The roster's log comes in bursts, such as a deploy's jar, which say nothing of what a server can keep up
         // with.
         if (context.group() != ClusterMap.ROSTER && lag.lasting() && !why.isEmpty()) {
-            context.topology()
-                    .members(ClusterMap.ROSTER)
-                    .forEach(member -> peers.send(peers.peer(member, ClusterMap.ROSTER), new GroupFrame.Lagging(why)));
+            context.tellRoster(new GroupFrame.Lagging(why));
         }
     }
 

@@ -39,6 +39,9 @@ final class DepotClock {
     private long askedNanos;
     private @Nullable Long forgotNanos;
     private boolean settled;
+    /** When the host changed district, for as long as it goes by what its old depot's members agreed. */
+    private @Nullable Long carriedNanos;
+
     private volatile Lead agreed = new Lead(-UNBOUNDED, UNBOUNDED, 0);
     /** The most that any other machine's clock leads by, once a majority is known. */
     private volatile long furthestMicros = UNBOUNDED;
@@ -91,8 +94,14 @@ final class DepotClock {
         review();
     }
 
+    /** Keeps its correction until most of another depot's members have answered. */
+    void carryOver() {
+        carriedNanos = env.nanos();
+    }
+
     /** Goes by its own clock until the members have answered again. */
     void forget() {
+        carriedNanos = null;
         leads.clear();
         forgotNanos = env.nanos();
         review();
@@ -101,7 +110,7 @@ final class DepotClock {
     /** Called at each beat. Says whether the members should be asked for the time. */
     boolean wantsTime() {
         long now = env.nanos();
-        if (leads.values().removeIf(lead -> now - lead.nanos > STALE_NANOS)) {
+        if (leads.values().removeIf(lead -> now - lead.nanos > STALE_NANOS) || carriedNanos != null) {
             review();
         }
         settled |= leads.values().stream().anyMatch(lead -> now - lead.nanos > PATIENCE_NANOS);
@@ -128,6 +137,10 @@ final class DepotClock {
     /** Only a majority can show that the host's clock is wrong. Any two overlap, so the bounds cannot cross. */
     private void review() {
         int majority = members.size() / 2 + 1;
+        if (leads.size() < majority && carriedNanos != null && env.nanos() - carriedNanos < STALE_NANOS) {
+            return;
+        }
+        carriedNanos = null;
         if (leads.size() < majority) {
             agreed = new Lead(-UNBOUNDED, UNBOUNDED, 0);
             furthestMicros = UNBOUNDED;

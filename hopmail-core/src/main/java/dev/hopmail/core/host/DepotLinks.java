@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A host's links to the members of its depot. Whichever leads sends a welcome, which makes its link the uplink. */
+/**
+ * A host's links to the members of its depot. Whichever leads sends a welcome, which makes its link the uplink. A host that
+ * changes district dials its new depot at once, and keeps its old uplink until its farewell.
+ */
 final class DepotLinks {
     private static final int SILENT_BEATS = 7;
     private static final long REDIAL_NANOS = 50_000_000;
@@ -28,6 +31,7 @@ final class DepotLinks {
 
     private static final class Line {
         final ClusterMap.Server server;
+        final int depot;
 
         @Nullable
         Link link;
@@ -35,7 +39,8 @@ final class DepotLinks {
         int silentBeats;
         int failures;
 
-        Line(ClusterMap.Server server) {
+        Line(ClusterMap.Server server, int depot) {
+            this.depot = depot;
             this.server = server;
         }
     }
@@ -51,6 +56,7 @@ final class DepotLinks {
     private Consumer<District> onDistrict = _ -> {};
     private @Nullable District district;
     private @Nullable Link seed;
+    private @Nullable Link uplink;
     private long boot;
     private int seedBeats;
     private int lonelyBeats;
@@ -102,15 +108,51 @@ final class DepotLinks {
             }
             return;
         }
-        alive(link);
+        // A depot answers a witness even as it turns the host away.
+        if (!(frame instanceof GroupFrame.Remember)) {
+            alive(link);
+        }
         if (frame instanceof DepotFrame.Prefetch(long bundle) && code.prefetch(bundle)) {
             link.send(new HostFrame.Prefetched(bundle));
         } else if (frame instanceof DepotFrame.Redistricted update) {
             adopt(update.district());
+        } else if (frame instanceof DepotFrame.Farewell) {
+            closed(link);
         } else if (frame instanceof DepotFrame.Time time) {
             clock.heard(link.peer().name(), time);
         } else if (frame instanceof GroupFrame.Remember later) {
             seen.replace(link.peerGroup(), later.judgedSeal(), later.landmark());
+        }
+    }
+
+    /** The depot whose welcome on that link counts, or 0 if the link is not to the host's present one. */
+    int depotAt(Link link) {
+        return lines.stream()
+                .filter(line -> link.equals(line.link) && isWanted(line))
+                .mapToInt(line -> line.depot)
+                .findAny()
+                .orElse(0);
+    }
+
+    void uplinkIs(Link link) {
+        uplink = link;
+        dropUnwanted();
+    }
+
+    private boolean isWanted(Line line) {
+        return district != null
+                && line.depot == district.depot()
+                && district.members().contains(line.server);
+    }
+
+    private void dropUnwanted() {
+        for (Line line : List.copyOf(lines)) {
+            boolean parting =
+                    district != null && line.depot != district.depot() && uplink != null && uplink.equals(line.link);
+            if (!isWanted(line) && !parting) {
+                lines.remove(line);
+                hangUp(line);
+            }
         }
     }
 
@@ -138,6 +180,9 @@ final class DepotLinks {
         }
         district = newer;
         onDistrict.accept(newer);
+        if (older != null && older.depot() != newer.depot()) {
+            clock.carryOver();
+        }
         if (older == null || older.bundle() != newer.bundle()) {
             codeWantedNanos = codePending ? codeWantedNanos : env.nanos();
             codePending = true;
@@ -168,15 +213,10 @@ final class DepotLinks {
         }
         List<ClusterMap.Server> members = district.members();
         clock.setMembers(members.stream().map(ClusterMap.Server::name).toList());
-        for (Line line : List.copyOf(lines)) {
-            if (!members.contains(line.server)) {
-                lines.remove(line);
-                hangUp(line);
-            }
-        }
+        dropUnwanted();
         for (ClusterMap.Server server : members) {
-            if (lines.stream().noneMatch(line -> line.server.equals(server))) {
-                lines.add(new Line(server));
+            if (lines.stream().noneMatch(line -> line.server.equals(server) && isWanted(line))) {
+                lines.add(new Line(server, district.depot()));
                 dial(lines.getLast());
             }
         }
@@ -185,12 +225,12 @@ final class DepotLinks {
     private void dial(Line line) {
         if (line.link == null && district != null && lines.contains(line)) {
             line.silentBeats = 0;
-            line.link = env.connect(line.server.name(), line.server.address(), district.depot());
-            line.link.send(beatFor(district, 0, true));
+            line.link = env.connect(line.server.name(), line.server.address(), line.depot);
+            line.link.send(beatFor(district, line, 0, true));
         }
     }
 
-    private HostFrame.Beat beatFor(District known, long timersHeldMicros, boolean wantsTime) {
+    private HostFrame.Beat beatFor(District known, Line line, long timersHeldMicros, boolean wantsTime) {
         return new HostFrame.Beat(
                 env.micros(),
                 known.version(),
@@ -201,7 +241,7 @@ final class DepotLinks {
                 clock.check(),
                 wantsTime ? env.nanos() : 0,
                 codePending ? (env.nanos() - codeWantedNanos) / 1_000_000_000 : 0,
-                seen.of(known.depot()));
+                seen.of(line.depot));
     }
 
     private void hangUp(Line line) {
@@ -216,7 +256,10 @@ final class DepotLinks {
     private void redial(Line line) {
         hangUp(line);
         long most = Math.min(REDIAL_NANOS << Math.min(line.failures++, 8), MAX_REDIAL_NANOS);
-        env.schedule(env.random().nextLong(most / 4, most), () -> dial(line));
+        env.schedule(env.random().nextLong(most / 4, most), () -> {
+            dropUnwanted();
+            dial(line);
+        });
     }
 
     void closed(Link link) {
@@ -237,7 +280,7 @@ final class DepotLinks {
             if (line.link != null && ++line.silentBeats > SILENT_BEATS) {
                 redial(line);
             } else if (line.link != null && district != null) {
-                line.link.send(beatFor(district, timersHeldMicros, wantsTime));
+                line.link.send(beatFor(district, line, timersHeldMicros, wantsTime));
             }
         }
         // The depot may have moved to other servers while this host was cut off.

@@ -54,6 +54,9 @@ public final class Host implements Node {
     private List<Guest> offered = List.of();
 
     private @Nullable Link uplink;
+    /** That of the last welcome, which numbered its term and the guests' attachments. */
+    private int depot;
+
     private long term;
     private long gatherNanos;
     private boolean heardUplink;
@@ -189,8 +192,8 @@ public final class Host implements Node {
             return;
         }
         depotLinks.heard(link, frame);
-        if (frame instanceof DepotFrame.Welcome welcome && welcome.term() >= term) {
-            offer(link, welcome.term());
+        if (frame instanceof DepotFrame.Welcome welcome) {
+            welcomed(link, welcome.term());
         } else if (frame instanceof DepotFrame fromLeader && link.equals(uplink)) {
             obey(fromLeader);
         } else if (frame instanceof GroupFrame.Probe(long sentAt)) {
@@ -204,6 +207,22 @@ public final class Host implements Node {
         if (!lodging.defers(mail.attachment(), mail)) {
             scheduler.deliver(mail.attachment(), mail.entry());
         }
+    }
+
+    private void welcomed(Link link, long newTerm) {
+        int by = depotLinks.depotAt(link);
+        if (by == 0 || (by == depot && newTerm < term)) {
+            return;
+        }
+        if (by != depot) {
+            // The new depot may have given the same numbers to other agents.
+            List.copyOf(guests.values()).forEach(this::drop);
+            blamed.values().forEach(blame -> blame.complete(false));
+            blamed.clear();
+            depot = by;
+        }
+        depotLinks.uplinkIs(link);
+        offer(link, newTerm);
     }
 
     /** Stops every agent and offers the copies at rest. The leader keeps those whose every turn committed. */
@@ -302,7 +321,11 @@ public final class Host implements Node {
                 performer.perform(order);
             }
             case DepotFrame.AskAttempts question -> performer.answer(question);
-            case DepotFrame.Welcome _, DepotFrame.Redistricted _, DepotFrame.Prefetch _, DepotFrame.Time _ -> {}
+            case DepotFrame.Welcome _,
+                    DepotFrame.Farewell _,
+                    DepotFrame.Redistricted _,
+                    DepotFrame.Prefetch _,
+                    DepotFrame.Time _ -> {}
         }
     }
 

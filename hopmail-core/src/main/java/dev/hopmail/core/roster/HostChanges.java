@@ -70,8 +70,7 @@ final class HostChanges {
             count.accept(seated.getLast());
         }
         decision.edit(new RosterRecord.Edited(List.of(), depots, seated, List.of(), List.of()));
-        depots.forEach(
-                depot -> decision.audit("add district", depot.label(), "on " + String.join(", ", depot.members())));
+        auditDistricts(depots);
         decision.audit("add hosts", Names.summary(fresh.stream().map(Host::name).toList()), "");
     }
 
@@ -119,6 +118,62 @@ final class HostChanges {
         int id = groups.stream().mapToInt(Group::id).max().orElseThrow() + 1;
         added.add(new Group(id, Kind.DEPOT, new Spreader(groups, map.hosts()).choose(depotServers, size, region)));
         return id;
+    }
+
+    /** An operator's move, to a new district if {@code depot} is 0. */
+    void move(List<String> names, int depot) {
+        if (depot != 0 && !topology.depots().contains(depot)) {
+            throw new HopmailException(
+                    Problem.INVALID, "there is no depot " + depot + "; \"hopmail status\" lists them");
+        }
+        List<Host> movers = names.stream()
+                .distinct()
+                .map(this::host)
+                .filter(host -> host.depot() != depot)
+                .toList();
+        for (Host host : movers) {
+            // A third depot would hear nothing from the first, which may still be serving the host.
+            if (host.move() != null && host.movingFrom() != depot) {
+                throw new HopmailException(
+                        Problem.CONFLICT,
+                        host.name() + " is still moving to depot " + host.depot()
+                                + "; wait for that, or move it back to depot " + host.movingFrom());
+            }
+        }
+        if (!movers.isEmpty()) {
+            List<Group> added = new ArrayList<>();
+            begin(movers, depot != 0 ? depot : addDepot(added, movers.getFirst().region()), added, "");
+        }
+    }
+
+    private void begin(List<Host> movers, int depot, List<Group> added, String why) {
+        List<Host> moving = movers.stream()
+                .map(host -> host.movingTo(depot, map.version() + 1))
+                .toList();
+        decision.edit(new RosterRecord.Edited(List.of(), added, moving, List.of(), List.of()));
+        auditDistricts(added);
+        String from = Names.summary(
+                movers.stream().map(host -> "depot " + host.depot()).distinct().toList());
+        decision.audit(
+                "move hosts",
+                Names.summary(movers.stream().map(Host::name).toList()),
+                from + " to depot " + depot + why);
+    }
+
+    private void auditDistricts(List<Group> added) {
+        added.forEach(
+                depot -> decision.audit("add district", depot.label(), "on " + String.join(", ", depot.members())));
+    }
+
+    /** Ends the moves with those versions, by host. */
+    void finishMoves(Map<String, Long> versions) {
+        List<Host> moved = topology.movingHosts().stream()
+                .filter(host -> versions.getOrDefault(host.name(), 0L) == host.moveVersion())
+                .map(host -> host.inDistrict(host.depot()))
+                .toList();
+        if (!moved.isEmpty()) {
+            decision.records.add(RosterRecord.Edited.ofHosts(moved));
+        }
     }
 
     void remove(List<String> names) {

@@ -21,6 +21,7 @@ import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,9 @@ public final class Roster implements Service<RosterRecord> {
     private Watchers watchers;
     private HostReports reports = new HostReports(0);
     private @Nullable Rollout rollout;
+    /** By host, the versions of the moves that may end. They share a change of the map. */
+    private final Map<String, Long> moved = new HashMap<>();
+
     private boolean deciding;
     private long reviewedNanos;
 
@@ -247,6 +251,8 @@ public final class Roster implements Service<RosterRecord> {
             case RosterRequest.AddHosts add ->
                 new HostChanges(decision, watchers.up()).add(add.hosts(), add.newDistrict());
             case RosterRequest.RemoveHosts remove -> new HostChanges(decision, watchers.up()).remove(remove.hosts());
+            case RosterRequest.MoveHosts move ->
+                new HostChanges(decision, watchers.up()).move(move.hosts(), move.depot());
             case RosterRequest.Drain drain ->
                 new HostChanges(decision, watchers.up()).drain(drain.hosts(), drain.draining());
             case RosterRequest.AssignDevices assign -> new DeviceChanges(decision).assign(assign);
@@ -375,6 +381,8 @@ public final class Roster implements Service<RosterRecord> {
             rollout.heard(link.peerGroup(), fetched);
         } else if (frame instanceof GroupFrame.Lagging(String why)) {
             weak.heard(link.peer().name(), link.peerGroup(), why);
+        } else if (frame instanceof DistrictFrame.Moved(String host, long version) && context.leading()) {
+            moved.merge(host, version, Math::max);
         } else if (frame instanceof RosterFrame.Relay relay && context.leading()) {
             relayed(
                     relay.caller().name(),
@@ -499,6 +507,11 @@ public final class Roster implements Service<RosterRecord> {
         rollOut();
         watchers.push(map);
         watchers.recordChanges(map, context);
+        if (!moved.isEmpty()) {
+            Map<String, Long> versions = Map.copyOf(moved);
+            moved.clear();
+            decideAlone(decision -> new HostChanges(decision, watchers.up()).finishMoves(versions));
+        }
         if (context.env().nanos() - reviewedNanos < REVIEW_NANOS || !watchers.complete() || deciding) {
             return;
         }

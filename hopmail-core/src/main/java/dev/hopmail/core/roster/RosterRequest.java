@@ -98,6 +98,10 @@ public sealed interface RosterRequest extends Request {
     @Tag(53)
     record RemoveHosts(List<String> hosts) implements Change {}
 
+    /** Starts moving hosts, with their agents, to that depot's district, or to a new one for 0. */
+    @Tag(190)
+    record MoveHosts(List<String> hosts, int depot) implements Change {}
+
     /** Starts or ends the draining of hosts. */
     @Tag(54)
     record Drain(List<String> hosts, boolean draining) implements Change {}

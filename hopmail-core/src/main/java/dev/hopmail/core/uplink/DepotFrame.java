@@ -69,6 +69,10 @@ public sealed interface DepotFrame extends Frame {
     @Tag(82)
     record Welcome(long term) implements DepotFrame, Barrier {}
 
+    /** The host has changed district, and nothing follows. It hangs up, which shows that it has had every order. */
+    @Tag(195)
+    record Farewell() implements DepotFrame, Barrier {}
+
     /**
      * A bit for each offered copy that matches the committed state. The host drops the rest, and mail starts again from each
      * mailbox's head.

@@ -18,6 +18,7 @@ import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.parcel.Cargo;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.parcel.ParcelFrame;
+import dev.hopmail.core.roster.DistrictFrame;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterFrame;
 import dev.hopmail.core.roster.RosterRequest;
@@ -41,6 +42,7 @@ public final class WireTypes implements Unions {
                                 CallFrame.class,
                                 GroupFrame.class,
                                 RosterFrame.class,
+                                DistrictFrame.class,
                                 RouteFrame.class,
                                 ParcelFrame.class,
                                 HostFrame.class,

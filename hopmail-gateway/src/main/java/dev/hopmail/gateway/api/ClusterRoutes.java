@@ -49,6 +49,7 @@ final class ClusterRoutes {
                 Route.order("/v1/undrain", call -> drain(call, false)),
                 Route.get("/v1/drain", ClusterRoutes::drainProgress),
                 Route.order("/v1/hosts", ClusterRoutes::addHosts),
+                Route.order("/v1/host-moves", ClusterRoutes::moveHosts),
                 Route.delete("/v1/hosts/{host}", ClusterRoutes::removeHost).needingTag(),
                 Route.order("/v1/servers", ClusterRoutes::addServer),
                 Route.get("/v1/servers/{server}", ClusterRoutes::inspectServer),
@@ -127,6 +128,18 @@ final class ClusterRoutes {
         boolean newDistrict = body.has("newDistrict") && body.bool("newDistrict");
         call.operator(hosts, newDistrict).addHosts(hosts, newDistrict);
         call.context().status(204);
+    }
+
+    private static void moveHosts(Call call) {
+        Fields body = call.body("hosts", "depot", "newDistrict");
+        List<String> hosts = body.texts("hosts");
+        body.require(!hosts.isEmpty(), "hosts", "a list of at least one host");
+        boolean newDistrict = body.has("newDistrict") && body.bool("newDistrict");
+        body.require(body.has("depot") != newDistrict, "depot", "given, or else newDistrict, but not both");
+        long depot = newDistrict ? 0 : body.integer("depot");
+        body.require(newDistrict || (depot > 0 && depot <= Integer.MAX_VALUE), "depot", "the id of a depot");
+        call.operator(hosts, depot).moveHosts(hosts, (int) depot);
+        call.context().status(202);
     }
 
     private static void removeHost(Call call) {

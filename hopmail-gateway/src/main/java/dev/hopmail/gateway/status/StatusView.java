@@ -74,7 +74,8 @@ record StatusView(
             boolean draining,
             boolean drainKnown,
             @Nullable Integer agents,
-            @Nullable Integer parked) {}
+            @Nullable Integer parked,
+            @Nullable Integer movingFrom) {}
 
     static StatusView of(Sample sample, Instant time, @Nullable Rates rates) {
         ClusterStatus status = sample.summary();
@@ -132,7 +133,8 @@ record StatusView(
                 host.draining(),
                 host.drainKnown(),
                 host.known() ? host.agents() : null,
-                host.known() ? host.parked() : null);
+                host.known() ? host.parked() : null,
+                host.movingFrom() == 0 ? null : host.movingFrom());
     }
 
     private static Totals totals(Sample sample, List<Group> groups) {

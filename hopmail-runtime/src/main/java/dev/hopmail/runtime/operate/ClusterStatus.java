@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -113,6 +114,7 @@ public record ClusterStatus(
      * @param known false while its depot has no leader, when neither {@code up} nor {@code agents} says anything
      * @param drainKnown its depot knows that it is draining, by a leader that a majority of the members has just confirmed
      * @param parked agents that wait for it to be back in service, which {@code agents} leaves out
+     * @param movingFrom the depot whose district it is leaving, or 0
      */
     public record Host(
             String name,
@@ -123,7 +125,8 @@ public record ClusterStatus(
             boolean draining,
             boolean drainKnown,
             int agents,
-            int parked) {
+            int parked,
+            int movingFrom) {
         /** Whether it is safe to switch off. */
         public boolean drained() {
             return draining && drainKnown && agents == 0;
@@ -139,7 +142,7 @@ public record ClusterStatus(
         Map<Integer, List<MemberStatus>> byGroup =
                 accounts.stream().collect(Collectors.groupingBy(MemberStatus::group));
         List<Group> groups = new ArrayList<>();
-        Map<String, DepotStatus.HostStatus> seen = new HashMap<>();
+        Map<Seat, DepotStatus.HostStatus> seen = new HashMap<>();
         Set<Integer> confirmed = new HashSet<>();
         Map<String, DepotStatus.Alert> membersOut = new TreeMap<>();
         List<DepotStatus.Alert> alerts = new ArrayList<>();
@@ -181,13 +184,13 @@ public record ClusterStatus(
             }
             DepotStatus depot = leader == null ? null : leader.depot();
             if (depot != null) {
-                depot.hosts().forEach(host -> seen.put(host.name(), host));
+                depot.hosts().forEach(host -> seen.put(new Seat(host.name(), group.id()), host));
                 alerts.addAll(depot.alerts());
             }
         }
         alerts.addAll(membersOut.values());
         List<Host> hosts = map.hosts().stream()
-                .map(host -> host(host, seen.get(host.name()), confirmed.contains(host.depot())))
+                .map(host -> host(host, seen, confirmed.contains(host.depot())))
                 .toList();
         Set<String> up = new HashSet<>(idleServersUp);
         accounts.forEach(account -> up.add(account.server()));
@@ -242,17 +245,24 @@ public record ClusterStatus(
                 && hosts.stream().allMatch(host -> host.up() || host.draining());
     }
 
-    private static Host host(ClusterMap.Host host, DepotStatus.@Nullable HostStatus seen, boolean confirmed) {
+    private record Seat(String host, int depot) {}
+
+    private static Host host(ClusterMap.Host host, Map<Seat, DepotStatus.HostStatus> accounts, boolean confirmed) {
+        DepotStatus.HostStatus seen = accounts.get(new Seat(host.name(), host.depot()));
+        List<DepotStatus.HostStatus> both = Stream.of(seen, accounts.get(new Seat(host.name(), host.movingFrom())))
+                .filter(Objects::nonNull)
+                .toList();
         return new Host(
                 host.name(),
                 host.region(),
                 host.depot(),
                 seen != null,
-                seen != null && seen.up(),
+                both.stream().anyMatch(DepotStatus.HostStatus::up),
                 host.draining(),
-                confirmed && seen != null && seen.draining(),
-                seen == null ? 0 : seen.agents(),
-                seen == null ? 0 : seen.parked());
+                confirmed && seen != null && seen.draining() && host.move() == null,
+                both.stream().mapToInt(DepotStatus.HostStatus::agents).sum(),
+                both.stream().mapToInt(DepotStatus.HostStatus::parked).sum(),
+                host.movingFrom());
     }
 
     private static Group group(ClusterMap.Group group, List<MemberStatus> accounts, @Nullable MemberStatus leader) {

@@ -9,6 +9,7 @@ import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.client.Precondition;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Reshaper;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.lock.Target;
@@ -262,6 +263,26 @@ public final class Operator {
     /** As {@link RosterRequest.AddHosts}. */
     public void addHosts(List<ClusterMap.Host> hosts, boolean newDistrict) {
         ask(new RosterRequest.AddHosts(hosts, newDistrict));
+    }
+
+    /** As {@link RosterRequest.MoveHosts}. */
+    public void moveHosts(List<String> hosts, int depot) {
+        ask(new RosterRequest.MoveHosts(hosts, depot));
+    }
+
+    /** Waits until none of those hosts is changing district. */
+    public ClusterMap awaitMoved(List<String> hosts, Duration timeout) {
+        Function<ClusterMap, List<String>> left = map -> new Topology(map)
+                .movingHosts().stream()
+                        .map(ClusterMap.Host::name)
+                        .filter(hosts::contains)
+                        .toList();
+        return poll(
+                timeout,
+                this::map,
+                map -> left.apply(map).isEmpty(),
+                map -> "the move of " + Names.summary(left.apply(map))
+                        + " goes on, and \"hopmail status\" shows what it waits for");
     }
 
     /** Removes hosts that have been drained. */

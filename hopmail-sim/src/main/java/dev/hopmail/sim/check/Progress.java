@@ -54,7 +54,7 @@ public final class Progress {
     }
 
     private Optional<String> unwell() {
-        for (ClusterMap.Group group : cluster.founding().map().groups()) {
+        for (ClusterMap.Group group : cluster.topology().map().groups()) {
             if (cluster.leader(group.id()).isEmpty()) {
                 return Optional.of(group.label() + " has no leader: " + logs(group.id()));
             }
@@ -62,6 +62,9 @@ public final class Progress {
             if (logs.stream().anyMatch(log -> !log.verified())) {
                 return Optional.of(group.label() + " has an unverified member: " + logs);
             }
+        }
+        if (!cluster.topology().movingHosts().isEmpty()) {
+            return Optional.of("still moving: " + cluster.topology().movingHosts());
         }
         if (!cluster.administrator().idle()) {
             return Optional.of("a drain or a change of servers has not finished");
@@ -74,7 +77,7 @@ public final class Progress {
 
     private Optional<String> leftover() {
         long agents = 0;
-        for (int depot : cluster.founding().depots()) {
+        for (int depot : cluster.topology().depots()) {
             SimServer.Running leader = cluster.leader(depot).orElseThrow();
             DepotStatus held = Objects.requireNonNull(leader.depotStatus());
             agents += leader.service().agents();
@@ -92,7 +95,7 @@ public final class Progress {
         if (agents != ledger.living().size()) {
             return Optional.of("the depots hold " + agents + " agents, and not just " + ledger.living());
         }
-        return cluster.founding().map().groups().stream()
+        return cluster.topology().map().groups().stream()
                 .filter(group -> logs(group.id()).stream()
                                 .map(LogStatus::appliedIndex)
                                 .distinct()
@@ -104,7 +107,7 @@ public final class Progress {
 
     /** At rest, each group's members hold the same state, though some replayed the log and others restored it. */
     public void checkReplicasAgree() {
-        for (ClusterMap.Group group : cluster.founding().map().groups()) {
+        for (ClusterMap.Group group : cluster.topology().map().groups()) {
             if (members(group.id()).map(Progress::contents).distinct().count() > 1) {
                 throw new Violation("ReplicasAgree", "the members of " + group.label() + " hold different states");
             }

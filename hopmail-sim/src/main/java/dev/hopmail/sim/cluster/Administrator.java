@@ -62,6 +62,11 @@ public final class Administrator {
         order(new RosterRequest.Drain(hosts, draining), _ -> true);
     }
 
+    /** To a new district for 0. The order is dropped if a host is still on its way to another. */
+    public void moveHosts(List<String> hosts, int depot) {
+        order(new RosterRequest.MoveHosts(hosts, depot), _ -> true);
+    }
+
     /** Ends the locks that there are now. */
     public void unlockAll() {
         order(new RosterRequest.Unlock(Target.ALL, true), _ -> true);
@@ -118,8 +123,12 @@ public final class Administrator {
         }
     }
 
-    /** The roster rightly refuses to drain every host, or to unlock when nothing is locked. */
+    /** The roster rightly refuses to drain every host, to unlock when nothing is locked, and some moves. */
     private static boolean refusedForGood(Order order, Throwable error) {
+        if (order.request instanceof RosterRequest.MoveHosts && error.getCause() instanceof HopmailException refusal) {
+            // A restore may have taken the depot back.
+            return refusal.problem() == Problem.CONFLICT || refusal.problem() == Problem.INVALID;
+        }
         return (order.request instanceof RosterRequest.Drain || order.request instanceof RosterRequest.Unlock)
                 && error.getCause() instanceof HopmailException refusal
                 && refusal.problem() == Problem.CONFLICT;

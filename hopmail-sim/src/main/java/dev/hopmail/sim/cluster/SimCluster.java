@@ -18,6 +18,7 @@ import dev.hopmail.sim.world.SimNode;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -200,7 +201,15 @@ public final class SimCluster {
         return administrator;
     }
 
-    /** The first map. Homes, districts and hosts stay as it has them. */
+    /** The newest map that any server has. */
+    public Topology topology() {
+        return new Topology(servers.stream()
+                .map(SimServer::map)
+                .max(Comparator.comparingLong(ClusterMap::version))
+                .orElseThrow());
+    }
+
+    /** The first map. Homes stay as it has them. */
     public Topology founding() {
         return founding;
     }

@@ -25,5 +25,6 @@ public enum Fault {
     MEMBERSHIP_CHANGE,
     CLOCK_JUMP,
     DRAIN,
-    SLOW_HANDLERS
+    SLOW_HANDLERS,
+    HOST_MOVE
 }

@@ -1,5 +1,7 @@
 package dev.hopmail.sim.fault;
 
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimHost;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Injects faults at random, and heals them all on request. */
 public final class Nemesis {
     private static final long MOST_SKEW_MICROS = 3_600_000_000L;
+    private static final int MOST_DEPOTS = 5;
 
     private final World world;
     private final Dice dice;
@@ -98,6 +101,7 @@ public final class Nemesis {
             case MEMBERSHIP_CHANGE -> disks::changeServers;
             case CLOCK_JUMP -> this::jumpClock;
             case DRAIN -> this::drain;
+            case HOST_MOVE -> this::moveHosts;
             case SLOW_HANDLERS -> this::slowHandlers;
         };
         injection.run();
@@ -153,7 +157,7 @@ public final class Nemesis {
 
     /** Clients can still reach it, so it has every chance to answer from a state that has moved on. */
     private void cutOffLeader() {
-        int group = dice.pick(cluster.founding().map().groups()).id();
+        int group = dice.pick(cluster.topology().map().groups()).id();
         cluster.leadingServer(group).map(SimServer::machine).ifPresent(leader -> {
             List<SimMachine> others = new ArrayList<>(cluster.machines());
             others.remove(leader);
@@ -230,6 +234,19 @@ public final class Nemesis {
         }
         cluster.administrator().drain(hosts, true);
         repairs.later(() -> cluster.administrator().drain(hosts, false));
+    }
+
+    /** Often back again, perhaps before the move has ended. */
+    private void moveHosts() {
+        Topology topology = cluster.topology();
+        ClusterMap.Host first = dice.pick(topology.map().hosts());
+        List<String> hosts =
+                List.of(first.name(), dice.pick(topology.map().hosts()).name()).subList(0, dice.between(1, 2));
+        boolean newDistrict = topology.depots().size() < MOST_DEPOTS && dice.chance(0.15);
+        cluster.administrator().moveHosts(hosts, newDistrict ? 0 : dice.pick(topology.depots()));
+        if (dice.chance(0.5)) {
+            repairs.later(() -> cluster.administrator().moveHosts(hosts, first.depot()));
+        }
     }
 
     private void slowHandlers() {

@@ -16,6 +16,8 @@ import dev.hopmail.core.depot.leader.effect.EffectDispatcher;
 import dev.hopmail.core.depot.leader.effect.OpenAttempts;
 import dev.hopmail.core.depot.leader.hop.Departures;
 import dev.hopmail.core.depot.leader.hop.HopWaits;
+import dev.hopmail.core.depot.leader.hop.JoiningHosts;
+import dev.hopmail.core.depot.leader.hop.LeavingHosts;
 import dev.hopmail.core.depot.leader.hop.Reports;
 import dev.hopmail.core.depot.leader.hop.Rescue;
 import dev.hopmail.core.depot.leader.host.Admission;
@@ -68,6 +70,7 @@ import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.parcel.Position;
 import dev.hopmail.core.parcel.Shipper;
+import dev.hopmail.core.roster.DistrictFrame;
 import dev.hopmail.core.roster.MapCheck;
 import dev.hopmail.core.roster.RosterFrame;
 import dev.hopmail.core.route.Body;
@@ -120,6 +123,8 @@ public final class DepotLeader implements DepotEvents {
     private final Deploys deploys;
     private final Departures departures;
     private final Rescue rescue;
+    private final JoiningHosts joiningHosts;
+    private final LeavingHosts leavingHosts;
     private final OpenAttempts openAttempts;
     private final EffectDispatcher effects;
     private final Inquiries inquiries;
@@ -166,7 +171,9 @@ public final class DepotLeader implements DepotEvents {
         reports = new Reports(context, state);
         deploys = new Deploys(context, uplinks);
         departures = new Departures(context, hosts, deploys, reports, shipper, mapCheck, this::wake);
-        rescue = new Rescue(context, uplinks, hosts, departures, shipper);
+        joiningHosts = new JoiningHosts(context, uplinks, hosts);
+        leavingHosts = new LeavingHosts(context, state.outbound, uplinks, hosts, departures, shipper);
+        rescue = new Rescue(context, uplinks, hosts, departures, shipper, joiningHosts);
         openAttempts = new OpenAttempts(context, state, hosts);
         effects = new EffectDispatcher(context, departures::goBack, openAttempts, uplinks, this::wake);
         recalls = new Recalls(context, router, this::wake);
@@ -220,6 +227,7 @@ public final class DepotLeader implements DepotEvents {
         rounds.stop();
         router.stop();
         rescue.stop();
+        leavingHosts.stop();
         state.agents().forEach(agent -> agent.session = null);
     }
 
@@ -280,6 +288,9 @@ public final class DepotLeader implements DepotEvents {
             case RouteFrame.AskHost ask -> openAttempts.passOn(ask);
             case RouteFrame.HostAnswer(String host, HostFrame.AttemptsEnded answer) ->
                 openAttempts.answered(host, answer);
+            case DistrictFrame.Claim claim -> leavingHosts.claimed(group, claim);
+            case DistrictFrame.NotYet answer -> joiningHosts.notYet(answer);
+            case DistrictFrame.Ceded answer -> joiningHosts.ceded(answer);
             case ParcelFrame.Probe probe -> context.afterCommit(() -> answerProbe(group, probe));
             case ParcelFrame.Missing missing -> shipper.missing(group, missing);
             case ParcelFrame.Have have -> shipper.acknowledged(group, have);
@@ -505,6 +516,8 @@ public final class DepotLeader implements DepotEvents {
         reports.tick();
         deploys.tick();
         departures.tick();
+        joiningHosts.tick();
+        leavingHosts.tick();
         rescue.tick();
         admission.tick();
         heldTurns.tick();
@@ -563,6 +576,7 @@ public final class DepotLeader implements DepotEvents {
         List<DepotStatus.Alert> heldBack = new ArrayList<>();
         admission.addAlerts(heldBack);
         rescue.addAlerts(heldBack);
+        joiningHosts.addAlerts(heldBack);
         uplinks.addAlerts(heldBack);
         outboxes.addAlerts(heldBack);
         ReachAlerts.add(context, heldBack);
@@ -672,10 +686,19 @@ public final class DepotLeader implements DepotEvents {
         distributions.hopped(host == null ? "" : host.region());
         if (parcel != null) {
             context.count(Counter.HOPS_BETWEEN_DEPOTS);
-            shipper.ship(parcel, hop);
-            router.learn(agent.name, new Place(depart.depot(), agent.incarnation));
-            buried(agent);
+            ship(agent, parcel, hop);
         }
+    }
+
+    @Override
+    public void followedHost(Resident agent, Parcel parcel) {
+        ship(agent, parcel, null);
+    }
+
+    private void ship(Resident agent, Parcel parcel, Observer.@Nullable Hop hop) {
+        shipper.ship(parcel, hop);
+        router.learn(agent.name, new Place(parcel.id().group(), agent.incarnation));
+        buried(agent);
     }
 
     @Override

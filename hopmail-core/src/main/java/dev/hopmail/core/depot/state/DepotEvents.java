@@ -43,6 +43,9 @@ public interface DepotEvents {
     /** It has begun an incarnation in this district or, frozen into the parcel, for another. */
     default void departed(Resident agent, String fromHost, DepotRecord.Depart depart, @Nullable Parcel parcel) {}
 
+    /** It is frozen into the parcel, for its host's new depot. */
+    default void followedHost(Resident agent, Parcel parcel) {}
+
     /** A departure, or a hop's failure, was no longer wanted when it came to be applied. */
     default void stayed(Resident agent) {}
 

@@ -75,6 +75,9 @@ public sealed interface DepotItem {
     @Tag(4)
     record Shipping(Parcel parcel) implements DepotItem {}
 
+    @Tag(70)
+    record CededHosts(Map<String, Long> mapVersions) implements DepotItem {}
+
     @Tag(31)
     record Heard(Map<Integer, LogPosition> positions) implements DepotItem {}
 

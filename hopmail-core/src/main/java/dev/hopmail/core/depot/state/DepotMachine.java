@@ -77,6 +77,8 @@ public final class DepotMachine {
             case DepotRecord.Park park -> hops.park(park);
             case DepotRecord.SetRing ring -> turns.setRing(ring);
             case DepotRecord.Depart depart -> hops.depart(depart);
+            case DepotRecord.FollowHost follow -> hops.followHost(follow);
+            case DepotRecord.CedeHost cede -> hops.cedeHost(cede);
             case DepotRecord.FailHop failure -> hops.failHop(failure);
             case DepotRecord.Receive receive -> hops.receive(receive);
             case DepotRecord.ReceiveOld receive -> hops.receive(receive);

@@ -73,6 +73,14 @@ public sealed interface DepotRecord {
         }
     }
 
+    /** Freezes an agent into a parcel for its host's new depot. {@code chain} is as in {@link Depart}. */
+    @Tag(70)
+    record FollowHost(String agent, long incarnation, int depot, int chain) implements DepotRecord {}
+
+    /** By that version of the map the host is in another district, so no leader with an older one may serve it again. */
+    @Tag(71)
+    record CedeHost(String host, long mapVersion) implements DepotRecord {}
+
     @Tag(7)
     record FailHop(String agent, long incarnation, HopFailure failure) implements DepotRecord {}
 

@@ -45,6 +45,8 @@ public final class DepotState {
     public final Map<Integer, LogPosition> retirements = new TreeMap<>();
 
     public final Totals totals;
+    /** By host, the newest version of the map by which this depot has let it go to another. */
+    public final Map<String, Long> cededHosts = new TreeMap<>();
 
     private final NameIndex<Resident> agents = new NameIndex<>(new NameIndex.Naming<>() {
         @Override
@@ -272,6 +274,7 @@ public final class DepotState {
         inbound.old.partials().forEach(partial -> fixed.add(new DepotItem.OldLanding(partial)));
         inbound.kept().forEach(kept -> fixed.add(new DepotItem.Landing(kept)));
         fixed.add(new DepotItem.Heard(new TreeMap<>(heard)));
+        fixed.add(new DepotItem.CededHosts(new TreeMap<>(cededHosts)));
         fixed.add(new DepotItem.Retirements(new TreeMap<>(retirements)));
         if (restore != null) {
             fixed.add(restore);
@@ -343,6 +346,7 @@ public final class DepotState {
             }
             case DepotItem.OldLanding landing -> inbound.old.restore(landing.partial());
             case DepotItem.Landing(Inbound.Kept kept) -> inbound.restore(kept);
+            case DepotItem.CededHosts kept -> cededHosts.putAll(kept.mapVersions());
             case DepotItem.Heard kept -> heard.putAll(kept.positions());
             case DepotItem.Retirements kept -> retirements.putAll(kept.positions());
             case DepotItem.Restore last -> restore = last;

@@ -32,7 +32,7 @@ final class EffectRules {
             Effects.Pending released = effect.with(true, attempts);
             agent.effects.replace(released);
             if (!rules.follows(OldRule.ATTEMPTS_WITHOUT_HOLDERS)) {
-                agent.effects.noteRelease(agent.incarnation);
+                agent.effects.noteRelease(agent.arrivedAs);
             }
             rules.events.released(agent, released);
         }
@@ -53,15 +53,17 @@ final class EffectRules {
 
     void endAttempt(DepotRecord.EndAttempt end) {
         HostFrame.Performed attempt = end.attempt();
-        Resident agent = rules.state.edit(attempt.agent(), attempt.incarnation());
+        Resident agent = rules.state.agent(attempt.agent());
         Effects.Pending effect = open(agent, attempt.number());
         // Word that an earlier attempt was not sent says nothing about the one under way.
         if (agent == null
+                || agent.arrivedAs != attempt.incarnation()
                 || effect == null
                 || !effect.released()
                 || effect.attempts().made() != attempt.attempt()) {
             return;
         }
+        rules.state.edit(agent);
         String detail = attempt.detail();
         Effects.Attempts before = effect.attempts();
         Effects.Pending answered =

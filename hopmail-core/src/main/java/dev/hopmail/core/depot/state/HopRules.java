@@ -57,14 +57,34 @@ final class HopRules {
             seat(agent);
             return;
         }
+        rules.events.departed(agent, from, depart, freeze(agent, depart.depot(), depart.chain()));
+    }
+
+    /** Only its address changes. It has no arrival, and its trail, its wishes and its effects stay as they are. */
+    void followHost(DepotRecord.FollowHost follow) {
+        Resident agent = state.edit(follow.agent(), follow.incarnation());
+        if (agent == null || agent.ended) {
+            return;
+        }
+        rules.detach(agent);
+        rules.events.unseating(agent);
+        agent.incarnation++;
+        rules.events.followedHost(agent, freeze(agent, follow.depot(), follow.chain()));
+    }
+
+    void cedeHost(DepotRecord.CedeHost cede) {
+        state.cededHosts.merge(cede.host(), cede.mapVersion(), Math::max);
+    }
+
+    private Parcel freeze(Resident agent, int target, int chain) {
         rules.events.freezing(agent);
-        agent.chain = depart.chain();
-        Parcel parcel = state.outbound.put(depart.depot(), agent.frozenImage());
+        agent.chain = chain;
+        Parcel parcel = state.outbound.put(target, agent.frozenImage());
         state.remove(agent);
-        Location next = new Location(agent.host, depart.depot(), agent.incarnation);
+        Location next = new Location(agent.host, target, agent.incarnation);
         state.pointers.put(
                 agent.name, new DepotItem.Pointer(agent.name, next, rules.micros, state.outbound.departures()));
-        rules.events.departed(agent, from, depart, parcel);
+        return parcel;
     }
 
     /** Only now is it known whether the agent ran on the host that it hopped to.  */

@@ -52,7 +52,14 @@ public final class Resident extends AgentHeader {
     /** The last numbers of closed lanes, oldest first. Their senders may not know what was saved. */
     private Map<String, Long> closedLanes;
 
+    /** Rises with each change of host or of depot, and so orders its locations. */
     public long incarnation;
+    /**
+     * The incarnation in which it came to its host. That is the one that it and its devices see, so neither notices when
+     * the host changes district.
+     */
+    public long arrivedAs;
+
     public String host;
     /** The last epoch given to an outside lane. */
     long epochs;
@@ -129,6 +136,7 @@ public final class Resident extends AgentHeader {
         closedLanes = image.closedLanes().isEmpty() ? Map.of() : new LinkedHashMap<>(image.closedLanes());
         chain = image.chain();
         trail = image.trail();
+        arrivedAs = trail.lastIncarnation();
         orders = image.orders();
         ordersJudged = image.ordersJudged();
         retryOvertaken = image.retryOvertaken();
@@ -310,7 +318,7 @@ public final class Resident extends AgentHeader {
         return new WorkingCopy(
                 name,
                 type,
-                incarnation,
+                arrivedAs,
                 turns,
                 memory(),
                 arrival,
@@ -339,6 +347,7 @@ public final class Resident extends AgentHeader {
 
     void noteHop(AgentInfo.Hop hop) {
         trail = trail.with(hop);
+        arrivedAs = hop.incarnation();
     }
 
     public long ordersJudged() {

@@ -61,7 +61,7 @@ public final class Skips {
         long occasion = switch (input.kind()) {
             case ENTRY -> input.seq();
             case TIMER -> agent.turns;
-            case ARRIVAL -> agent.incarnation;
+            case ARRIVAL -> agent.arrivedAs;
         };
         String identity = input.kind() + "\n" + occasion + "\n" + input.key();
         return HexFormat.of()

@@ -51,6 +51,17 @@ public final class Trail extends AbstractList<AgentInfo.Hop> {
         return in;
     }
 
+    /** That of its newest hop, without decoding it, or 0. */
+    long lastIncarnation() {
+        if (size == 0) {
+            return 0;
+        }
+        In last = skip(new In(hops), size - 1);
+        last.readLong();
+        last.skipBytes();
+        return last.readLong();
+    }
+
     @Override
     public AgentInfo.Hop get(int index) {
         return HOPS.read(skip(new In(hops), Objects.checkIndex(index, size)));

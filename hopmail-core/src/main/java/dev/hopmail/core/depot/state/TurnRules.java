@@ -94,7 +94,7 @@ final class TurnRules {
             retried.after(agent);
         }
         if (context.elected()) {
-            context.observer().turnCommitted(agent.name, agent.incarnation, agent.turns, agent.host, note(turn));
+            context.observer().turnCommitted(agent.name, agent.arrivedAs, agent.turns, agent.host, note(turn));
         }
         if (!turn.plain || fromOutside || ailing || agent.outbox().mayBeBacklogged()) {
             state.recount(agent);

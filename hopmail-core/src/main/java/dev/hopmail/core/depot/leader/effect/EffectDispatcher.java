@@ -357,7 +357,7 @@ public final class EffectDispatcher implements Reviewer {
 
     /** An agent that has yet to run here, or to start an effect, may have come after its host was called safe. */
     private static boolean mayStartDuringDrain(Resident agent, Effects.Pending effect) {
-        return (agent.arrival == null || agent.effects.anyReleasedUnder(agent.incarnation))
+        return (agent.arrival == null || agent.effects.anyReleasedUnder(agent.arrivedAs))
                 && effect.number() <= Progress.of(agent).lastBeforeDrain;
     }
 
@@ -412,7 +412,7 @@ public final class EffectDispatcher implements Reviewer {
                 agent,
                 new HostFrame.Performed(
                         agent.name,
-                        agent.incarnation,
+                        agent.arrivedAs,
                         effect.number(),
                         effect.attempts().made(),
                         result,
@@ -436,7 +436,7 @@ public final class EffectDispatcher implements Reviewer {
                 agent,
                 new DepotFrame.Perform(
                         agent.name,
-                        agent.incarnation,
+                        agent.arrivedAs,
                         effect.number(),
                         effect.attempts().made(),
                         effect.act(),
@@ -450,7 +450,7 @@ public final class EffectDispatcher implements Reviewer {
     public void performed(Resident agent, HostFrame.Performed attempt) {
         Effects.Pending effect = agent.effects.get(attempt.number());
         // A host has no word on an effect that is bound to another.
-        if (effect == null || attempt.incarnation() != agent.incarnation || Binding.awaitsOtherHost(agent, effect)) {
+        if (effect == null || attempt.incarnation() != agent.arrivedAs || Binding.awaitsOtherHost(agent, effect)) {
             return;
         }
         long backOff = backOffMicros(effect.attempts().failed());

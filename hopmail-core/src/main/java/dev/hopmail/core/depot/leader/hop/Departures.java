@@ -305,13 +305,26 @@ public final class Departures implements Reviewer {
                                     host.name(),
                                     host.depot()));
         }
-        int chain = HopState.of(agent).homeKnows ? 1 : agent.chain + 1;
+        int chain = nextChain(agent);
         long ahead = stay.host == null ? 0 : stay.host.clockAheadMicros();
         context.propose(new DepotRecord.Depart(
                 agent.name, agent.incarnation, host.depot(), host.name(), cause, chain, evensOut, ahead));
         if (host.depot() != context.group()) {
             shipper.reserve(host.depot(), agent.footprint());
         }
+    }
+
+    /** Sends it after its host, to that host's depot. */
+    void followHost(Resident agent, ClusterMap.Host host) {
+        AgentSession stay = AgentSession.of(agent);
+        Invariant.check(!stay.leaving && host.depot() != context.group(), "an agent follows its host once, and away");
+        stay.leaving = true;
+        context.propose(new DepotRecord.FollowHost(agent.name, agent.incarnation, host.depot(), nextChain(agent)));
+        shipper.reserve(host.depot(), agent.footprint());
+    }
+
+    private static int nextChain(Resident agent) {
+        return HopState.of(agent).homeKnows ? 1 : agent.chain + 1;
     }
 
     public void tick() {
@@ -348,7 +361,7 @@ public final class Departures implements Reviewer {
     public static void observe(GroupContext<DepotRecord> context, Observer.HopStep step, Resident agent) {
         List<AgentInfo.Hop> trail = agent.trail();
         int size = trail.size();
-        if (size > 1 && trail.getLast().cause() == Arrival.Cause.HOPPED) {
+        if (size > 1 && agent.arrivedAs == agent.incarnation && trail.getLast().cause() == Arrival.Cause.HOPPED) {
             ClusterMap.Host from = context.topology().host(trail.get(size - 2).host());
             if (from != null) {
                 context.observer()

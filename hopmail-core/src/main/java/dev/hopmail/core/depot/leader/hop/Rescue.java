@@ -34,6 +34,7 @@ public final class Rescue {
     private final Uplinks uplinks;
     private final HostSessions hosts;
     private final Departures departures;
+    private final JoiningHosts joining;
     private final Destinations destinations;
     private final Evacuation rescues;
     private final Evacuation drains;
@@ -50,7 +51,9 @@ public final class Rescue {
             Uplinks uplinks,
             HostSessions hosts,
             Departures departures,
-            Shipper shipper) {
+            Shipper shipper,
+            JoiningHosts joining) {
+        this.joining = joining;
         this.context = context;
         this.uplinks = uplinks;
         this.hosts = hosts;
@@ -136,6 +139,16 @@ public final class Rescue {
                 session.unknownAt = ticks;
             }
             noteDrain(session);
+            boolean foreign = (host != null && host.depot() != context.group()) || hosts.cededByNewerMap(session);
+            if (foreign || joining.awaits(session)) {
+                session.down = false;
+                session.missing = !foreign && joining.overdue(session);
+                if (session.missing) {
+                    down.add(session.host);
+                    missing.add(session);
+                }
+                continue;
+            }
             if (uplinks.of(session.host) == null && ticks - session.unknownAt < UNHEARD_TICKS) {
                 continue;
             }
@@ -170,7 +183,8 @@ public final class Rescue {
 
     private boolean isDraining(HostSession session) {
         ClusterMap.Host host = context.topology().host(session.host);
-        return host != null && host.draining();
+        // Some agents of a host that is moving are counted by neither depot.
+        return host != null && host.draining() && host.move() == null;
     }
 
     private boolean hasFailed(Uplinks.@Nullable Uplink uplink, boolean mostSilent) {

@@ -95,7 +95,9 @@ public final class Admission {
     }
 
     private DepotFrame.Pulse pulse(HostSession session, long ping) {
-        int agents = session.agents.size() - (session.drainKnown ? Parking.countAt(session) : 0);
+        // Some of a moving host's agents may be on their way, and it must not stop before they have come.
+        int agents = Math.max(
+                session.moving() ? 1 : 0, session.agents.size() - (session.drainKnown ? Parking.countAt(session) : 0));
         return new DepotFrame.Pulse(
                 context.term(), session.turnsApplied, closed ? 0 : turnBytes, ping, context.gatherNanos(), agents);
     }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.host;
 
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
@@ -18,8 +19,12 @@ public final class HostSession {
     /** For the agents whose copies it could not keep. */
     final ArrayDeque<DepotRecord.Attach> reloads = new ArrayDeque<>();
 
-    /** The link on which it was last welcomed. */
+    /** The latest of its links that this leader has met. */
     public Uplinks.@Nullable Uplink uplink;
+    /** Whether it has been sent a welcome on that link, and no farewell. */
+    public boolean welcomed;
+    /** The version of its last move to this district for which its old depot has let it go. */
+    public long cededAt;
     /** Whether its offer on that link has been answered, so that agents, mail and effects may be sent. */
     public boolean ready;
     /** Declared failed, until its next session. */
@@ -52,6 +57,17 @@ public final class HostSession {
 
     public boolean shunned() {
         return down || missing;
+    }
+
+    /** Whether it is changing district, so that more of its agents may come. */
+    public boolean moving() {
+        ClusterMap.Host known = context.topology().host(host);
+        return known != null && known.move() != null;
+    }
+
+    /** For operators. A host is not down for being between two depots. */
+    public boolean up() {
+        return inSession() || (moving() && uplink != null && uplink.isHeard());
     }
 
     public boolean inSession() {

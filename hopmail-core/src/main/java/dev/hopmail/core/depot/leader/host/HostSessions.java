@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.host;
 
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
@@ -99,9 +100,38 @@ public final class HostSessions {
             session.turnsReceived = 0;
             session.turnsPulsed = 0;
             session.turnsApplied = 0;
-            uplink.link.send(new DepotFrame.Welcome(context.term()));
+            session.welcomed = false;
+            greet(session);
         }
         return session;
+    }
+
+    /** Sends a welcome if one is due. A host that moves here gets none before its old depot has let it go. */
+    public void greet(HostSession session) {
+        Uplinks.Uplink uplink = session.uplink;
+        if (session.welcomed || uplink == null || !uplink.open || cededByNewerMap(session)) {
+            return;
+        }
+        ClusterMap.Host host = context.topology().host(session.host);
+        if (host == null || (host.depot() == context.group() && host.moveVersion() <= session.cededAt)) {
+            session.welcomed = true;
+            uplink.link.send(new DepotFrame.Welcome(context.term()));
+        }
+    }
+
+    /** Whether an earlier leader has let the host go, and this member's map is too old to say where it belongs. */
+    public boolean cededByNewerMap(HostSession session) {
+        return context.topology().map().version() < state.cededHosts.getOrDefault(session.host, 0L);
+    }
+
+    /** Ends the session of a host that has changed district. */
+    public void dismiss(HostSession session) {
+        if (session.uplink != null && session.uplink.open) {
+            session.uplink.link.send(new DepotFrame.Farewell());
+        }
+        session.welcomed = false;
+        session.ready = false;
+        session.reloads.clear();
     }
 
     /** Answers an offer, once every turn of the host's earlier sessions has been applied or lost. */
@@ -132,7 +162,7 @@ public final class HostSessions {
     }
 
     private void reconcile(HostSession session, Uplinks.Uplink uplink, HostFrame.Offer offer, Consumer<Resident> each) {
-        if (session.uplink != uplink || !uplink.open || session.ready) {
+        if (session.uplink != uplink || !uplink.open || session.ready || !session.welcomed) {
             return;
         }
         boolean lost = session.down;
@@ -182,6 +212,7 @@ public final class HostSessions {
         parking.tick();
         loads.admit();
         for (HostSession session : sessions.values()) {
+            greet(session);
             Deliveries.tick(session, context);
             if (!session.reloads.isEmpty()) {
                 reload(session);

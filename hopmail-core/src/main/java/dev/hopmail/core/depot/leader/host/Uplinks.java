@@ -69,6 +69,10 @@ public final class Uplinks {
             return beats % BEATS_PER_ANSWER == 1;
         }
 
+        public boolean isHeard() {
+            return open && silentTicks <= HEARD_TICKS;
+        }
+
         private void heard() {
             longestSilence = Math.max(longestSilence, silentTicks);
             silentTicks = 0;
@@ -94,10 +98,15 @@ public final class Uplinks {
         if (uplink == null || !uplink.link.equals(link)) {
             ClusterMap.Host host = context.topology().host(name);
             if (host == null || host.depot() != context.group() || !(frame instanceof HostFrame.Beat first)) {
+                if (frame instanceof HostFrame.Beat beat
+                        && beat.version() < context.topology().map().version()) {
+                    // It may have changed district while it was cut off.
+                    sendDistrict(link);
+                }
                 link.close();
                 return null;
             }
-            if (uplink != null && uplink.boot != first.boot() && isHeard(uplink)) {
+            if (uplink != null && uplink.boot != first.boot() && uplink.isHeard()) {
                 // Two processes that took the session from each other would fence every turn.
                 uplink.rivalTick = ticks;
                 link.close();
@@ -131,7 +140,7 @@ public final class Uplinks {
                 link.send(new DepotFrame.Time(beat.askedNanos(), context.env().micros(), sameMachine));
             }
             if (beat.version() < context.topology().map().version()) {
-                sendDistrict(uplink);
+                sendDistrict(uplink.link);
             }
         } else if (ticks - uplink.beatAt > HEARD_TICKS) {
             // Its beats wait behind these frames in some buffer, and with no answer it would hang up.
@@ -153,8 +162,14 @@ public final class Uplinks {
         return clock == null ? 0 : clock.soundMicros(context.env());
     }
 
-    /** A host must hear of a deploy before it is sent an agent of a new type, so that cannot wait for its next beat. */
+    /** A host must hear of a deploy before it is sent an agent of a new type, so that cannot wait for its next beat. Nor should a move. */
     public void topologyChanged() {
+        for (ClusterMap.Host host : context.topology().movingHosts()) {
+            Uplink uplink = byHost.get(host.name());
+            if (uplink != null && uplink.open) {
+                sendDistrict(uplink.link);
+            }
+        }
         if (bundle != context.topology().map().bundle()) {
             bundle = context.topology().map().bundle();
             sendDistricts();
@@ -162,13 +177,13 @@ public final class Uplinks {
     }
 
     private void sendDistricts() {
-        byHost.values().stream().filter(uplink -> uplink.open).forEach(this::sendDistrict);
+        byHost.values().stream().filter(uplink -> uplink.open).forEach(uplink -> sendDistrict(uplink.link));
     }
 
-    private void sendDistrict(Uplink uplink) {
-        District district = context.topology().districtOf(uplink.host);
+    private void sendDistrict(Link link) {
+        District district = context.topology().districtOf(link.peer().name());
         if (district != null) {
-            uplink.link.send(new DepotFrame.Redistricted(district));
+            link.send(new DepotFrame.Redistricted(district));
         }
     }
 
@@ -220,20 +235,16 @@ public final class Uplinks {
     }
 
     public int heardLately() {
-        return (int) byHost.values().stream().filter(Uplinks::isHeard).count();
+        return (int) byHost.values().stream().filter(Uplink::isHeard).count();
     }
 
     List<Uplink> heard() {
-        return byHost.values().stream().filter(Uplinks::isHeard).toList();
-    }
-
-    private static boolean isHeard(Uplink uplink) {
-        return uplink.open && uplink.silentTicks <= HEARD_TICKS;
+        return byHost.values().stream().filter(Uplink::isHeard).toList();
     }
 
     public void addAlerts(List<DepotStatus.Alert> alerts) {
         for (Uplink uplink : byHost.values()) {
-            if (uplink.outlivedRival && isHeard(uplink)) {
+            if (uplink.outlivedRival && uplink.isHeard()) {
                 alerts.add(new DepotStatus.Alert(
                         "duplicate-host",
                         uplink.host,

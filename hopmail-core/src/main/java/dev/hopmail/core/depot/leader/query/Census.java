@@ -240,14 +240,14 @@ public final class Census {
         List<DepotStatus.Alert> alerts = new ArrayList<>(heldBack);
         ofAgents.memory.addForDepot(context, state, alerts);
         List<DepotStatus.HostStatus> described = new ArrayList<>();
-        for (ClusterMap.Host host : context.topology().district(context.group())) {
+        for (ClusterMap.Host host : context.topology().districtAndLeavers(context.group())) {
             HostSession session = hosts.session(host.name());
             long offset = session.uplink == null ? 0 : session.uplink.clockOffsetMicros;
             long correction = session.uplink == null ? 0 : session.uplink.turnOffsetMicros - offset;
             int parked = session.shunned() || host.draining() ? Parking.countAt(session) : 0;
             int others = session.agents.size() - parked;
-            described.add(new DepotStatus.HostStatus(
-                    host.name(), session.inSession(), session.drainKnown, others, parked, offset));
+            described.add(
+                    new DepotStatus.HostStatus(host.name(), session.up(), session.drainKnown, others, parked, offset));
             if (parked > 0 && !host.draining()) {
                 alerts.add(new DepotStatus.Alert(
                         "parked",

@@ -1,0 +1,137 @@
+package dev.hopmail.core.depot.leader.hop;
+
+import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.depot.leader.host.HostSession;
+import dev.hopmail.core.depot.leader.host.HostSessions;
+import dev.hopmail.core.depot.leader.host.Uplinks;
+import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.roster.DistrictFrame;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * The new depot's part when a host changes district. It claims the host, and welcomes it once the old depot has let it go.
+ * That answer raises this depot's cut number, so the numbers in a host's record of commands never fall.
+ */
+public final class JoiningHosts {
+    private static final int REPEAT_TICKS = 20;
+    // The longest that a host waits before it dials again, and a little.
+    private static final int DIAL_TICKS = 150;
+    private static final int OVERDUE_TICKS = 500;
+    private static final int ALERT_TICKS = 1_000;
+
+    private static final class Joiner {
+        final long version;
+        final long since;
+        long repeatAt;
+        long cededTick;
+        boolean heard;
+        boolean finished;
+        String waitsFor = "its old depot does not answer";
+
+        Joiner(long version, long since) {
+            this.version = version;
+            this.since = since;
+        }
+    }
+
+    private final GroupContext<DepotRecord> context;
+    private final Uplinks uplinks;
+    private final HostSessions hosts;
+    /** By host, its latest move to this district. */
+    private final Map<String, Joiner> joiners = new HashMap<>();
+
+    private long ticks;
+
+    public JoiningHosts(GroupContext<DepotRecord> context, Uplinks uplinks, HostSessions hosts) {
+        this.context = context;
+        this.uplinks = uplinks;
+        this.hosts = hosts;
+    }
+
+    public void tick() {
+        ticks++;
+        for (ClusterMap.Host host : context.topology().movingHosts()) {
+            if (host.depot() == context.group()) {
+                pursue(host);
+            }
+        }
+    }
+
+    private void pursue(ClusterMap.Host host) {
+        Joiner joiner = joiners.compute(
+                host.name(),
+                (_, old) ->
+                        old != null && old.version == host.moveVersion() ? old : new Joiner(host.moveVersion(), ticks));
+        Uplinks.Uplink uplink = uplinks.of(host.name());
+        boolean heard = uplink != null && uplink.isHeard();
+        if (ticks < joiner.repeatAt && heard == joiner.heard) {
+            return;
+        }
+        joiner.heard = heard;
+        joiner.repeatAt = ticks + REPEAT_TICKS;
+        if (joiner.finished) {
+            context.tellRoster(new DistrictFrame.Moved(host.name(), joiner.version));
+        } else {
+            context.send(host.movingFrom(), new DistrictFrame.Claim(host.name(), joiner.version, heard));
+        }
+    }
+
+    public void notYet(DistrictFrame.NotYet answer) {
+        Joiner joiner = joiners.get(answer.host());
+        if (joiner != null && joiner.version == answer.version()) {
+            joiner.waitsFor = answer.why();
+        }
+    }
+
+    public void ceded(DistrictFrame.Ceded answer) {
+        Joiner joiner = joiners.get(answer.host());
+        if (joiner == null || joiner.version != answer.version()) {
+            return;
+        }
+        HostSession session = hosts.session(answer.host());
+        if (session.cededAt != joiner.version) {
+            session.cededAt = joiner.version;
+            joiner.cededTick = ticks;
+            hosts.greet(session);
+        }
+        joiner.waitsFor =
+                answer.emptied() ? "the roster has yet to record its end" : "some of its agents have yet to follow it";
+        if (answer.emptied()) {
+            // Once the move has ended, a later leader has only the log for the old depot's cut number.
+            context.afterCommit(() -> {
+                joiner.finished = true;
+                joiner.repeatAt = ticks;
+            });
+        }
+    }
+
+    /** Whether the host's silence says nothing, since it has yet to be handed over or to find this depot. */
+    boolean awaits(HostSession session) {
+        Joiner joiner = joiners.isEmpty() || session.welcomed ? null : joiners.get(session.host);
+        return joiner != null
+                && (session.cededAt == joiner.version ? ticks - joiner.cededTick < DIAL_TICKS : session.moving());
+    }
+
+    /** Of a host that is awaited: that has taken so long that no more agents should be sent to it. */
+    boolean overdue(HostSession session) {
+        return ticks - Objects.requireNonNull(joiners.get(session.host)).since > OVERDUE_TICKS;
+    }
+
+    public void addAlerts(List<DepotStatus.Alert> alerts) {
+        for (ClusterMap.Host host : context.topology().movingHosts()) {
+            Joiner joiner = joiners.get(host.name());
+            if (joiner != null && joiner.version == host.moveVersion() && ticks - joiner.since > ALERT_TICKS) {
+                alerts.add(new DepotStatus.Alert(
+                        "move-waits",
+                        host.name(),
+                        "its move from depot " + host.movingFrom() + " to depot " + host.depot() + " waits, since "
+                                + joiner.waitsFor));
+            }
+        }
+    }
+}

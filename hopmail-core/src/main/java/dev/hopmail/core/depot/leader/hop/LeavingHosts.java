@@ -1,0 +1,225 @@
+package dev.hopmail.core.depot.leader.hop;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.depot.leader.host.HostSession;
+import dev.hopmail.core.depot.leader.host.HostSessions;
+import dev.hopmail.core.depot.leader.host.Uplinks;
+import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.parcel.Outbound;
+import dev.hopmail.core.parcel.Shipper;
+import dev.hopmail.core.roster.DistrictFrame;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The old depot's part when a host changes district. It serves the host until the new depot claims it, and then ends the
+ * session and sends the agents after it. So it does with any agent that lands here for a host of another district, which is
+ * why a new leader needs to know nothing of how far a move had got.
+ */
+public final class LeavingHosts {
+    // A host's agents stand still until they have landed, so hosts take turns.
+    private static final int AGENTS_AT_ONCE = 256;
+    private static final int HANG_UP_TICKS = 300;
+    /** A grant says no more than this, however much memory there is. */
+    private static final long AMPLE_BYTES = 1 << 30;
+
+    private enum Stage {
+        SERVED,
+        /** The host has been sent its farewell, and may not have had all that went before. */
+        DISMISSED,
+        /** Releases from before the farewell, and word that they were not sent, are on their way through the log. */
+        COMMITTING,
+        CEDED
+    }
+
+    private static final class Leaver {
+        final long version;
+        Stage stage = Stage.SERVED;
+        DistrictFrame.@Nullable Claim claim;
+        String waitsFor = "";
+        long dismissedAt;
+        /** The number of the last parcel that can hold one of its agents, once they have all left. */
+        @Nullable
+        Long lastParcel;
+
+        boolean emptied;
+
+        Leaver(long version) {
+            this.version = version;
+        }
+    }
+
+    private final GroupContext<DepotRecord> context;
+    private final Outbound outbound;
+    private final Uplinks uplinks;
+    private final HostSessions hosts;
+    private final Departures departures;
+    private final Shipper shipper;
+    private final Evacuation followers;
+    private final Map<HostSession, Leaver> leavers = new LinkedHashMap<>();
+    private long ticks;
+
+    public LeavingHosts(
+            GroupContext<DepotRecord> context,
+            Outbound outbound,
+            Uplinks uplinks,
+            HostSessions hosts,
+            Departures departures,
+            Shipper shipper) {
+        this.context = context;
+        this.outbound = outbound;
+        this.uplinks = uplinks;
+        this.hosts = hosts;
+        this.departures = departures;
+        this.shipper = shipper;
+        this.followers = new Evacuation(context, MovePace.RESCUE, (agent, _) -> canFollow(agent), this::follow);
+    }
+
+    public void claimed(int depot, DistrictFrame.Claim claim) {
+        ClusterMap.Host host = context.topology().host(claim.host());
+        if (host == null || host.movingFrom() != context.group() || host.moveVersion() != claim.version()) {
+            return;
+        }
+        HostSession session = hosts.session(host.name());
+        Leaver leaver = leaver(session, host);
+        leaver.claim = claim;
+        advance(session, host, leaver);
+        if (leaver.stage == Stage.CEDED) {
+            tellCeded(host, leaver);
+        } else if (leaver.stage == Stage.SERVED) {
+            context.send(depot, new DistrictFrame.NotYet(host.name(), leaver.version, leaver.waitsFor));
+        }
+    }
+
+    public void tick() {
+        ticks++;
+        List<HostSession> emptying = new ArrayList<>();
+        for (HostSession session : hosts.sessions()) {
+            ClusterMap.Host host = context.topology().host(session.host);
+            if (host == null || host.depot() == context.group()) {
+                leavers.remove(session);
+                continue;
+            }
+            Leaver leaver = leaver(session, host);
+            advance(session, host, leaver);
+            if (leaver.stage == Stage.CEDED && !session.agents.isEmpty()) {
+                emptying.add(session);
+            }
+        }
+        followers.tick(emptying);
+    }
+
+    public void stop() {
+        followers.stop();
+    }
+
+    private Leaver leaver(HostSession session, ClusterMap.Host host) {
+        return leavers.compute(
+                session,
+                (_, old) -> old != null && old.version == host.moveVersion() ? old : new Leaver(host.moveVersion()));
+    }
+
+    private void advance(HostSession session, ClusterMap.Host host, Leaver leaver) {
+        if (leaver.stage == Stage.SERVED) {
+            leaver.waitsFor = obstacle(session, host, leaver.claim);
+            if (leaver.waitsFor.isEmpty()) {
+                hosts.dismiss(session);
+                leaver.dismissedAt = ticks;
+                leaver.stage = Stage.DISMISSED;
+            }
+        }
+        Uplinks.Uplink uplink = session.uplink;
+        if (leaver.stage == Stage.DISMISSED && (!isHeard(session) || ticks - leaver.dismissedAt > HANG_UP_TICKS)) {
+            if (uplink != null) {
+                uplinks.close(uplink);
+            }
+            leaver.stage = Stage.COMMITTING;
+            context.propose(new DepotRecord.CedeHost(
+                    host.name(), context.topology().map().version()));
+            context.afterCommit(() -> {
+                leaver.stage = Stage.CEDED;
+                tellCeded(host, leaver);
+            });
+        }
+        if (leaver.stage == Stage.CEDED && !leaver.emptied && allLanded(session, host.depot(), leaver)) {
+            leaver.emptied = true;
+            tellCeded(host, leaver);
+        }
+    }
+
+    /** Why the host is better off here for now, or empty. */
+    private String obstacle(HostSession session, ClusterMap.Host host, DistrictFrame.@Nullable Claim claim) {
+        if (host.movingFrom() != context.group()) {
+            return "";
+        } else if (claim == null) {
+            return "its new depot has not asked for it";
+        } else if (!session.inSession() || !isHeard(session)) {
+            return "";
+        } else if (!claim.heard()) {
+            return "it has no link to its new depot's leader";
+        } else if (standingStill(host.depot()) >= AGENTS_AT_ONCE) {
+            return "the agents of other hosts go first";
+        }
+        return fits(session, host.depot()) ? "" : "its new depot has no memory for its agents";
+    }
+
+    private static boolean isHeard(HostSession session) {
+        return session.uplink != null && session.uplink.isHeard();
+    }
+
+    private int standingStill(int target) {
+        int agents = 0;
+        for (Map.Entry<HostSession, Leaver> each : leavers.entrySet()) {
+            ClusterMap.Host host = context.topology().host(each.getKey().host);
+            if (each.getValue().stage != Stage.SERVED && host != null && host.depot() == target) {
+                agents += each.getKey().agents.size();
+            }
+        }
+        return agents;
+    }
+
+    private boolean fits(HostSession session, int target) {
+        long room = context.grantFrom(target).largestParcel();
+        return room >= AMPLE_BYTES
+                || session.agents.stream().mapToLong(Resident::footprint).sum() <= room;
+    }
+
+    private boolean allLanded(HostSession session, int target, Leaver leaver) {
+        if (!session.agents.isEmpty()) {
+            leaver.lastParcel = null;
+            return false;
+        }
+        long last = Objects.requireNonNullElse(leaver.lastParcel, outbound.issuedTo(target));
+        leaver.lastParcel = last;
+        return outbound.parcels().stream()
+                .noneMatch(
+                        parcel -> parcel.id().group() == target && parcel.id().number() <= last);
+    }
+
+    private void tellCeded(ClusterMap.Host host, Leaver leaver) {
+        if (leaver.claim != null) {
+            context.send(host.depot(), new DistrictFrame.Ceded(host.name(), leaver.version, leaver.emptied));
+        }
+    }
+
+    /** While the new depot is out of reach it stays, where an operator can still read it and move it. */
+    private boolean canFollow(Resident agent) {
+        ClusterMap.Host host = context.topology().host(agent.host);
+        return host != null && host.depot() != context.group() && context.connected(host.depot());
+    }
+
+    private Destinations.@Nullable Move follow(Resident agent) {
+        ClusterMap.Host host = Objects.requireNonNull(context.topology().host(agent.host));
+        if (!departures.hasCredit(agent, host)) {
+            return null;
+        }
+        departures.followHost(agent, host);
+        return shipper.whenAllLanded(host.depot())::getAsBoolean;
+    }
+}
