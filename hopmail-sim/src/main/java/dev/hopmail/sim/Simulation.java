@@ -1,6 +1,7 @@
 package dev.hopmail.sim;
 
 import dev.hopmail.core.route.RouteFrame;
+import dev.hopmail.sim.check.DepotsAgree;
 import dev.hopmail.sim.check.Ledger;
 import dev.hopmail.sim.check.NoFalseAlarm;
 import dev.hopmail.sim.check.Progress;
@@ -9,6 +10,7 @@ import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.cluster.Software;
 import dev.hopmail.sim.fault.HostDiskTrouble;
 import dev.hopmail.sim.fault.Nemesis;
+import dev.hopmail.sim.fault.SpillTrouble;
 import dev.hopmail.sim.load.Backups;
 import dev.hopmail.sim.load.Devices;
 import dev.hopmail.sim.load.Disaster;
@@ -54,6 +56,7 @@ public final class Simulation {
         devices.serve(cluster);
         cluster.observe(ledger);
         new NoFalseAlarm(cluster).start();
+        new DepotsAgree(cluster).start();
         Nemesis nemesis = new Nemesis(cluster, plan.faults());
         Load load = new Load(stage, cluster);
         Disaster disaster = new Disaster(stage, cluster, load, nemesis, seed);
@@ -73,6 +76,8 @@ public final class Simulation {
         nemesis.start(plan.faultGapNanos());
         HostDiskTrouble hostDisks = new HostDiskTrouble(cluster);
         hostDisks.start(4 * plan.faultGapNanos());
+        SpillTrouble spills = new SpillTrouble(cluster, seed);
+        spills.start(plan.faultGapNanos());
         disaster.strike();
         Backups backups = new Backups(stage, cluster, seed);
         backups.start();
@@ -81,6 +86,7 @@ public final class Simulation {
         // Load goes on for a while after healing, so that recovery is raced too.
         nemesis.heal();
         hostDisks.heal();
+        spills.heal();
         if (extras.memoryBytes() > 0 && cluster.servers().contains(small)) {
             // The agents alone may fill so small a budget, and then only a larger heap helps.
             small.memory(SimServer.AMPLE_MEMORY);

@@ -51,6 +51,8 @@ class SimulationTest {
                         "old disk",
                         "empty disk",
                         "damaged disk",
+                        "a damaged spill file rebuilds a server",
+                        "members that have spilled differently are compared",
                         "server added",
                         "server replaced");
     }

@@ -8,6 +8,7 @@ import dev.hopmail.core.backup.Catalog;
 import dev.hopmail.core.backup.Manifest;
 import dev.hopmail.core.backup.Verifier;
 import dev.hopmail.runtime.backup.BackupFolder;
+import dev.hopmail.runtime.disk.SpillFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -46,6 +47,7 @@ final class VerifyBackupCommand implements Callable<Integer> {
             List<Manifest.Part> parts = manifest.parts();
             Verifier.Summary holds = Verifier.verify(
                     backup,
+                    SpillFolder.temporary(),
                     (part, _) -> output.progress(
                             "Replayed " + part.label() + ", " + (parts.indexOf(part) + 1) + " of " + parts.size()));
             Report report = new Report(CutRow.of(manifest), holds, number == null ? checkOthers(store, manifest) : 1);

@@ -21,6 +21,7 @@ import dev.hopmail.core.restore.Site;
 import dev.hopmail.runtime.backup.BackupFolder;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.MachinesFile;
+import dev.hopmail.runtime.disk.SpillFolder;
 import dev.hopmail.runtime.restore.CopiedFolders;
 import dev.hopmail.runtime.restore.RestoreClient;
 import dev.hopmail.runtime.tls.Credentials;
@@ -125,7 +126,7 @@ public final class RestoreCommand implements Callable<Integer> {
             } else {
                 output.progress("Verifying cut "
                         + Objects.requireNonNull(backup).manifest().cut());
-                var _ = Verifier.verify(backup);
+                var _ = Verifier.verify(backup, SpillFolder.temporary());
                 restore(client, site, Remains.of(backup), credentials, () -> {});
             }
         } catch (BackupException | MalformedException e) {

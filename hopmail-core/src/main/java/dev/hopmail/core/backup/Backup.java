@@ -4,6 +4,7 @@ import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.group.EntryHeader;
 import dev.hopmail.core.group.GroupState;
+import dev.hopmail.core.node.SpillDisk;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -130,8 +131,8 @@ public final class Backup implements AutoCloseable {
     }
 
     /** That group's state at the cut, as {@link Offline#state} makes it. It takes about as much memory as a member's. */
-    public GroupState replay(Manifest.Part part) {
-        GroupState state = Offline.state(part.kind(), part.group());
+    public GroupState replay(Manifest.Part part, SpillDisk disk) {
+        GroupState state = Offline.state(part.kind(), part.group(), disk);
         try {
             new Records(part.snapshot()).forEachRemaining(state::restore);
             if (state.cut() > manifest.cut()) {

@@ -17,19 +17,19 @@ public final class Offline {
     private Offline() {}
 
     /** An empty one, whose service is a {@link Roster}, a {@link Home} or a {@link Depot}. */
-    public static GroupState state(ClusterMap.Kind kind, int group) {
+    public static GroupState state(ClusterMap.Kind kind, int group, SpillDisk disk) {
         return new GroupState(
                 switch (kind) {
-                    case ROSTER -> new Roster(context(group));
-                    case HOME -> new Home(context(group));
-                    case DEPOT -> new Depot(context(group));
+                    case ROSTER -> new Roster(context(group, disk));
+                    case HOME -> new Home(context(group, disk));
+                    case DEPOT -> new Depot(context(group, disk));
                 });
     }
 
     /** That of a follower for which time stands still. */
     @SuppressWarnings("unchecked")
-    public static <R> GroupContext<R> context(int group) {
-        Env env = answering(Env.class, Map.of("nanos", 0L, "micros", 0L, "spill", SpillDisk.NONE));
+    public static <R> GroupContext<R> context(int group, SpillDisk disk) {
+        Env env = answering(Env.class, Map.of("nanos", 0L, "micros", 0L, "spill", disk));
         return answering(
                 GroupContext.class,
                 Map.of("group", group, "env", env, "tuning", Tuning.DEFAULT, "elected", false, "leading", false));

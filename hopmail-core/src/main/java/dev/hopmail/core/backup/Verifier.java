@@ -6,10 +6,12 @@ import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.depot.state.AgentImage;
 import dev.hopmail.core.depot.state.AgentImages;
 import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.group.GroupState;
 import dev.hopmail.core.home.Home;
 import dev.hopmail.core.home.HomeItem;
+import dev.hopmail.core.node.SpillDisk;
 import dev.hopmail.core.parcel.Cargo;
 import dev.hopmail.core.parcel.Inbound;
 import dev.hopmail.core.parcel.Parcel;
@@ -68,21 +70,22 @@ public final class Verifier {
     }
 
     /** Throws {@link BackupException} if the groups disagree. */
-    public static Summary verify(Backup backup) {
-        return verify(backup, (_, _) -> {});
+    public static Summary verify(Backup backup, SpillDisk disk) {
+        return verify(backup, disk, (_, _) -> {});
     }
 
     /** {@code replayed} sees each group's state in turn, the roster's first. */
-    public static Summary verify(Backup backup, BiConsumer<Manifest.Part, GroupState> replayed) {
+    public static Summary verify(Backup backup, SpillDisk disk, BiConsumer<Manifest.Part, GroupState> replayed) {
         Verifier verifier = new Verifier(backup.manifest());
         for (Manifest.Part part : backup.manifest().parts()) {
-            GroupState state = backup.replay(part);
+            GroupState state = backup.replay(part, disk);
             switch (part.kind()) {
                 case ROSTER -> verifier.add(RosterView.of((Roster) state.service()));
                 case HOME -> verifier.add(part.group(), (Home) state.service());
                 case DEPOT -> verifier.add(part.group(), ((Depot) state.service()).state());
             }
             replayed.accept(part, state);
+            state.clear();
         }
         return verifier.judge();
     }
@@ -122,7 +125,19 @@ public final class Verifier {
         depot.outbound.parcels().forEach(parcel -> add(group, parcel));
         depot.inbound.landed().forEach(each -> landed.put(new Channel(each.source(), group), each));
         String place = label(group);
-        AgentImages.of(depot).forEach(image -> place(image.name(), found(place, image)));
+        depot.agents().forEach(agent -> place(agent.name, found(place, agent)));
+    }
+
+    private Found found(String place, Resident agent) {
+        Sha256 all = new Sha256();
+        AgentImages.encode(agent, piece -> all.add(piece, 0, piece.length));
+        addToDigest(HexFormat.of().parseHex(all.hex()));
+        return new Found(
+                place,
+                agent.incarnation,
+                agent.ended,
+                (long) agent.mailbox().size() + agent.outbox().size(),
+                agent.effects.size());
     }
 
     private void addIssued(int source, Map<Integer, Long> numbers) {

@@ -226,6 +226,11 @@ public final class Depot implements Service<DepotRecord> {
         return machine.rules.state;
     }
 
+    /** For simulations: whether it has applied an entry since it was cleared, and so holds no mere part of a snapshot. */
+    public boolean hasApplied() {
+        return machine.rules.format != 0;
+    }
+
     /** For simulations, which may look at all of them at once. */
     public Stream<Resident> residents() {
         return machine.rules.state.agents().stream();

@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
 public final class Spiller {
     private static final int LEAST_STEP_BYTES = 64 << 10;
     private static final int TICK_STEP_BYTES = 512 << 10;
-    private static final int LEAST_LOADED_BYTES = 2 << 20;
+    private static final int LEAST_LOADED_BYTES = 256 << 10;
     private static final int VISIT_BYTES = 64;
     private static final int RETRY_BYTES = 1 << 20;
     private static final long MOST_READ_BYTES = 64 << 20;

@@ -9,6 +9,11 @@ public interface Node {
 
     void receive(Link link, Frame frame);
 
+    /** Runs each of its timers and tasks. */
+    default void run(Runnable task) {
+        task.run();
+    }
+
     /** Whether it wants the next frame, which has that tag, as {@link FrameBytes}. */
     default boolean readsInPlace(int tag) {
         return false;

@@ -7,8 +7,11 @@ import dev.hopmail.core.backup.Manifest;
 import dev.hopmail.core.backup.Offline;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Restore;
+import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.group.GroupState;
+import dev.hopmail.core.home.Home;
 import dev.hopmail.core.log.LogPosition;
+import dev.hopmail.core.node.SpillDisk;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +29,9 @@ public final class Remains {
     private final List<LogCopy> copies;
     /** The newest that the servers of those copies had. */
     private final @Nullable ClusterMap seen;
+
+    private SpillDisk disk = SpillDisk.NONE;
+    private @Nullable GroupState replayed;
 
     private Remains(
             Restore.Source source,
@@ -75,6 +81,12 @@ public final class Remains {
         }
         remains.parts.keySet().removeAll(remains.logs.keySet());
         return remains;
+    }
+
+    /** Sets where its replays put what does not fit the heap. */
+    public Remains spillingTo(SpillDisk scratch) {
+        disk = scratch;
+        return this;
     }
 
     Restore.Source source() {
@@ -131,13 +143,25 @@ public final class Remains {
         return log == null ? LogPosition.START : log.end();
     }
 
-    /** A fresh state, which is empty if nothing is left of the group. It takes as much memory as a member's. */
+    /** A fresh state, which is empty if nothing is left of the group. It takes as much memory and disk as a member's, so of the last one only parcels can still be read. */
     GroupState replay(ClusterMap.Kind kind, int group) {
+        if (replayed != null && replayed.service() instanceof Depot depot) {
+            depot.state().dropAgents();
+        } else if (replayed != null && replayed.service() instanceof Home) {
+            replayed.clear();
+        }
+        replayed = null;
+        GroupState state = fresh(kind, group);
+        replayed = state;
+        return state;
+    }
+
+    private GroupState fresh(ClusterMap.Kind kind, int group) {
         Manifest.Part part = parts.get(group);
         if (backup != null && part != null && part.kind() == kind) {
-            return backup.replay(part);
+            return backup.replay(part, disk);
         }
-        GroupState state = Offline.state(kind, group);
+        GroupState state = Offline.state(kind, group, disk);
         LogCopy log = logs.get(group);
         if (log != null) {
             log.replayInto(state);

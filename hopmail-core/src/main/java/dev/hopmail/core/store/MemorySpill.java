@@ -17,6 +17,7 @@ public final class MemorySpill {
     private long usedBytes;
     private long reads;
     private boolean full;
+    private boolean damaged;
 
     /** One member's. */
     public final class Disk implements SpillDisk {
@@ -120,12 +121,17 @@ public final class MemorySpill {
         for (Piece piece : pieces) {
             for (int at = random.nextInt(everyBytes); at < piece.size; at += 1 + random.nextInt(2 * everyBytes)) {
                 piece.contents[at] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+                damaged = true;
             }
         }
     }
 
     public long usedBytes() {
         return usedBytes;
+    }
+
+    public boolean damaged() {
+        return damaged;
     }
 
     public long reads() {

@@ -10,8 +10,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -40,6 +42,7 @@ public final class SpillFolder implements Closeable {
     /** The JDK copies through a native buffer as large as the request, and keeps that for the thread. */
     private static final int STEP_BYTES = 256 << 10;
 
+    private static final int TEMPORARY_CACHE_SHARE = 8;
     private static final int MOST_READS_AHEAD = 1_024;
     private static final long WARNING_NANOS = TimeUnit.MINUTES.toNanos(1);
 
@@ -49,7 +52,7 @@ public final class SpillFolder implements Closeable {
     private final long cacheBytes;
     private final Set<Share> shares = ConcurrentHashMap.newKeySet();
     private final AtomicInteger caching = new AtomicInteger();
-    private final AtomicLong filesMade = new AtomicLong();
+
     private final AtomicLong usedBytes = new AtomicLong();
     private final ScheduledExecutorService housekeeper = new ScheduledThreadPoolExecutor(
             1,
@@ -69,9 +72,9 @@ public final class SpillFolder implements Closeable {
 
     private volatile long warnAtNanos = System.nanoTime();
 
-    private SpillFolder(Path data, DiskFaults faults, long cacheBytes) {
+    private SpillFolder(Path data, Path folder, DiskFaults faults, long cacheBytes) {
         this.data = data;
-        this.folder = data.resolve(NAME);
+        this.folder = folder;
         this.faults = faults;
         this.cacheBytes = cacheBytes;
     }
@@ -82,12 +85,25 @@ public final class SpillFolder implements Closeable {
      * @param cacheBytes how much mail its depots keep in the heap between them
      */
     public static SpillFolder open(Path data, DiskFaults faults, long cacheBytes) throws IOException {
-        SpillFolder spill = new SpillFolder(data, faults, cacheBytes);
+        SpillFolder spill = new SpillFolder(data, data.resolve(NAME), faults, cacheBytes);
         spill.empty();
-        spill.measure();
-        var _ = spill.housekeeper.scheduleWithFixedDelay(
-                () -> FileStorage.attempt("measure the data folder", spill::measure), 1, 1, TimeUnit.SECONDS);
+        spill.keepMeasuring();
         return spill;
+    }
+
+    /** For a command that replays groups. Its files lie nameless in the system's temporary folder, and so end with the process. */
+    public static SpillDisk temporary() {
+        Path folder = Path.of(System.getProperty("java.io.tmpdir"));
+        SpillFolder spill = new SpillFolder(
+                folder, folder, new DiskFaults(), Runtime.getRuntime().maxMemory() / TEMPORARY_CACHE_SHARE);
+        spill.keepMeasuring();
+        return spill.share(0, true);
+    }
+
+    private void keepMeasuring() {
+        Runnable once = () -> FileStorage.attempt("measure " + data, this::measure);
+        once.run();
+        var _ = housekeeper.scheduleWithFixedDelay(once, 1, 1, TimeUnit.SECONDS);
     }
 
     private void empty() throws IOException {
@@ -147,7 +163,7 @@ public final class SpillFolder implements Closeable {
         public SpillDisk.@Nullable Segment create() {
             try {
                 faults.beforeSpill();
-                Path path = PrivateFiles.folder(folder).resolve(group + "-" + filesMade.incrementAndGet());
+                Path path = PrivateFiles.folder(folder).resolve(group + "-" + UUID.randomUUID());
                 SegmentFile file = new SegmentFile(this, path);
                 files.add(file);
                 return file;
@@ -191,7 +207,12 @@ public final class SpillFolder implements Closeable {
             this.share = share;
             this.path = path;
             this.channel = FileChannel.open(
-                    path, StandardOpenOption.CREATE_NEW, StandardOpenOption.READ, StandardOpenOption.WRITE);
+                    path,
+                    Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.READ, StandardOpenOption.WRITE),
+                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+            if (folder.equals(data)) {
+                Files.delete(path);
+            }
         }
 
         @Override

@@ -271,7 +271,7 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
         // A timer set by one of these waits for the next burst, however short its delay.
         while (!timers.isEmpty() && timers.peek().due() <= now && timers.peek().order() < newest) {
             stir();
-            timers.remove().task().run();
+            node().run(timers.remove().task());
         }
         stirred |= hasTasks;
         if (!stirred) {
@@ -311,7 +311,7 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
         hasOwnTasks = false;
         for (int i = 0; i < due.size(); i++) {
             try {
-                due.get(i).run();
+                node().run(due.get(i));
             } catch (RuntimeException bug) {
                 // If the process lives on, the later tasks' callers still need their answers.
                 failed(bug);

@@ -14,6 +14,7 @@ import dev.hopmail.core.restore.Site;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.StagingRequest;
 import dev.hopmail.runtime.Hopmail;
+import dev.hopmail.runtime.disk.SpillFolder;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.operate.Operator;
 import dev.hopmail.runtime.tls.Credentials;
@@ -55,7 +56,7 @@ public final class RestoreClient implements Connection, AutoCloseable {
     public Plan plan(Remains remains, Site site, UnaryOperator<ClusterMap> layout, Consumer<String> progress) {
         long micros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
         return new Plan(
-                remains,
+                remains.spillingTo(SpillFolder.temporary()),
                 site,
                 new Plan.Order(credentials.identity().name(), micros, new SecureRandom(), layout),
                 progress);

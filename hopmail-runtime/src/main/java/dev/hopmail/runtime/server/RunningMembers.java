@@ -11,14 +11,17 @@ import dev.hopmail.core.log.Raft;
 import dev.hopmail.core.log.ReplicatedLog;
 import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.log.Storage;
+import dev.hopmail.core.node.Fuse;
 import dev.hopmail.core.node.MemoryBudget;
 import dev.hopmail.core.node.Observer;
+import dev.hopmail.core.node.SpillDamage;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.Members;
 import dev.hopmail.core.roster.Roster;
 import dev.hopmail.core.roster.RosterRecord;
 import dev.hopmail.runtime.disk.FileStorage;
 import dev.hopmail.runtime.disk.SpillFolder;
+import dev.hopmail.runtime.net.Halt;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.net.NodeLoop;
 import java.io.IOException;
@@ -41,6 +44,7 @@ final class RunningMembers implements Members {
     private final SpillFolder spill;
     private final Map<Integer, Running> running = new HashMap<>();
     private Map<String, List<String>> firstDevices = Map.of();
+    private Consumer<SpillDamage> onDamage = Halt::because;
 
     private record Running(NodeLoop loop, Member<?> member, SpillFolder.Share spilled) {}
 
@@ -53,6 +57,11 @@ final class RunningMembers implements Members {
         this.observer = observer;
         this.tuning = tuning;
         this.spill = storage.openSpill(memory.mailCacheBytes());
+    }
+
+    /** Before any member starts. As for a {@link Fuse}. */
+    void onDamage(Consumer<SpillDamage> rebuild) {
+        onDamage = rebuild;
     }
 
     /** Before any member starts. */
@@ -92,7 +101,7 @@ final class RunningMembers implements Members {
                 new Member<>(loop, group.id(), server, topology, log, Depot::new, observer, tuning, memory, seen);
         };
         running.put(group.id(), new Running(loop, member, spilled));
-        loop.start(member);
+        loop.start(new Fuse(member, onDamage));
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Eras;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Observer;
+import dev.hopmail.core.node.SpillDamage;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.ServerSupervisor;
 import dev.hopmail.runtime.disk.EraFolders;
@@ -29,7 +30,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A running server: its store, its port, its supervisor and the members that the supervisor starts. All but the port begin
- * again when it hears of a higher era.
+ * again when it hears of a higher era, or finds a spill file damaged.
  */
 public final class ServerProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ServerProcess.class);
@@ -107,6 +108,7 @@ public final class ServerProcess implements AutoCloseable {
         Seen seen = SeenFile.open(settings.data());
         members = new RunningMembers(name, network, files, seen, settings.observer(), settings.tuning());
         members.foundWith(settings.firstDevices());
+        members.onDamage(damage -> apart("rebuild", () -> rebuild(files, damage)));
         NodeLoop loop = network.loop("steward", Link.SUPERVISOR);
         supervisor = loop;
         ServerSupervisor steward = new ServerSupervisor(loop, name, settings.seed(), maps, seen, members, staged);
@@ -148,16 +150,43 @@ public final class ServerProcess implements AutoCloseable {
                 eras.own().number());
     }
 
+    private interface Change {
+        void make() throws IOException;
+    }
+
     /** On a thread of its own, since it waits for the nodes' threads. */
+    private static void apart(String thread, Change change) {
+        Thread.ofPlatform().name(thread).daemon().start(() -> {
+            try {
+                change.make();
+            } catch (IOException | RuntimeException e) {
+                Halt.because(e);
+            }
+        });
+    }
+
+    /** Does nothing if the members that ran on that store have ended already. */
+    private synchronized void rebuild(FileStorage files, SpillDamage damage) throws IOException {
+        if (files.equals(storage)) {
+            LOG.error(
+                    "{} rebuilds its state from its snapshots and its log, since {}. Nothing is lost, but check the disk of {}",
+                    name,
+                    damage.getMessage(),
+                    settings.data());
+            stopNodes();
+            files.close();
+            open();
+        }
+    }
+
+    private void stopNodes() {
+        Objects.requireNonNull(supervisor).close();
+        Objects.requireNonNull(members).stopAll();
+    }
+
     private void followSoon() {
         if (following.compareAndSet(false, true)) {
-            Thread.ofPlatform().name("era").daemon().start(() -> {
-                try {
-                    follow();
-                } catch (IOException | RuntimeException e) {
-                    Halt.because(e);
-                }
-            });
+            apart("era", this::follow);
         }
     }
 
@@ -174,8 +203,7 @@ public final class ServerProcess implements AutoCloseable {
             files.adopt(next);
             eras.enter(next);
         } else if (step == Eras.Step.SWITCH || stoppedFor != next.number()) {
-            Objects.requireNonNull(supervisor).close();
-            Objects.requireNonNull(members).stopAll();
+            stopNodes();
             // Asked again, since a log may have had its first entry meanwhile.
             if (eras.stepTo(next, files.blank()) == Eras.Step.SWITCH
                     && !EraFolders.ready(settings.data(), next.number())) {

@@ -13,6 +13,7 @@ import dev.hopmail.core.home.HomeItem;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.parcel.Parcel;
+import dev.hopmail.sim.cluster.SimSpill;
 import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -76,7 +77,7 @@ public final class WholeCuts extends Checker {
     public void check(Backup backup, Due due) {
         Cut cut = new Cut(backup.manifest().cut());
         try {
-            var _ = Verifier.verify(backup, (_, state) -> cut.add(state));
+            var _ = Verifier.verify(backup, SimSpill.temporary(cut.number), (_, state) -> cut.add(state));
         } catch (BackupException e) {
             broken(String.valueOf(e.getMessage()));
             return;

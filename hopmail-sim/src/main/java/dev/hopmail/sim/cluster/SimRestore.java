@@ -56,7 +56,11 @@ public final class SimRestore implements Connection {
     public Plan plan(Remains remains, UnaryOperator<ClusterMap> layout) {
         SplittableRandom random =
                 new SplittableRandom(cluster.world().dice().split().nextLong());
-        return new Plan(remains, site, new Plan.Order("ops", machine.micros(), random, layout), _ -> {});
+        return new Plan(
+                remains.spillingTo(SimSpill.temporary(cluster.world().now())),
+                site,
+                new Plan.Order("ops", machine.micros(), random, layout),
+                _ -> {});
     }
 
     public Restorer restorer(Plan plan) {

@@ -16,6 +16,7 @@ import dev.hopmail.core.log.Raft;
 import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Eras;
+import dev.hopmail.core.node.Fuse;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Link;
@@ -44,6 +45,8 @@ import org.jspecify.annotations.Nullable;
 public final class SimServer {
     public static final long AMPLE_MEMORY = 16L << 30;
 
+    private static final long REBUILD_NANOS = 50 * World.MILLI;
+
     /** A member, with its thread and its state machine. */
     public record Running(SimNode thread, Member<?> member, Service<?> service) {
         /** Null unless it leads a depot. */
@@ -64,6 +67,7 @@ public final class SimServer {
     private Folder folder;
     private MemorySpill spill = new MemorySpill();
     private long quotaBytes = Long.MAX_VALUE;
+    private boolean spills = true;
     private long memoryBytes = AMPLE_MEMORY;
     private @Nullable ServerSupervisor steward;
 
@@ -86,6 +90,13 @@ public final class SimServer {
     /** Its memory budget from its next start. */
     public void memory(long bytes) {
         memoryBytes = bytes;
+    }
+
+    /** From now on its spill files take nothing, so that mail fills its heap. */
+    public SimServer withoutSpill() {
+        spills = false;
+        spill.full(true);
+        return this;
     }
 
     /** Its members' spill files, which end with its process. */
@@ -120,6 +131,7 @@ public final class SimServer {
         running.clear();
         spill = new MemorySpill();
         spill.quota(quotaBytes);
+        spill.full(!spills);
         Folder staged = folder.staged.get(folder.next.number());
         if (staged != null) {
             staged.era = folder.next;
@@ -238,7 +250,14 @@ public final class SimServer {
                     memory,
                     seen);
             running.put(group.id(), new Running(thread, member, made.getFirst()));
-            thread.run(member);
+            thread.run(new Fuse(member, _ -> process.background(REBUILD_NANOS, this::rebuild)));
+        }
+
+        /** A real server keeps its process and its port. */
+        private void rebuild() {
+            cluster.world().reach("a damaged spill file rebuilds a server");
+            machine.kill();
+            SimServer.this.start();
         }
 
         @Override

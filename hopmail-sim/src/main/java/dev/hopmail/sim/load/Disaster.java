@@ -17,6 +17,7 @@ import dev.hopmail.sim.check.Ledger;
 import dev.hopmail.sim.check.Violation;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimRestore;
+import dev.hopmail.sim.cluster.SimSpill;
 import dev.hopmail.sim.fault.Nemesis;
 import dev.hopmail.sim.world.Dice;
 import dev.hopmail.sim.world.SimMachine;
@@ -170,7 +171,7 @@ public final class Disaster {
         Map<String, String> hosts = new TreeMap<>();
         for (Manifest.Part part : backup.manifest().parts()) {
             if (part.kind() == ClusterMap.Kind.HOME) {
-                backup.replay(part)
+                backup.replay(part, SimSpill.temporary(part.through()))
                         .service()
                         .snapshot(Integer.MAX_VALUE)
                         .forEachRemaining(chunk -> Chunks.unpack(HomeItem.class, chunk, item -> {

@@ -211,7 +211,7 @@ public final class SimNode implements LinkOwner {
             return;
         }
         for (int left = inbox.size(); left > 0 && alive; left--) {
-            inbox.remove().run();
+            node().run(inbox.remove());
         }
         if (alive && processor.hasUnread()) {
             processor.read();

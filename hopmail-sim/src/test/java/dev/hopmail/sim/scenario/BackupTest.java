@@ -28,6 +28,7 @@ import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.cluster.SimSpill;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
@@ -56,7 +57,7 @@ final class BackupTest {
 
     private Verifier.Summary verify() {
         try (Backup backup = Backup.open(store)) {
-            return Verifier.verify(backup);
+            return Verifier.verify(backup, SimSpill.temporary(backup.manifest().cut()));
         }
     }
 
@@ -208,7 +209,7 @@ final class BackupTest {
     private Map<String, Long> turnsInTheCut() {
         Map<String, Long> turns = new TreeMap<>();
         try (Backup backup = Backup.open(store)) {
-            var _ = Verifier.verify(backup, (_, state) -> {
+            var _ = Verifier.verify(backup, SimSpill.temporary(1), (_, state) -> {
                 if (state.service() instanceof Depot depot) {
                     AgentImages.of(depot.state()).forEach(agent -> turns.put(agent.name(), agent.turns()));
                 }

@@ -20,7 +20,7 @@ class EdgeOfMemoryTest {
 
     @BeforeEach
     void shrinkServers() {
-        rig.cluster.servers().forEach(server -> server.memory(BUDGET));
+        rig.cluster.servers().forEach(server -> server.withoutSpill().memory(BUDGET));
         rig.cluster.servers().forEach(server -> server.machine().kill());
         rig.cluster.servers().forEach(server -> rig.cluster.restart(server.machine()));
         rig.runSeconds(10);

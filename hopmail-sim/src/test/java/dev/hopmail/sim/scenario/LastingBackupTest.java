@@ -14,6 +14,7 @@ import dev.hopmail.core.backup.Verifier;
 import dev.hopmail.core.call.BackupRequest;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.node.SpillDisk;
 import dev.hopmail.core.restore.Remains;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.sim.cluster.SimRestore;
@@ -76,7 +77,7 @@ final class LastingBackupTest implements BackupJob.Listener {
     private long agentsInTheNewestCut() {
         try (Backup backup = Backup.open(store)) {
             var _ = Backup.checkAll(store, backup.manifest());
-            return Verifier.verify(backup).agents();
+            return Verifier.verify(backup, SpillDisk.NONE).agents();
         }
     }
 

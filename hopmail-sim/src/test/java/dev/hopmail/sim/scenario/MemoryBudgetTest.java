@@ -41,7 +41,7 @@ class MemoryBudgetTest {
                 .filter(server -> server != leader)
                 .findFirst()
                 .orElseThrow();
-        small.memory(BUDGET);
+        small.withoutSpill().memory(BUDGET);
         restartSmall();
         rig.create("bystander", "host-2");
         rig.create("peer", "host-4");

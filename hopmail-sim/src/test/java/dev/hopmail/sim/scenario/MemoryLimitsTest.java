@@ -27,7 +27,7 @@ class MemoryLimitsTest {
     /** An agent in each of six depots adds 7 MiB. Gives what a server then holds. */
     private static long growSixDepots(double secondsApart) {
         Rig rig = new Rig(6, 1, Tuning.DEFAULT);
-        rig.cluster.servers().forEach(server -> server.memory(BUDGET));
+        rig.cluster.servers().forEach(server -> server.withoutSpill().memory(BUDGET));
         rig.cluster.servers().forEach(server -> server.machine().kill());
         rig.cluster.servers().forEach(server -> rig.cluster.restart(server.machine()));
         rig.runSeconds(30);

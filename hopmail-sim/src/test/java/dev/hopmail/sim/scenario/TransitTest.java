@@ -43,7 +43,7 @@ class TransitTest {
     }
 
     private static void shrink(Rig rig, SimServer server) {
-        server.memory(BUDGET);
+        server.withoutSpill().memory(BUDGET);
         server.machine().kill();
         rig.cluster.restart(server.machine());
         rig.runSeconds(4);
@@ -130,7 +130,7 @@ class TransitTest {
     @Test
     void theDepotsThatOneServerLeadsTakeLargeTurnsOneAtATime() {
         Rig wide = new Rig(6, 1, Tuning.DEFAULT);
-        wide.cluster.servers().forEach(server -> server.memory(120 * MIB));
+        wide.cluster.servers().forEach(server -> server.withoutSpill().memory(120 * MIB));
         wide.cluster.servers().forEach(server -> server.machine().kill());
         wide.cluster.servers().forEach(server -> wide.cluster.restart(server.machine()));
         wide.runSeconds(20);
@@ -187,7 +187,7 @@ class TransitTest {
                 3, 3, 1, Shape.numberedHosts(1), 1, World.MILLI, 256 << 10, Tuning.DEFAULT, LogTuning.DEFAULT);
         SimCluster cluster = new SimCluster(
                 world, shape, new Software(Map.of("Analyst", _ -> analyst), _ -> Map.of("meter", meter)));
-        cluster.servers().forEach(server -> server.memory(40 * MIB));
+        cluster.servers().forEach(server -> server.withoutSpill().memory(40 * MIB));
         cluster.start();
         ClientNode client = cluster.connect(cluster.addClientMachine(), Duration.ofSeconds(30));
         List<String> agents = Rig.numbered("a", 4);

@@ -31,7 +31,7 @@ class WaitsEndTest {
 
     static void limitMemory(Rig rig, long budget) {
         for (SimServer server : rig.cluster.servers()) {
-            server.memory(budget);
+            server.withoutSpill().memory(budget);
             server.machine().kill();
             rig.cluster.restart(server.machine());
         }

@@ -17,6 +17,7 @@ import dev.hopmail.core.restore.Restorer;
 import dev.hopmail.runtime.backup.BackupFolder;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.Ports;
+import dev.hopmail.runtime.disk.SpillFolder;
 import dev.hopmail.runtime.fault.LocalCluster;
 import dev.hopmail.runtime.restore.RestoreClient;
 import dev.hopmail.runtime.tls.Credentials;
@@ -118,7 +119,7 @@ public final class Drill {
         Credentials admin = Credentials.load(folder.credentials(ClusterFolder.ADMIN));
         try (Backup backup = Backup.open(store);
                 RestoreClient client = new RestoreClient(folder.map().seeds(), admin, TIMEOUT)) {
-            var _ = Verifier.verify(backup);
+            var _ = Verifier.verify(backup, SpillFolder.temporary());
             Plan plan = client.plan(Remains.of(backup), client.site(folder.map()), UnaryOperator.identity(), _ -> {});
             Restorer restorer = new Restorer(client, plan, _ -> {});
             restorer.stage();

@@ -193,6 +193,11 @@ public final class DepotState {
         return totals.mail.spiller.spilledBytes();
     }
 
+    /** For a replay that has no more use for them, but may have for its parcels. */
+    public void dropAgents() {
+        List.copyOf(agents).forEach(this::remove);
+    }
+
     /** Deletes that file, when it is given up. */
     public void close() {
         totals.mail.spiller.close();
