@@ -115,7 +115,7 @@ public final class Spiller {
     /** As {@link #relieve}, every 10 ms. While the heap is short, the cache gives most of itself up. */
     public void tick(boolean heapIsShort) {
         squeezed = heapIsShort;
-        retryAt = 0;
+        retryAt = ticks % TICKS_PER_SECOND == 0 ? 0 : retryAt;
         if (++ticks % TICKS_PER_PRUNING == 0) {
             gathered = new Out(0);
             prune();
@@ -154,7 +154,7 @@ public final class Spiller {
     int write(byte[] bytes) {
         int run = file.write(bytes, 0, bytes.length);
         if (run == SpillFile.NONE) {
-            retryAt = grown + RETRY_BYTES;
+            retryAt = grown + Math.max(RETRY_BYTES, bytes.length);
         }
         return run;
     }

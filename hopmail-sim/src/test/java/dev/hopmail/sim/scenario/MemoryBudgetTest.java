@@ -41,7 +41,8 @@ class MemoryBudgetTest {
                 .filter(server -> server != leader)
                 .findFirst()
                 .orElseThrow();
-        small.withoutSpill().memory(BUDGET);
+        rig.cluster.servers().forEach(SimServer::withoutSpill);
+small.memory(BUDGET);
         restartSmall();
         rig.create("bystander", "host-2");
         rig.create("peer", "host-4");
