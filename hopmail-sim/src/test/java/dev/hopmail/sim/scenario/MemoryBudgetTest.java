@@ -42,7 +42,7 @@ class MemoryBudgetTest {
                 .findFirst()
                 .orElseThrow();
         rig.cluster.servers().forEach(SimServer::withoutSpill);
-small.memory(BUDGET);
+        small.memory(BUDGET);
         restartSmall();
         rig.create("bystander", "host-2");
         rig.create("peer", "host-4");

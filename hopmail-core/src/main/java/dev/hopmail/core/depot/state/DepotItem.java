@@ -46,7 +46,7 @@ public sealed interface DepotItem {
             implements DepotItem {}
 
     /** More of the backlog of an agent that had spilled some. It comes at any time after that agent's other items. */
-    @Tag(70)
+    @Tag(93)
     record Queued(String agent, Backlog.Piece piece) implements DepotItem {}
 
     /** Begins a large agent that is in a parcel. Its parts follow, and then {@link Packed}. */
