@@ -35,3 +35,27 @@ signal drains now. The depot counts the other ends against the agent, which was 
 **A handler that ignores its interrupt** cannot be stopped in Java. Putting a check in every loop of the bundle's bytecode
 would slow all handlers and miss loops in the JDK, so the host drains and ends, for its service manager to restart. It
 first waits out the agent's other two attempts, so one spinner costs one restart.
+
+## A deploy that stalls nobody
+
+**Problem.** A version became active as it was committed, and an agent that arrives at a host waits until that host has the active jar. So with 40 MB, every agent that hopped stood still for the download. A restarted host fetched the jar again.
+
+| Option | Fault |
+|---|---|
+| Let arrivals run the old code | It may not read state that the new code wrote, and the agent pauses |
+| Hold each hop until its host has the jar | Agents run on, but none hops for 20 s, and a command behind a hop waits |
+| The command stages the jar, waits, and activates it | Two orders, so an HTTP caller's one tag no longer covers it, and a killed command leaves it half done |
+| Activate when all hosts have it | One thin line delays the fleet |
+| **The roster stages it and activates it by itself. Hops wait only for the hosts that were too slow** | A large deploy returns later |
+
+The staged version is not in the map, which would go whole to every server twice. The roster asks each depot twice a second, and the depots keep nothing that a new leader cannot learn from the next question.
+
+`faults/operations/large-deploy-stalls-hoppers`, one run each, on two cores of a busy machine:
+
+| | `66fe11f2` | Staged |
+|---|---|---|
+| Slowest hop | 21,620 ms | 416 ms |
+| Until all agents ran the new code | 29 s | 39 s |
+| Until all agents had passed a killed host | 27 s | 8 s |
+
+The download is slower because a host now pauses for as long as its last piece took, which leaves half of a thin line to mail.
