@@ -1,5 +1,6 @@
 package dev.hopmail.cli;
 
+import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.runtime.files.PrivateFiles;
@@ -81,6 +82,9 @@ public final class VerifyCommand implements Callable<Integer> {
             description = "One run for each, where 0 is the default layout. Default: 0,1.")
     private List<Integer> districtSizes = List.of(0, 1);
 
+    @Option(names = "--group-size", paramLabel = "N", description = "Servers, and members of each group: 3 (default) to 6.")
+    private int groupSize = 3;
+
     @Option(
             names = "--faults",
             split = ",",
@@ -112,11 +116,12 @@ public final class VerifyCommand implements Callable<Integer> {
             InetSocketAddress resolved = new InetSocketAddress(devices.getHostString(), devices.getPort());
             return run("running cluster, seed " + seed, _ -> verification.against(target, resolved)) ? 0 : 1;
         }
+        Quorums.checkSize(groupSize);
         boolean holds = true;
         for (int size : districtSizes) {
             holds &= run(
-                    "--seed " + seed + " --district-size " + size,
-                    place -> verification.onThisMachine(place.resolve("cluster"), size, faults));
+                    "--seed " + seed + " --district-size " + size + (groupSize == 3 ? "" : " --group-size " + groupSize),
+                    place -> verification.onThisMachine(place.resolve("cluster"), size, groupSize, faults));
         }
         return holds ? 0 : 1;
     }

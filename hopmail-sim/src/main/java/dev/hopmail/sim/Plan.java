@@ -49,7 +49,7 @@ public record Plan(
     }
 
     private static Shape shape(Dice dice) {
-        int groupSize = dice.oneOf(3, 3, 3, 5);
+        int groupSize = dice.oneOf(3, 3, 3, 5, 3, 4, 4, 6);
         int districtSize = dice.oneOf(1, 1, 2, 3);
         Tuning tuning = new Tuning(
                 dice.oneOf(20, 300, 2_000),

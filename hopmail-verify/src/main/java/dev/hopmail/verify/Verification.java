@@ -44,10 +44,10 @@ public record Verification(long seed, Duration duration, int rate, boolean overl
      *
      * @param districtSize 0 for the default
      */
-    public Evidence onThisMachine(Path place, int districtSize, List<Fault> faults) throws IOException {
+    public Evidence onThisMachine(Path place, int districtSize, int groupSize, List<Fault> faults) throws IOException {
         Recorder recorder = new Recorder(progress);
-        ClusterMap map =
-                Planner.local(REGION_HOSTS, Ports.free(3), Layout.DEFAULT.withDistrictSize(districtSize), List.of());
+        Layout layout = Layout.DEFAULT.withDistrictSize(districtSize).withGroupSize(groupSize);
+        ClusterMap map = Planner.local(REGION_HOSTS, Ports.free(layout.leastServers()), layout, List.of());
         try (Devices devices =
                 new Devices(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), recorder, seed)) {
             ClusterFolder folder = ClusterFolder.create(place, map, devices.localConnectors());

@@ -24,7 +24,7 @@ public final class Exposure {
         int spare = Quorums.minority(sizes.getFirst());
         List<String> failures = new ArrayList<>();
         failures.add((spare + 1) + " servers of one group down at once");
-        if (sizes.getFirst() % 2 == 1) {
+        if (sizes.getFirst() != 4) {
             failures.add(
                     "a reboot of a server's machine while " + (spare == 1 ? "another is" : "two others are") + " down");
         }

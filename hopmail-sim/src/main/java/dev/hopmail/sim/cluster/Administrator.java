@@ -1,5 +1,7 @@
 package dev.hopmail.sim.cluster;
 
+import java.util.ArrayList;
+import dev.hopmail.core.cluster.Reshaper;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
@@ -103,9 +105,39 @@ public final class Administrator {
         });
     }
 
+    /** Adds the servers that groups of that size need, and waits until every group has it. */
+    public void resize(int size) {
+        List<String> have = new ArrayList<>(cluster.servers().stream().map(server -> server.machine().region()).toList());
+        boolean fourRegions = size == 4 || have.contains(Shape.serverRegion(3, 4));
+        for (int i = 0; i < size; i++) {
+            String region = Shape.serverRegion(i, fourRegions ? 4 : 3);
+            if (!have.remove(region)) {
+                addSpare(region);
+            }
+        }
+        reshape(new RosterRequest.SetGroupSize(size));
+    }
+
+    /** Gives a near quorum to each region that can have one, or spreads them all. */
+    public void setNear(boolean near) {
+        reshape(new RosterRequest.SetNear(List.of(), near));
+    }
+
+    private void reshape(Request request) {
+        order(request, _ -> {
+            // Behind the orders given meanwhile, so that those overlap with the moves.
+            order(new RosterRequest.ReadMap(), answer -> Reshaper.pending(((ServerAnswer.CurrentMap) answer).map()) == 0);
+            return true;
+        });
+    }
+
     /** Adds a server in that machine's region, which holds nothing yet. */
     public ClusterMap.Server addSpare(SimMachine like) {
-        ClusterMap.Server spare = Shape.server(++serversEver, like.region());
+        return addSpare(like.region());
+    }
+
+    public ClusterMap.Server addSpare(String region) {
+        ClusterMap.Server spare = Shape.server(++serversEver, region);
         order(new RosterRequest.AddServer(spare), _ -> true);
         order(new RosterRequest.ReadMap(), answer -> {
             SimServer added = new SimServer(cluster, spare, ((ServerAnswer.CurrentMap) answer).map());
@@ -123,15 +155,16 @@ public final class Administrator {
         }
     }
 
-    /** The roster rightly refuses to drain every host, to unlock when nothing is locked, and some moves. */
+    /** The roster rightly refuses to drain every host, to unlock when nothing is locked, some moves, and near quorums on too few servers. */
     private static boolean refusedForGood(Order order, Throwable error) {
-        if (order.request instanceof RosterRequest.MoveHosts && error.getCause() instanceof HopmailException refusal) {
-            // A restore may have taken the depot back.
-            return refusal.problem() == Problem.CONFLICT || refusal.problem() == Problem.INVALID;
-        }
-        return (order.request instanceof RosterRequest.Drain || order.request instanceof RosterRequest.Unlock)
-                && error.getCause() instanceof HopmailException refusal
-                && refusal.problem() == Problem.CONFLICT;
+        return error.getCause() instanceof HopmailException refusal
+                && switch (order.request) {
+                    case RosterRequest.Drain _, RosterRequest.Unlock _ -> refusal.problem() == Problem.CONFLICT;
+                    case RosterRequest.SetNear _ -> refusal.problem() == Problem.INVALID;
+                    // A restore may have taken the depot back.
+                    case RosterRequest.MoveHosts _ -> refusal.problem() == Problem.CONFLICT || refusal.problem() == Problem.INVALID;
+                    default -> false;
+                };
     }
 
     private void attempt(Order order) {

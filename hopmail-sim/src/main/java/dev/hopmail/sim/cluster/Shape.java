@@ -10,7 +10,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * A simulated deployment. Servers, and districts of consecutive hosts, go round three regions.
+ * A simulated deployment. Servers, and districts of consecutive hosts, go round three regions. For groups of four,
+ * servers go round a fourth too.
  *
  * @param farNanos the one-way delay between regions
  * @param snapshotBytes how much log a member gathers before it takes a snapshot
@@ -56,11 +57,15 @@ public record Shape(
         return "region-" + index % REGIONS;
     }
 
+    static String serverRegion(int index, int groupSize) {
+        return "region-" + index % (groupSize == 4 ? 4 : REGIONS);
+    }
+
     ClusterMap plan(List<String> agentTypes, Map<String, String> regions) {
         return Planner.plan(
                 "sim",
                 IntStream.range(0, servers)
-                        .mapToObj(i -> server(i + 1, region(i)))
+                        .mapToObj(i -> server(i + 1, serverRegion(i, groupSize)))
                         .toList(),
                 IntStream.range(0, hosts.size())
                         .mapToObj(i -> new ClusterMap.Host(

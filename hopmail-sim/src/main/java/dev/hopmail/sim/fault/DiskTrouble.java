@@ -1,5 +1,6 @@
 package dev.hopmail.sim.fault;
 
+import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.MemoryStorage;
 import dev.hopmail.sim.cluster.Folder;
@@ -21,6 +22,8 @@ final class DiskTrouble {
     private final List<SimServer> suspects = new ArrayList<>();
     private int replacementsLeft = 2;
     private int additionsLeft = 2;
+    private int reshapingsLeft = 2;
+    private int mostSuspects;
     private int rollBacks;
     private boolean replacing;
     boolean spared;
@@ -30,6 +33,7 @@ final class DiskTrouble {
         this.repairs = repairs;
         world = cluster.world();
         dice = world.dice();
+        mostSuspects = Quorums.minority(cluster.shape().groupSize());
     }
 
     void rollBack() {
@@ -60,7 +64,7 @@ final class DiskTrouble {
     private void harm(SimServer server, String what, Runnable harm) {
         suspects.removeIf(this::cleared);
         boolean minority =
-                suspects.contains(server) || suspects.size() < cluster.shape().groupSize() / 2;
+                suspects.contains(server) || suspects.size() < mostSuspects;
         if (spared || !minority || !cluster.servers().contains(server)) {
             return;
         }
@@ -109,6 +113,9 @@ final class DiskTrouble {
 
     // Hosts and clients know only the founders' addresses, so one founder must remain.
     void changeServers() {
+        if (cluster.administrator().idle() && dice.chance(0.4) && reshapingsLeft-- > 0) {
+            reshape();
+        }
         if (dice.chance(0.3) && additionsLeft-- > 0) {
             cluster.administrator().addBeside(dice.pick(cluster.servers()));
             world.reach("server added");
@@ -119,6 +126,18 @@ final class DiskTrouble {
                 replacing = false;
                 world.reach("server replaced");
             });
+        }
+    }
+
+    private void reshape() {
+        int size = dice.between(Quorums.LEAST_SIZE, Quorums.MOST_SIZE);
+        if (suspects.size() <= Quorums.minority(size)) {
+            mostSuspects = Math.min(mostSuspects, Quorums.minority(size));
+            cluster.administrator().resize(size);
+            world.reach("groups resized");
+        }
+        if (dice.chance(0.5)) {
+            cluster.administrator().setNear(dice.chance(0.7));
         }
     }
 }

@@ -86,9 +86,13 @@ final class Rig {
     }
 
     Rig(int servers, int hosts, int districtSize, Tuning tuning) {
+        this(servers, 3, hosts, districtSize, tuning);
+    }
+
+    Rig(int servers, int groupSize, int hosts, int districtSize, Tuning tuning) {
         Shape shape = new Shape(
                 servers,
-                3,
+                groupSize,
                 1,
                 Shape.numberedHosts(hosts),
                 districtSize,

@@ -1,5 +1,6 @@
 package dev.hopmail.verify.fault;
 
+import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.client.ClientNode;
@@ -34,7 +35,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Deals seeded faults to a local cluster of three servers. Each episode ends with all its faults undone. */
+/** Deals seeded faults to a local cluster whose servers are all in every group. Each episode ends with all its faults undone. */
 public final class Nemesis {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
@@ -119,7 +120,7 @@ public final class Nemesis {
                 yield restart;
             }
             case KILL_EVERYTHING -> kill(cluster.processes());
-            case POWER_CUT_EVERYTHING -> cutPower(cluster.processes());
+            case POWER_CUT_EVERYTHING -> cutAllPower(first);
         };
         rest(2_000, 3_500);
         healServers.run();
@@ -147,7 +148,27 @@ public final class Nemesis {
         return () -> victims.forEach(Puppet::resume);
     }
 
+    /** Groups of an even size must go on before the last server is back. */
+    private Runnable cutAllPower(Puppet last) {
+        if (cluster.servers().size() % 2 == 1) {
+            return cutPower(cluster.processes());
+        }
+        operator.awaitGroupsHealthy(PATIENCE);
+        Runnable restartTheRest = cutPower(cluster.processes(), List.of(last));
+        return () -> {
+            restartTheRest.run();
+            recorder.fault("  " + last.name() + " stays off until every group has a leader");
+            await("groups wait for " + last.name(), () -> operator.status().groups().stream().noneMatch(ClusterStatus.Group::stalled));
+            rest(1_000, 2_000);
+            restart(List.of(last));
+        };
+    }
+
     private Runnable cutPower(List<Puppet> victims) {
+        return cutPower(victims, List.of());
+    }
+
+    private Runnable cutPower(List<Puppet> victims, List<Puppet> stayOff) {
         // A slow disk leaves more to lose.
         all(victims.stream()
                 .map(victim -> victim.slowDisk(Duration.ofMillis(100)))
@@ -158,7 +179,7 @@ public final class Nemesis {
         return () -> {
             all(victims.stream().map(victim -> victim.slowDisk(Duration.ZERO)).toList());
             speak.run();
-            restart(victims);
+            restart(victims.stream().filter(victim -> !stayOff.contains(victim)).toList());
         };
     }
 
@@ -269,13 +290,13 @@ public final class Nemesis {
     }
 
     /**
-     * Two servers commit without the third. Then one of them loses those commits, and the other is out of reach. If the
+     * A bare majority commits without the rest. Then one of them loses those commits, and the others are out of reach. If the
      * forgetful and the ignorant made a quorum, acknowledged mail would be lost.
      */
     private Runnable forget(List<Puppet> servers, boolean keepOldDisk) {
         Puppet forgetful = servers.get(0);
-        Puppet ignorant = servers.get(1);
-        Puppet knowing = servers.get(2);
+        List<Puppet> ignorant = servers.subList(1, 1 + Quorums.minority(servers.size()));
+        List<Puppet> knowing = servers.subList(1 + ignorant.size(), servers.size());
         Path disk = cluster.folder().data(forgetful.name());
         Path copy = cluster.folder().path().resolve("old-disk");
         if (keepOldDisk) {
@@ -285,15 +306,15 @@ public final class Nemesis {
         }
         // Only a minority may have a bad disk at once.
         operator.awaitGroupsHealthy(PATIENCE);
-        Runnable rejoin = network.partition(Set.of(ignorant.name()), Set.of(forgetful.name(), knowing.name()));
+        Runnable rejoin = network.partition(names(ignorant), names(servers.stream().filter(server -> !ignorant.contains(server)).toList()));
         rest(2_500, 3_500);
-        knowing.pause();
+        Runnable resume = pause(knowing);
         forgetful.kill();
         replace(disk, keepOldDisk ? copy : null);
         rejoin.run();
         restart(List.of(forgetful));
         return () -> {
-            knowing.resume();
+            resume.run();
             operator.awaitGroupsHealthy(PATIENCE);
         };
     }

@@ -1,0 +1,131 @@
+package dev.hopmail.core.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.core.cluster.ClusterMap.Group;
+import dev.hopmail.core.cluster.ClusterMap.Kind;
+import dev.hopmail.core.cluster.ClusterMap.Server;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReshaperTest {
+    private static ClusterMap plan(int regions, int serversEach, int sitesEach, int size) {
+        List<Machine> machines = new ArrayList<>();
+        for (int region = 0; region < regions; region++) {
+            for (int i = 0; i < serversEach; i++) {
+                String name = "m" + region + "-" + i;
+                machines.add(new Machine(name, name, "r" + region, 0, 1, "site-" + i % sitesEach));
+            }
+            machines.add(new Machine("h" + region, "", "r" + region, serversEach, 0));
+        }
+        return Planner.across("grid", machines, 7400, Layout.DEFAULT.withGroupSize(size), List.of());
+    }
+
+    private static Set<String> all(ClusterMap map) {
+        return map.servers().stream().map(Server::name).collect(Collectors.toSet());
+    }
+
+    private static ClusterMap reshaped(ClusterMap map, Quorums quorums) {
+        ClusterMap wanted = map.with(quorums);
+        return wanted.reseated(map.servers(), Reshaper.finished(wanted, all(map)), map.hosts(), List.of());
+    }
+
+    private static long load(ClusterMap map, String server) {
+        return map.groups().stream().filter(group -> group.runsOn(server)).count();
+    }
+
+    private static List<String> leaders(ClusterMap map) {
+        return map.groups().stream().map(group -> group.members().getFirst()).toList();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 3, 6", "3, 6, 3", "3, 5, 6", "5, 3, 4", "5, 6, 4", "4, 4, 3"})
+    void aNewSizeKeepsTheSpreadTheLeadersAndAnEvenLoad(int regions, int from, int to) {
+        ClusterMap before = plan(regions, 8, 8, from);
+        ClusterMap after = reshaped(before, new Quorums(to, List.of()));
+
+        assertThat(after.groups()).allMatch(group -> group.members().size() == to);
+        assertThat(Exposure.of(after)).noneMatch(failure -> failure.contains("region"));
+        assertThat(leaders(after)).isEqualTo(leaders(before));
+        LongSummaryStatistics loads = all(after).stream().mapToLong(server -> load(after, server)).summaryStatistics();
+        assertThat((double) loads.getMax()).isLessThan(loads.getAverage() + 3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 2", "4, 3", "5, 2", "6, 2"})
+    void aNearDepotHasItsMajorityAtHomeButAtNoOneSiteAndCanSpreadAgain(int size, int sites) {
+        ClusterMap spread = plan(4, 6, sites, size);
+        ClusterMap near = Planner.near(spread);
+        Topology topology = new Topology(near);
+
+        assertThat(leaders(near)).isEqualTo(leaders(spread));
+        for (int depot : topology.depots()) {
+            String region = topology.district(depot).getFirst().region();
+            List<Server> atHome = topology.members(depot).stream()
+                    .map(topology::server)
+                    .filter(server -> server.region().equals(region))
+                    .toList();
+            assertThat(atHome).hasSize(size / 2 + 1);
+            assertThat(atHome.stream().collect(Collectors.groupingBy(Server::site, Collectors.counting())).values())
+                    .allMatch(held -> 2 * held < size);
+        }
+        assertThat(near.groups())
+                .allMatch(group -> group.founders().equals(group.members()))
+                .containsAll(spread.groups().stream().filter(group -> group.kind() != Kind.DEPOT).toList());
+        assertThat(Exposure.of(near)).contains("the loss of region r0, which 6 of 49 groups need");
+        assertThat(Exposure.of(reshaped(near, Quorums.AS_PLACED))).isEqualTo(Exposure.of(spread));
+    }
+
+    @Test
+    void aRegionWithOneSiteGetsNoNearQuorum() {
+        assertThatThrownBy(() -> Planner.near(plan(3, 2, 1, 3))).hasMessageContaining("at most 1 to a site");
+    }
+
+    @Test
+    void noMovePutsANearDepotsMajorityAtOneSite() {
+        ClusterMap map = Planner.near(plan(3, 3, 2, 3));
+        int id = map.hosts().getFirst().depot();
+        Group oneSite = new Group(id, Kind.DEPOT, List.of("server-0", "server-2", "server-3"));
+
+        assertThatThrownBy(() -> Placement.check(map, List.of(oneSite))).hasMessageContaining("one site");
+    }
+
+    @Test
+    void theFirstServerOfAThirdRegionIsNotGivenEveryGroup() {
+        ClusterMap two = plan(2, 10, 10, 3);
+        List<Server> servers = Stream.concat(two.servers().stream(), Stream.of(new Server("new", "new:7400", "r2", "new"))).toList();
+        ClusterMap after = reshaped(two.reseated(servers, two.groups(), two.hosts(), List.of()), Quorums.AS_PLACED);
+
+        assertThat(load(after, "new")).isBetween(6L, 13L);
+    }
+
+    @Test
+    void aRestoreOnTooFewServersStartsSmallerAndGrowsLater() {
+        ClusterMap site = plan(3, 2, 2, 6);
+        ClusterMap restored = Reseating.of(site, site, List.of("server-0", "server-1", "server-2", "server-3"));
+
+        assertThat(restored.groups()).allMatch(group -> group.members().size() == 4);
+        assertThat(Reshaper.finished(restored, all(site))).allMatch(group -> group.members().size() == 6);
+    }
+
+    @Test
+    void exposureNamesWhatEachLayoutCannotSurvive() {
+        assertThat(Exposure.of(plan(3, 1, 1, 3)))
+                .containsExactly(
+                        "2 servers of one group down at once",
+                        "a reboot of a server's machine while another is down",
+                        "a power cut after which one server does not return");
+        assertThat(Exposure.of(plan(1, 4, 4, 4)))
+                .containsExactly("2 servers of one group down at once", "the loss of region r0, which 9 of 9 groups need");
+        assertThat(Exposure.of(plan(3, 2, 2, 6)))
+                .containsExactly("3 servers of one group down at once", "a reboot of a server's machine while two others are down");
+    }
+}
