@@ -66,18 +66,10 @@ final class ServerChanges {
                         .toList()
                 : heirs.stream().map(heir -> heir(heir, old, up)).toList();
         List<Group> moved = movesOff(old, pool);
-        decision.repair(retirement(name, moved), lostWith(old, up));
-        audit(name, moved, heirs.isEmpty() ? "" : " to " + heirs.getFirst());
-    }
-
-    private RosterRecord.Edited retirement(String name, List<Group> moved) {
         boolean idle = map.groups().stream().noneMatch(group -> group.runsOn(name));
         List<String> revoked = idle ? List.of(RosterState.revocationOfServer(name)) : List.of();
-        return new RosterRecord.Edited(List.of(), moved, List.of(), List.of(name), revoked);
-    }
-
-    private void audit(String name, List<Group> moved, String where) {
-        decision.audit("remove server", name, moved.size() + " groups move" + where);
+        decision.repair(new RosterRecord.Edited(List.of(), moved, List.of(), List.of(name), revoked), lostWith(old, up));
+        decision.audit("remove server", name, moved.size() + " groups move" + (heirs.isEmpty() ? "" : " to " + heirs.getFirst()));
     }
 
     /**
@@ -197,37 +189,33 @@ final class ServerChanges {
         List<Server> spares = map.servers().stream()
                 .filter(server ->
                         up.contains(server.name()) && !used.contains(server.name()) && canInherit(server, old))
-                .sorted(Comparator.comparing(server -> !server.region().equals(old.region())))
+                .sorted(Comparator.<Server, Boolean>comparing(server -> !server.region().equals(old.region())).thenComparingInt(server -> misplaced(old, server)))
                 .toList();
-        boolean replaced = tryEach(spares, old, (spare, moved) -> {
-            decision.edit(retirement(name, moved));
-            audit(name, moved, " to " + spare.name());
-        });
         Set<String> lost = lostWith(old, up);
-        if (!replaced && !lost.isEmpty()) {
-            // It stays in the map, so that its groups can spread out again if it returns.
-            tryEach(spares, old, (spare, moved) -> {
-                decision.repair(new RosterRecord.Edited(List.of(), moved, List.of(), List.of(), List.of()), lost);
-                decision.audit(
-                        "stand in for server",
-                        name,
-                        moved.size() + " groups move to " + spare.name() + ", since region " + old.region()
-                                + " is lost");
-            });
-        }
-    }
-
-    /** Whether some spare could take all of that server's groups. */
-    private boolean tryEach(List<Server> spares, Server old, BiConsumer<Server, List<Group>> decide) {
         for (Server spare : spares) {
             try {
-                decide.accept(spare, movesOff(old, List.of(spare)));
-                return true;
+                if (lost.isEmpty() || misplaced(old, spare) == 0) {
+                    remove(name, List.of(spare.name()), up);
+                } else {
+                    List<Group> moved = movesOff(old, List.of(spare));
+                    // It stays in the map, so that its groups can spread out again if it returns.
+                    decision.repair(new RosterRecord.Edited(List.of(), moved, List.of(), List.of(), List.of()), lost);
+                    decision.audit("stand in for server", name, moved.size() + " groups move to " + spare.name() + ", since region " + old.region() + " is lost");
+                }
+                return;
             } catch (IllegalArgumentException | HopmailException unsuitable) {
                 // The next spare may be better placed.
             }
         }
-        return false;
+    }
+
+    /** How many members of that server's groups would be misplaced with the spare in its place. */
+    private int misplaced(Server old, Server spare) {
+        Placement rules = new Placement(map);
+        return map.groups().stream()
+                .filter(group -> group.members().contains(old.name()))
+                .mapToInt(group -> rules.misplaced(group.id(), replacing(group, old, spare)))
+                .sum();
     }
 
     Server server(String name) {
