@@ -1,7 +1,7 @@
 package dev.hopmail.cli;
 
-import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.runtime.files.PrivateFiles;
 import dev.hopmail.runtime.net.Addresses;
@@ -82,7 +82,10 @@ public final class VerifyCommand implements Callable<Integer> {
             description = "One run for each, where 0 is the default layout. Default: 0,1.")
     private List<Integer> districtSizes = List.of(0, 1);
 
-    @Option(names = "--group-size", paramLabel = "N", description = "Servers, and members of each group: 3 (default) to 6.")
+    @Option(
+            names = "--group-size",
+            paramLabel = "N",
+            description = "Servers, and members of each group: 3 (default) to 6.")
     private int groupSize = 3;
 
     @Option(
@@ -120,7 +123,8 @@ public final class VerifyCommand implements Callable<Integer> {
         boolean holds = true;
         for (int size : districtSizes) {
             holds &= run(
-                    "--seed " + seed + " --district-size " + size + (groupSize == 3 ? "" : " --group-size " + groupSize),
+                    "--seed " + seed + " --district-size " + size
+                            + (groupSize == 3 ? "" : " --group-size " + groupSize),
                     place -> verification.onThisMachine(place.resolve("cluster"), size, groupSize, faults));
         }
         return holds ? 0 : 1;

@@ -15,7 +15,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -70,11 +69,9 @@ public final class Reshaper {
         return List.copyOf(reshaper.groups.values());
     }
 
-    /** How many groups are moving, have another size than they should, or could move among the servers in use. */
-    public static long pending(ClusterMap map) {
-        Set<String> used =
-                map.groups().stream().flatMap(group -> group.members().stream()).collect(Collectors.toSet());
-        Reshaper reshaper = new Reshaper(map, used, Set.of());
+    /** How many groups are moving, have another size than they should, or could move among the servers that are up. */
+    public static long pending(ClusterMap map, Set<String> up) {
+        Reshaper reshaper = new Reshaper(map, up, Set.of());
         return Stream.concat(
                         map.groups().stream()
                                 .filter(group -> group.moving()
@@ -91,10 +88,11 @@ public final class Reshaper {
         List<Group> moves = new ArrayList<>();
         for (Group group : List.copyOf(groups.values())) {
             boolean resizes = size(group) != group.members().size();
-            if (moves.size() < most
-                    && !group.moving()
-                    && movable.test(group)
-                    && (resizes || rules.misplaced(group.id(), group.members()) > 0)) {
+            // A growth that waits for a dead newcomer can be taken back.
+            boolean due = group.moving()
+                    ? resizes
+                    : moves.size() < most && (resizes || rules.misplaced(group.id(), group.members()) > 0);
+            if (due && movable.test(group)) {
                 try {
                     move(group).ifPresent(moves::add);
                 } catch (IllegalArgumentException refused) {
@@ -114,7 +112,7 @@ public final class Reshaper {
     private Optional<Group> move(Group group) {
         List<String> members = new ArrayList<>(group.members());
         while (members.size() > size(group)) {
-            members.remove(leastNeeded(members));
+            members.remove(leastNeeded(group, members));
         }
         while (members.size() < size(group)) {
             members.add(newcomer(group, members));
@@ -146,13 +144,14 @@ public final class Reshaper {
         next.joining().forEach(member -> spreader.joined(member, without(next.members(), member)));
     }
 
-    /** One that is down, or else a follower: of the fullest region, and there on the fullest server. */
-    private String leastNeeded(List<String> members) {
+    /** One that is down or still joining, or else a follower: of the fullest region, and there on the fullest server. */
+    private String leastNeeded(Group group, List<String> members) {
         List<String> regions =
                 members.stream().map(member -> server(member).region()).toList();
         return Collections.max(
                 members,
                 Comparator.<String, Boolean>comparing(member -> !up.contains(member))
+                        .thenComparing(group.joining()::contains)
                         .thenComparing(member -> !member.equals(members.getFirst()))
                         .thenComparingInt(member ->
                                 Collections.frequency(regions, server(member).region()))

@@ -14,7 +14,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 
 /** Decides the adding, replacing and removing of servers. */
@@ -68,8 +67,12 @@ final class ServerChanges {
         List<Group> moved = movesOff(old, pool);
         boolean idle = map.groups().stream().noneMatch(group -> group.runsOn(name));
         List<String> revoked = idle ? List.of(RosterState.revocationOfServer(name)) : List.of();
-        decision.repair(new RosterRecord.Edited(List.of(), moved, List.of(), List.of(name), revoked), lostWith(old, up));
-        decision.audit("remove server", name, moved.size() + " groups move" + (heirs.isEmpty() ? "" : " to " + heirs.getFirst()));
+        decision.repair(
+                new RosterRecord.Edited(List.of(), moved, List.of(), List.of(name), revoked), lostWith(old, up));
+        decision.audit(
+                "remove server",
+                name,
+                moved.size() + " groups move" + (heirs.isEmpty() ? "" : " to " + heirs.getFirst()));
     }
 
     /**
@@ -189,7 +192,9 @@ final class ServerChanges {
         List<Server> spares = map.servers().stream()
                 .filter(server ->
                         up.contains(server.name()) && !used.contains(server.name()) && canInherit(server, old))
-                .sorted(Comparator.<Server, Boolean>comparing(server -> !server.region().equals(old.region())).thenComparingInt(server -> misplaced(old, server)))
+                .sorted(Comparator.<Server, Boolean>comparing(
+                                server -> !server.region().equals(old.region()))
+                        .thenComparingInt(server -> misplaced(old, server)))
                 .toList();
         Set<String> lost = lostWith(old, up);
         for (Server spare : spares) {
@@ -200,7 +205,11 @@ final class ServerChanges {
                     List<Group> moved = movesOff(old, List.of(spare));
                     // It stays in the map, so that its groups can spread out again if it returns.
                     decision.repair(new RosterRecord.Edited(List.of(), moved, List.of(), List.of(), List.of()), lost);
-                    decision.audit("stand in for server", name, moved.size() + " groups move to " + spare.name() + ", since region " + old.region() + " is lost");
+                    decision.audit(
+                            "stand in for server",
+                            name,
+                            moved.size() + " groups move to " + spare.name() + ", since region " + old.region()
+                                    + " is lost");
                 }
                 return;
             } catch (IllegalArgumentException | HopmailException unsuitable) {

@@ -55,7 +55,8 @@ class ReshaperTest {
         assertThat(after.groups()).allMatch(group -> group.members().size() == to);
         assertThat(Exposure.of(after)).noneMatch(failure -> failure.contains("region"));
         assertThat(leaders(after)).isEqualTo(leaders(before));
-        LongSummaryStatistics loads = all(after).stream().mapToLong(server -> load(after, server)).summaryStatistics();
+        LongSummaryStatistics loads =
+                all(after).stream().mapToLong(server -> load(after, server)).summaryStatistics();
         assertThat((double) loads.getMax()).isLessThan(loads.getAverage() + 3);
     }
 
@@ -74,12 +75,16 @@ class ReshaperTest {
                     .filter(server -> server.region().equals(region))
                     .toList();
             assertThat(atHome).hasSize(size / 2 + 1);
-            assertThat(atHome.stream().collect(Collectors.groupingBy(Server::site, Collectors.counting())).values())
+            assertThat(atHome.stream()
+                            .collect(Collectors.groupingBy(Server::site, Collectors.counting()))
+                            .values())
                     .allMatch(held -> 2 * held < size);
         }
         assertThat(near.groups())
                 .allMatch(group -> group.founders().equals(group.members()))
-                .containsAll(spread.groups().stream().filter(group -> group.kind() != Kind.DEPOT).toList());
+                .containsAll(spread.groups().stream()
+                        .filter(group -> group.kind() != Kind.DEPOT)
+                        .toList());
         assertThat(Exposure.of(near)).contains("the loss of region r0, which 6 of 49 groups need");
         assertThat(Exposure.of(reshaped(near, Quorums.AS_PLACED))).isEqualTo(Exposure.of(spread));
     }
@@ -101,7 +106,9 @@ class ReshaperTest {
     @Test
     void theFirstServerOfAThirdRegionIsNotGivenEveryGroup() {
         ClusterMap two = plan(2, 10, 10, 3);
-        List<Server> servers = Stream.concat(two.servers().stream(), Stream.of(new Server("new", "new:7400", "r2", "new"))).toList();
+        List<Server> servers = Stream.concat(
+                        two.servers().stream(), Stream.of(new Server("new", "new:7400", "r2", "new")))
+                .toList();
         ClusterMap after = reshaped(two.reseated(servers, two.groups(), two.hosts(), List.of()), Quorums.AS_PLACED);
 
         assertThat(load(after, "new")).isBetween(6L, 13L);
@@ -113,7 +120,8 @@ class ReshaperTest {
         ClusterMap restored = Reseating.of(site, site, List.of("server-0", "server-1", "server-2", "server-3"));
 
         assertThat(restored.groups()).allMatch(group -> group.members().size() == 4);
-        assertThat(Reshaper.finished(restored, all(site))).allMatch(group -> group.members().size() == 6);
+        assertThat(Reshaper.finished(restored, all(site)))
+                .allMatch(group -> group.members().size() == 6);
     }
 
     @Test
@@ -124,8 +132,11 @@ class ReshaperTest {
                         "a reboot of a server's machine while another is down",
                         "a power cut after which one server does not return");
         assertThat(Exposure.of(plan(1, 4, 4, 4)))
-                .containsExactly("2 servers of one group down at once", "the loss of region r0, which 9 of 9 groups need");
+                .containsExactly(
+                        "2 servers of one group down at once", "the loss of region r0, which 9 of 9 groups need");
         assertThat(Exposure.of(plan(3, 2, 2, 6)))
-                .containsExactly("3 servers of one group down at once", "a reboot of a server's machine while two others are down");
+                .containsExactly(
+                        "3 servers of one group down at once",
+                        "a reboot of a server's machine while two others are down");
     }
 }

@@ -90,7 +90,8 @@ class EvenGroupTest {
         group.member(3).kill();
         group.member(3).start();
 
-        assertThat(group.runUntil(5_000, () -> group.member(3).log.status().verified())).isFalse();
+        assertThat(group.runUntil(5_000, () -> group.member(3).log.status().verified()))
+                .isFalse();
         group.heal();
         group.awaitAgreement();
     }

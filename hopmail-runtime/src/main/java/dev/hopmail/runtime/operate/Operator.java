@@ -252,12 +252,21 @@ public final class Operator {
                 timeout,
                 this::map,
                 map -> {
-                    long left = Reshaper.pending(map);
+                    long left = pendingMoves(map);
                     progress.accept(left);
                     return left == 0;
                 },
-                map -> Reshaper.pending(map)
+                map -> pendingMoves(map)
                         + " groups have still to move; that goes on, and \"hopmail status\" shows what it waits for");
+    }
+
+    private long pendingMoves(ClusterMap map) {
+        return Reshaper.pending(
+                map,
+                status(map).servers().stream()
+                        .filter(ClusterStatus.Server::up)
+                        .map(ClusterStatus.Server::name)
+                        .collect(Collectors.toSet()));
     }
 
     /** As {@link RosterRequest.AddHosts}. */

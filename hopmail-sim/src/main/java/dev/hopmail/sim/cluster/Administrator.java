@@ -1,7 +1,5 @@
 package dev.hopmail.sim.cluster;
 
-import java.util.ArrayList;
-import dev.hopmail.core.cluster.Reshaper;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
@@ -10,6 +8,7 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Reshaper;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.lock.Target;
 import dev.hopmail.core.roster.RosterRequest;
@@ -17,9 +16,12 @@ import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Changes the cluster through the roster, as the command line does: one order at a time, each until it is done. */
@@ -107,7 +109,9 @@ public final class Administrator {
 
     /** Adds the servers that groups of that size need, and waits until every group has it. */
     public void resize(int size) {
-        List<String> have = new ArrayList<>(cluster.servers().stream().map(server -> server.machine().region()).toList());
+        List<String> have = new ArrayList<>(cluster.servers().stream()
+                .map(server -> server.machine().region())
+                .toList());
         boolean fourRegions = size == 4 || have.contains(Shape.serverRegion(3, 4));
         for (int i = 0; i < size; i++) {
             String region = Shape.serverRegion(i, fourRegions ? 4 : 3);
@@ -126,9 +130,19 @@ public final class Administrator {
     private void reshape(Request request) {
         order(request, _ -> {
             // Behind the orders given meanwhile, so that those overlap with the moves.
-            order(new RosterRequest.ReadMap(), answer -> Reshaper.pending(((ServerAnswer.CurrentMap) answer).map()) == 0);
+            order(new RosterRequest.ReadMap(), answer -> inShape(((ServerAnswer.CurrentMap) answer).map()));
             return true;
         });
+    }
+
+    /** Whether no group has still to move among the servers that run. */
+    public boolean inShape(ClusterMap map) {
+        Set<String> up = cluster.servers().stream()
+                .map(SimServer::machine)
+                .filter(SimMachine::up)
+                .map(SimMachine::name)
+                .collect(Collectors.toSet());
+        return Reshaper.pending(map, up) == 0;
     }
 
     /** Adds a server in that machine's region, which holds nothing yet. */
@@ -162,7 +176,8 @@ public final class Administrator {
                     case RosterRequest.Drain _, RosterRequest.Unlock _ -> refusal.problem() == Problem.CONFLICT;
                     case RosterRequest.SetNear _ -> refusal.problem() == Problem.INVALID;
                     // A restore may have taken the depot back.
-                    case RosterRequest.MoveHosts _ -> refusal.problem() == Problem.CONFLICT || refusal.problem() == Problem.INVALID;
+                    case RosterRequest.MoveHosts _ ->
+                        refusal.problem() == Problem.CONFLICT || refusal.problem() == Problem.INVALID;
                     default -> false;
                 };
     }

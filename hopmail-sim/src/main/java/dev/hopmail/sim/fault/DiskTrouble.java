@@ -1,7 +1,7 @@
 package dev.hopmail.sim.fault;
 
-import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.log.MemoryStorage;
 import dev.hopmail.sim.cluster.Folder;
 import dev.hopmail.sim.cluster.SimCluster;
@@ -63,8 +63,7 @@ final class DiskTrouble {
 
     private void harm(SimServer server, String what, Runnable harm) {
         suspects.removeIf(this::cleared);
-        boolean minority =
-                suspects.contains(server) || suspects.size() < mostSuspects;
+        boolean minority = suspects.contains(server) || suspects.size() < mostSuspects;
         if (spared || !minority || !cluster.servers().contains(server)) {
             return;
         }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Exposure;
-import dev.hopmail.core.cluster.Reshaper;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.sim.cluster.Administrator;
@@ -48,12 +47,14 @@ class ReshapingTest {
         rig.until(() -> {
             send();
             ClusterMap map = desk.current().map();
-            return Reshaper.pending(map) == 0 && done.test(map);
+            return administrator.inShape(map) && done.test(map);
         });
     }
 
     private List<SimServer> in(String region) {
-        return rig.cluster.servers().stream().filter(server -> server.machine().region().equals(region)).toList();
+        return rig.cluster.servers().stream()
+                .filter(server -> server.machine().region().equals(region))
+                .toList();
     }
 
     private static boolean needsARegion(ClusterMap map) {
@@ -61,7 +62,9 @@ class ReshapingTest {
     }
 
     private static boolean unused(ClusterMap map, List<SimServer> servers) {
-        return servers.stream().allMatch(server -> map.groups().stream().noneMatch(group -> group.runsOn(server.machine().name())));
+        return servers.stream()
+                .allMatch(server -> map.groups().stream()
+                        .noneMatch(group -> group.runsOn(server.machine().name())));
     }
 
     @ParameterizedTest
@@ -70,7 +73,9 @@ class ReshapingTest {
         start(size, size);
         SimServer lost = rig.leaderOf(rig.depotOf("host-1"));
         rig.cluster.servers().forEach(server -> server.machine().cutPower());
-        rig.cluster.servers().stream().filter(server -> !server.equals(lost)).forEach(server -> rig.cluster.restart(server.machine()));
+        rig.cluster.servers().stream()
+                .filter(server -> !server.equals(lost))
+                .forEach(server -> rig.cluster.restart(server.machine()));
 
         send();
         rig.create("b", "host-2");
@@ -86,10 +91,28 @@ class ReshapingTest {
         sendUntil(map -> map.groupSize() == to);
 
         for (ClusterMap.Group group : desk.current().map().groups()) {
-            assertThat(rig.leaderOf(group.id()).members().get(group.id()).member().logStatus().voters())
+            assertThat(rig.leaderOf(group.id())
+                            .members()
+                            .get(group.id())
+                            .member()
+                            .logStatus()
+                            .voters())
                     .hasSize(to)
                     .hasSameElementsAs(group.members());
         }
+    }
+
+    @Test
+    void aGrowthWhoseNewcomerHasDiedCanBeTakenBack() {
+        start(3, 3);
+        administrator.resize(4);
+        rig.until(() -> desk.current().map().groups().stream().anyMatch(ClusterMap.Group::moving));
+        in("region-3").forEach(server -> server.machine().cutPower());
+        rig.runSeconds(10);
+        send();
+
+        desk.ask(new RosterRequest.SetGroupSize(3));
+        sendUntil(map -> unused(map, in("region-3")));
     }
 
     @Test

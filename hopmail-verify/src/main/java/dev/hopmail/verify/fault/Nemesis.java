@@ -1,10 +1,10 @@
 package dev.hopmail.verify.fault;
 
-import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.runtime.fault.LocalCluster;
 import dev.hopmail.runtime.fault.NetworkFaults;
@@ -158,7 +158,9 @@ public final class Nemesis {
         return () -> {
             restartTheRest.run();
             recorder.fault("  " + last.name() + " stays off until every group has a leader");
-            await("groups wait for " + last.name(), () -> operator.status().groups().stream().noneMatch(ClusterStatus.Group::stalled));
+            await(
+                    "groups wait for " + last.name(),
+                    () -> operator.status().groups().stream().noneMatch(ClusterStatus.Group::stalled));
             rest(1_000, 2_000);
             restart(List.of(last));
         };
@@ -306,7 +308,11 @@ public final class Nemesis {
         }
         // Only a minority may have a bad disk at once.
         operator.awaitGroupsHealthy(PATIENCE);
-        Runnable rejoin = network.partition(names(ignorant), names(servers.stream().filter(server -> !ignorant.contains(server)).toList()));
+        Runnable rejoin = network.partition(
+                names(ignorant),
+                names(servers.stream()
+                        .filter(server -> !ignorant.contains(server))
+                        .toList()));
         rest(2_500, 3_500);
         Runnable resume = pause(knowing);
         forgetful.kill();
