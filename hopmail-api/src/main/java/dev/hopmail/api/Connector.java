@@ -44,6 +44,17 @@ public interface Connector {
         return CompletableFuture.completedFuture(Value.refused("this connector cannot read"));
     }
 
+    /** The same, as a host calls it. A connector whose values can be large overrides this, and reserves room before it makes one. */
+    default CompletableFuture<Value> read(Command query, Room room) {
+        return read(query);
+    }
+
+    /** Room in a host's heap for the value of one read. */
+    interface Room {
+        /** Completes when a value of that size fits, on a thread that must not be blocked. The room is kept until the read has ended. */
+        CompletableFuture<Void> reserve(int bytes);
+    }
+
     /**
      * One released effect. A device that stores ids checks {@code id} first, and then rejects an {@code era} below one
      * that it has seen, or within an era an {@code incarnation} below one that it has seen for this {@code agent}.

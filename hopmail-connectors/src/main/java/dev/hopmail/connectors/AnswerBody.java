@@ -35,10 +35,7 @@ record AnswerBody(HttpHeaders headers, byte[] bytes, boolean cut) {
 
     /** Without its transfer and content codings, and cut at that size however well it was compressed. */
     AnswerBody unpacked(int mostBytes) throws IOException {
-        List<String> transfer = codings("Transfer-Encoding");
-        List<String> codings = new ArrayList<>(codings("Content-Encoding"));
-        boolean chunked = !transfer.isEmpty() && transfer.getLast().equals("chunked");
-        codings.addAll(transfer.subList(0, transfer.size() - (chunked ? 1 : 0)));
+        List<String> codings = codings();
         if (codings.size() > MOST_CODINGS) {
             throw new IOException("it is encoded " + codings.size() + " times over");
         }
@@ -47,6 +44,15 @@ record AnswerBody(HttpHeaders headers, byte[] bytes, boolean cut) {
             body = body.bytes.length == 0 ? body : body.without(coding, mostBytes);
         }
         return body;
+    }
+
+    /** In the order in which they were applied, without its chunking. */
+    List<String> codings() {
+        List<String> transfer = codings("Transfer-Encoding");
+        List<String> codings = new ArrayList<>(codings("Content-Encoding"));
+        boolean chunked = !transfer.isEmpty() && transfer.getLast().equals("chunked");
+        codings.addAll(transfer.subList(0, transfer.size() - (chunked ? 1 : 0)));
+        return codings;
     }
 
     private List<String> codings(String header) {

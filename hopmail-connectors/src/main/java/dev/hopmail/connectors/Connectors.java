@@ -53,6 +53,11 @@ public final class Connectors {
         public CompletableFuture<Value> read(Command query) {
             return connector.read(query);
         }
+
+        @Override
+        public CompletableFuture<Value> read(Command query, Room room) {
+            return connector.read(query, room);
+        }
     }
 
     private static Connector open(Settings settings) {

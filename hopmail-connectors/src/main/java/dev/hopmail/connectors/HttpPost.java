@@ -43,7 +43,6 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
     static final EventLoop LOOP = new MultiThreadIoEventLoopGroup(
                     1, new DefaultThreadFactory("webhook", true), NioIoHandler.newFactory())
             .next();
-    private static final AnswerRoom ROOM = new AnswerRoom(Runtime.getRuntime().maxMemory() / 16);
 
     private final Endpoint url;
     private final Duration timeout;
@@ -157,8 +156,7 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
             answer.begin(response);
         }
         if (part instanceof HttpContent content) {
-            answer.add(content.content());
-            ROOM.holds(context.channel(), url, answer.bytes());
+            answer.add(content.content(), why -> fail(": " + why));
         }
         if (part instanceof LastHttpContent && !answer.interim()) {
             end(null);
@@ -195,9 +193,7 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
             return;
         }
         ended = true;
-        if (channel != null) {
-            ROOM.ended(channel);
-        }
+        answer.end(failure == null);
         Runnable tell = failure == null ? () -> result.complete(answer) : () -> result.completeExceptionally(failure);
         if (channel == null || !channel.isOpen()) {
             tell.run();

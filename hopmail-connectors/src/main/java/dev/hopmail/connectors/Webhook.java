@@ -84,12 +84,20 @@ final class Webhook implements Connector {
 
     @Override
     public CompletableFuture<Value> read(Command query) {
+        return read(query, _ -> CompletableFuture.completedFuture(null));
+    }
+
+    @Override
+    public CompletableFuture<Value> read(Command query, Room room) {
         if (readUrl.isEmpty()) {
             return CompletableFuture.completedFuture(Value.refused("not sent: the connector has no read_url"));
         }
         try {
-            return post(readUrl.get(), query, json(query, "query"), WebhookAnswer.toRead())
-                    .thenApply(WebhookAnswer::value);
+            WebhookAnswer answer = WebhookAnswer.toRead();
+            return post(readUrl.get(), query, json(query, "query"), answer)
+                    .thenCompose(_ -> answer.valueBytes() <= Spool.SMALL_BYTES
+                            ? CompletableFuture.completedFuture(answer.value())
+                            : room.reserve(answer.valueBytes()).handleAsync((_, _) -> answer.value(), HttpPost.LOOP));
         } catch (IllegalArgumentException e) {
             return CompletableFuture.completedFuture(
                     Value.refused("not sent: the query is not JSON: " + e.getMessage()));

@@ -1,5 +1,6 @@
 package dev.hopmail.connectors;
 
+import java.util.function.Consumer;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Limits;
@@ -37,7 +38,7 @@ final class WebhookAnswer {
     private static final int STILL_RUNNING = 409;
     private static final String UNREADABLE = "the answer's body cannot be read: ";
 
-    private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+    private final Spool.Body body = Spool.SHARED.new Body();
     private final int keptBytes;
     private boolean cut;
     private int status;
@@ -58,18 +59,29 @@ final class WebhookAnswer {
     void begin(HttpResponse response) {
         status = response.status().code();
         headers = response.headers();
-        body.reset();
+        body.clear();
         cut = false;
     }
 
-    void add(ByteBuf content) {
+    /** As {@link Spool.Body#add}. */
+    void add(ByteBuf content, Consumer<String> onLoss) {
         int taken = Math.min(content.readableBytes(), keptBytes - body.size());
         cut |= taken < content.readableBytes();
-        body.writeBytes(ByteBufUtil.getBytes(content, content.readerIndex(), taken));
+        body.add(ByteBufUtil.getBytes(content, content.readerIndex(), taken), onLoss);
     }
 
-    int bytes() {
-        return body.size();
+    /** Nothing more comes. A whole answer keeps its room until it has been judged or has given its value. */
+    void end(boolean whole) {
+        if (whole) {
+            body.end();
+        } else {
+            body.clear();
+        }
+    }
+
+    /** About the most that its value can take. */
+    int valueBytes() {
+        return new AnswerBody(headers, new byte[0], cut).codings().isEmpty() ? body.size() : keptBytes;
     }
 
     /** Whether another answer follows, as after 100 Continue. */
@@ -120,8 +132,13 @@ final class WebhookAnswer {
         }
     }
 
+    /** Only once. */
     private AnswerBody unpacked() throws IOException {
-        return new AnswerBody(headers, body.toByteArray(), cut).unpacked(keptBytes);
+        try {
+            return new AnswerBody(headers, body.bytes(), cut).unpacked(keptBytes);
+        } finally {
+            body.clear();
+        }
     }
 
     /** The status stands whatever the body is. */

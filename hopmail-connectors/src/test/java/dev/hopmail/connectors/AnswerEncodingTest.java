@@ -1,5 +1,6 @@
 package dev.hopmail.connectors;
 
+import org.assertj.core.api.Assertions;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -105,7 +106,7 @@ class AnswerEncodingTest {
                 .map(header -> header.split(": ", 2))
                 .forEach(header -> response.headers().add(header[0], header[1]));
         answer.begin(response);
-        answer.add(Unpooled.wrappedBuffer(body));
+        answer.add(Unpooled.wrappedBuffer(body), Assertions::fail);
         return answer;
     }
 

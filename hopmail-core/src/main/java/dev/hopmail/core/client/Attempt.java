@@ -82,6 +82,9 @@ final class Attempt {
     /** Copies that could take effect and have not been answered. */
     int copies;
 
+    /** A leader has said that it is at work on it. */
+    boolean taken;
+
     /** A home may have made a copy of its own. */
     boolean copied;
 
@@ -196,14 +199,18 @@ final class Attempt {
 
     /** The room that it takes in a {@link Window}, or 0. Reads and operators' orders never wait behind mail. */
     int weight() {
-        if (request instanceof AgentRequest.Create create) {
-            return Window.CALL_BYTES
-                    + (create.first() == null ? 0 : create.first().bytes().length);
-        }
-        return switch (op()) {
-            case AgentRequest.Post post -> Window.CALL_BYTES + post.payload().bytes().length;
-            case AgentRequest.Open _, AgentRequest.Close _ -> Window.CALL_BYTES;
-            case null, default -> 0;
+        boolean writes = switch (op()) {
+            case AgentRequest.Post _, AgentRequest.Open _, AgentRequest.Close _ -> true;
+            case null, default -> request instanceof AgentRequest.Create;
         };
+        return writes ? Window.CALL_BYTES + payloadBytes() : 0;
+    }
+
+    /** The length of the message that it carries, if any. */
+    int payloadBytes() {
+        if (request instanceof AgentRequest.Create create) {
+            return create.first() == null ? 0 : create.first().bytes().length;
+        }
+        return op() instanceof AgentRequest.Post post ? post.payload().bytes().length : 0;
     }
 }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.client;
 
+import java.util.SequencedMap;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
@@ -49,13 +50,14 @@ final class Calls {
     private record Retry(long at, Attempt call) {}
 
     private final Env env;
+    private final ClientPool pool;
     private final @Nullable Identity onBehalfOf;
     private final long timeoutNanos;
     private final Lines lines;
     private Hints hints;
     private final RepeatPolicy backstop;
     private final HeldPosts held = new HeldPosts();
-    private final Map<Integer, Window> windows = new LinkedHashMap<>();
+    private final SequencedMap<Integer, Window> windows = new LinkedHashMap<>();
     private final Map<Long, Attempt> pending = new LinkedHashMap<>();
     private final PriorityQueue<Retry> retries = new PriorityQueue<>(
             (a, b) -> a.at() != b.at() ? Long.signum(a.at() - b.at()) : Long.compare(a.call().id, b.call().id));
@@ -66,10 +68,12 @@ final class Calls {
     private long refreshedAt;
     private boolean refreshing;
     private boolean ticking;
+    private boolean linksFull;
     private boolean closed;
 
-    Calls(Env env, List<String> seeds, @Nullable Identity onBehalfOf, long timeoutNanos) {
+    Calls(Env env, ClientPool pool, List<String> seeds, @Nullable Identity onBehalfOf, long timeoutNanos) {
         this.env = env;
+        this.pool = pool;
         this.onBehalfOf = onBehalfOf;
         this.timeoutNanos = timeoutNanos;
         this.lines = new Lines(env, seeds);
@@ -211,8 +215,10 @@ final class Calls {
         }
         call.group = line.group;
         boolean copy = !(probes && call.op() instanceof AgentRequest.Post);
-        Window window = probes || call.weight() == 0 ? null : windows.computeIfAbsent(line.group, _ -> new Window(now));
-        if (window != null && !window.admit(call, itsTurn)) {
+        // A creation is asked after with its whole message, so that needs room too.
+        boolean fits = !copy || mayCopy(line, call);
+        Window window = (probes && fits) || call.weight() == 0 ? null : windows.computeIfAbsent(line.group, group -> new Window(group, now));
+        if (window != null && !window.admit(call, itsTurn, fits)) {
             // A call that leaves any later might be applied with nobody left to hear of it.
             retryAt(call, now + (call.timeoutNanos - (now - call.startedAt)) / 2);
             return false;
@@ -221,10 +227,19 @@ final class Calls {
         call.sentAt = now;
         call.askedSerial = ++transmissions;
         call.sentSerial = probes ? call.sentSerial : call.askedSerial;
-        call.copies += copy ? 1 : 0;
+        if (copy) {
+            call.copies++;
+            pool.copied(call.payloadBytes());
+        }
         Frame frame = new CallFrame.Call(probes ? -call.id : call.id, request(call, hint), onBehalfOf);
         retryAt(call, lines.send(line, frame, now) + backstop.patienceNanos(call));
         return copy;
+    }
+
+    private boolean mayCopy(Lines.@Nullable Line line, Attempt call) {
+        boolean fits = line == null || pool.mayCopy(line.link, call.payloadBytes(), lines::leasedBytes);
+        linksFull |= !fits;
+        return fits;
     }
 
     private static Request request(Attempt call, @Nullable Place hint) {
@@ -258,11 +273,25 @@ final class Calls {
     }
 
     private void sendQueued(@Nullable Window window, long now) {
-        for (Attempt call = window == null ? null : window.next();
-                call != null;
-                call = Objects.requireNonNull(window).next()) {
+        if (window == null || !window.hasWaiting()) {
+            return;
+        }
+        Predicate<Attempt> fits = call -> mayCopy(lines.leader(window.group), call);
+        for (Attempt call = window.next(fits); call != null; call = window.next(fits)) {
+            // Groups take turns at the room in links.
+            windows.putLast(window.group, window);
             transmit(call, true, now);
         }
+    }
+
+    private void sendAllQueued(long now) {
+        linksFull = false;
+        List.copyOf(windows.values()).forEach(window -> sendQueued(window, now));
+    }
+
+    private void drop(Lines.Line dead) {
+        dead.link.close();
+        closed(dead.link);
     }
 
     private Lines.@Nullable Line home(String agent) {
@@ -307,7 +336,11 @@ final class Calls {
                 retry(next.call(), now);
             }
         }
-        List.copyOf(windows.values()).forEach(window -> sendQueued(window, now));
+        if (linksFull) {
+            // Their calls may have gone elsewhere, and left nobody to notice.
+            lines.deadWithBacklog(now).forEach(this::drop);
+        }
+        sendAllQueued(now);
         ticking = !retries.isEmpty();
         if (ticking) {
             env.schedule(TICK_NANOS, this::tick);
@@ -322,10 +355,13 @@ final class Calls {
         Lines.Line line = call.line();
         if (call.phase() instanceof Attempt.Queued) {
             String why = "too many of this client's calls wait for the cluster";
-            refuse(call, Problem.OVERLOADED, why);
+            if (call.taken) {
+                fail(call, Problem.TIMEOUT, why + ", but an earlier copy of this call may have taken effect, or may yet");
+            } else {
+                refuse(call, Problem.OVERLOADED, why);
+            }
         } else if (line != null && !line.busy(now) && lines.unanswered(line, call.sentAt, now)) {
-            line.link.close();
-            closed(line.link);
+            drop(line);
         } else if (now - call.startedAt >= call.timeoutNanos) {
             String why = lines.topology() == null
                     ? "no server answered; check that the cluster runs, and the addresses and credentials"
@@ -384,7 +420,11 @@ final class Calls {
                 pause(call, now + PAUSE_NANOS * Math.min(call.misses, 4));
             }
         }
-        sendQueued(window, now);
+        if (linksFull) {
+            sendAllQueued(now);
+        } else {
+            sendQueued(window, now);
+        }
     }
 
     private void answered(Attempt call, CallFrame.Return answer, boolean toOffer, long now) {
@@ -402,6 +442,7 @@ final class Calls {
             case AgentAnswer.Wanted _ -> wanted(call, now);
             case AgentAnswer.Pending _ -> {
                 // It has been taken, and all its copies share one fate.
+                call.taken = true;
                 call.copies = 0;
                 call.misses = 0;
                 backstop.refund();

@@ -60,7 +60,7 @@ public final class ClientNode implements Node, Client {
     private final Map<String, Map<String, LaneWriter>> senders = new HashMap<>();
     private final Object closeLock = new Object();
     private boolean closed;
-    private WaitingMail waitingMail = new WaitingMail(Long.MAX_VALUE);
+    private final ClientPool pool = new ClientPool();
 
     /**
      * Makes a client.
@@ -70,7 +70,7 @@ public final class ClientNode implements Node, Client {
      */
     public ClientNode(Env env, List<String> seeds, Duration timeout, @Nullable Identity onBehalfOf, Runnable onClose) {
         this.env = env;
-        this.calls = new Calls(env, seeds, onBehalfOf, timeout.toNanos());
+        this.calls = new Calls(env, pool, seeds, onBehalfOf, timeout.toNanos());
         this.rosterOrders = new RosterOrders(env, calls);
         this.onClose = onClose;
     }
@@ -87,7 +87,7 @@ public final class ClientNode implements Node, Client {
 
     /** Sets how many bytes of messages it may hold. Before it is used. */
     public void limitWaitingMail(long bytes) {
-        waitingMail = new WaitingMail(bytes);
+        pool.limitWaiting(bytes);
     }
 
     @Override
@@ -147,19 +147,19 @@ public final class ClientNode implements Node, Client {
     /** The same for work that holds a message. */
     private <T extends @Nullable Object> CompletableFuture<T> submit(
             Payload message, Supplier<CompletableFuture<T>> work) {
-        if (!waitingMail.admit(message)) {
+        if (!pool.admit(message)) {
             CompletableFuture<T> refused = new CompletableFuture<>();
             refuseForRoom(refused::completeExceptionally);
             return refused;
         }
-        return submit(work).whenComplete((_, _) -> waitingMail.release(message)).copy();
+        return submit(work).whenComplete((_, _) -> pool.release(message)).copy();
     }
 
     /** At once, unless a callback that calls again at each refusal would so recurse until its stack overflowed. */
     private void refuseForRoom(Consumer<HopmailException> refuse) {
         if (!Callbacks.runsInline()) {
-            refuse.accept(waitingMail.refusal());
-        } else if (!handOver(() -> refuse.accept(waitingMail.refusal()))) {
+            refuse.accept(pool.refusal());
+        } else if (!handOver(() -> refuse.accept(pool.refusal()))) {
             refuse.accept(wasClosed());
         }
     }
@@ -549,12 +549,12 @@ public final class ClientNode implements Node, Client {
                 item.end(Receipt.Status.REFUSED, invalid(e));
                 return item;
             }
-            if (!waitingMail.admit(item.payload)) {
+            if (!pool.admit(item.payload)) {
                 LaneWriter.Item refused = item.withoutPayload();
                 refuseForRoom(refusal -> refused.end(Receipt.Status.REFUSED, refusal));
                 return refused;
             }
-            item.onDone = () -> waitingMail.release(item.payload);
+            item.onDone = () -> pool.release(item.payload);
             if (!handOver(() -> writer(agent).add(item))) {
                 item.end(Receipt.Status.REFUSED, wasClosed());
             }

@@ -47,6 +47,10 @@ final class Lines {
             this.scoutedAt = now;
         }
 
+        private boolean dead(long now) {
+            return awaiting && now - awaitingSince > DEAD_NANOS;
+        }
+
         /** Whether it lives but is taken up with large frames, so that a repeat would only wait behind them. */
         boolean busy(long now) {
             return now - heardAt < ALIVE_NANOS && (crossing || link.backlogBytes() > Frame.FRAGMENT_BYTES);
@@ -151,6 +155,17 @@ final class Lines {
         return crossedAt;
     }
 
+    /** As {@link ClientPool#leased}, for all links. */
+    long leasedBytes() {
+        return byKey.values().stream().mapToLong(line -> ClientPool.leased(line.link.backlogBytes())).sum();
+    }
+
+    List<Line> deadWithBacklog(long now) {
+        return byKey.values().stream()
+                .filter(line -> line.dead(now) && ClientPool.leased(line.link.backlogBytes()) > 0)
+                .toList();
+    }
+
     /** {@code partly} says that it was only of a large frame on its way. */
     void heard(Link link, long now, boolean partly) {
         Line line = byLink.get(link);
@@ -199,7 +214,7 @@ final class Lines {
                 scouted.put(line.group, memberAfter(line));
             }
         }
-        return line.awaiting && now - line.awaitingSince > DEAD_NANOS;
+        return line.dead(now);
     }
 
     private void tryAnother(Line line) {

@@ -1,5 +1,9 @@
 package dev.hopmail.core.client;
 
+import java.util.function.Predicate;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import dev.hopmail.core.flow.LoadWindow;
 import dev.hopmail.core.node.Invariant;
 import java.util.ArrayDeque;
@@ -20,20 +24,23 @@ final class Window {
     // A busy client is slow to read its answers, and would take that for a queue at the depot.
     private static final long LEAST_BYTES = 512L * CALL_BYTES;
 
-    private final SequencedMap<String, ArrayDeque<Attempt>> waiting = new LinkedHashMap<>();
+    final int group;
+    // Each sender's oldest first, even if that was sent once and has come back.
+    private final SequencedMap<String, Queue<Attempt>> waiting = new LinkedHashMap<>();
     private final LoadWindow limit;
     private long bytes;
 
-    Window(long now) {
+    Window(int group, long now) {
+        this.group = group;
         limit = new LoadWindow(MOST_BYTES, now);
     }
 
-    /** Gives the call room, or queues it behind those that wait already. */
-    boolean admit(Attempt call, boolean itsTurn) {
-        boolean queued = !itsTurn && (bytes >= limit.size() || !waiting.isEmpty());
+    /** Gives the call room, or queues it behind those that wait already. It {@code fits} if its link has room. */
+    boolean admit(Attempt call, boolean itsTurn, boolean fits) {
+        boolean queued = !fits || (!itsTurn && (bytes >= limit.size() || hasWaiting()));
         if (queued) {
             call.enter(new Attempt.Queued(this));
-            waiting.computeIfAbsent(call.sender(), _ -> new ArrayDeque<>()).add(call);
+            waiting.computeIfAbsent(call.sender(), _ -> new PriorityQueue<>(Comparator.comparingLong(each -> each.id))).add(call);
         } else {
             bytes += call.weight();
             limit.used(bytes);
@@ -53,15 +60,19 @@ final class Window {
         Invariant.check(bytes >= 0, "a call gives back only the room that it took");
     }
 
+    boolean hasWaiting() {
+        return !waiting.isEmpty();
+    }
+
     /** The next call that there is room for. */
     @Nullable
     @SuppressWarnings("ReferenceEquality")
-    Attempt next() {
+    Attempt next(Predicate<Attempt> fits) {
         while (!waiting.isEmpty()) {
-            Map.Entry<String, ArrayDeque<Attempt>> sender = waiting.firstEntry();
+            Map.Entry<String, Queue<Attempt>> sender = waiting.firstEntry();
             Attempt call = sender.getValue().element();
             boolean waits = call.phase() instanceof Attempt.Queued(Window window) && window == this;
-            if (waits && bytes >= limit.size()) {
+            if (waits && (bytes >= limit.size() || !fits.test(call))) {
                 return null;
             }
             sender.getValue().remove();

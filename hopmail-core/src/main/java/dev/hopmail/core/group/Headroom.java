@@ -1,7 +1,7 @@
 package dev.hopmail.core.group;
 
 import dev.hopmail.core.node.MemoryBudget;
-import dev.hopmail.core.node.Turnstiles;
+import dev.hopmail.core.node.BytePool;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -137,8 +137,8 @@ public final class Headroom {
     }
 
     /** This server's. */
-    public Turnstiles turnstiles() {
-        return budget.turnstiles();
+    public BytePool pool() {
+        return budget.pool();
     }
 
     public long budget() {

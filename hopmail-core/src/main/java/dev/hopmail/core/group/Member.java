@@ -32,7 +32,7 @@ import dev.hopmail.core.node.MemoryBudget;
 import dev.hopmail.core.node.Node;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
-import dev.hopmail.core.node.Turnstiles;
+import dev.hopmail.core.node.BytePool;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -624,8 +624,8 @@ public final class Member<R> implements Node, GroupContext<R> {
         }
 
         @Override
-        public Turnstiles turnstiles() {
-            return headroom.turnstiles();
+        public BytePool pool() {
+            return headroom.pool();
         }
 
         @Override

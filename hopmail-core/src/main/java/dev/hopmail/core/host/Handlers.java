@@ -28,4 +28,9 @@ public interface Handlers extends Executor {
     default long heapBytes() {
         return Long.MAX_VALUE;
     }
+
+    /** The part of that heap which the process takes before it has any agent. */
+    default long runtimeBytes() {
+        return 0;
+    }
 }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.host;
 
+import dev.hopmail.core.node.BytePool;
 import dev.hopmail.api.Connector;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.cluster.HostProfile;
@@ -48,7 +49,8 @@ public final class Host implements Node {
     /** By attachment, those who wait to hear that a turn's failure has committed. */
     private final Map<Long, CompletableFuture<Boolean>> blamed = new HashMap<>();
 
-    private final LargeFrames large = new LargeFrames(this::transmit);
+    private final LargeFrames large;
+    private final Readings readings;
     private final TurnWindow window;
     /** In the order of the unanswered offer. One that was busy stands there as attachment 0, which nobody has. */
     private List<Guest> offered = List.of();
@@ -88,16 +90,19 @@ public final class Host implements Node {
             CommandStore commands,
             Tuning tuning) {
         this.env = env;
+        BytePool pool = Lodging.poolOf(handlers);
+        this.large = new LargeFrames(this::transmit, pool);
+        this.readings = new Readings(env, pool);
         this.window = new TurnWindow(env, large::turnBytes);
         this.fleet = new FleetView(env, seeds);
         this.depotLinks = new DepotLinks(env, seeds, seen, code, this::lost, this::codeReady);
-        this.lodging = new Lodging(env, handlers, this::send, this::loaded, this::heapOfTurns);
-        TurnRoom room = new TurnRoom(env, handlers, lodging, this::finishedTurnBytes);
+        this.lodging = new Lodging(env, handlers, this::send, this::loaded, pool);
+        TurnRoom room = new TurnRoom(env, handlers, pool, lodging, this::finishedTurnBytes);
         this.workshop = new Workshop(env, depotLinks.clock(), name, code, connectors, fleet, room);
         this.scheduler = new Scheduler(workshop, handlers, guests, new Front(), window, tuning);
         this.mandates = new Mandates(env);
         this.interlock = new Interlock(workshop, commands, this::inSession);
-        this.performer = new Performer(workshop, endedBoots, mandates, interlock, this::send);
+        this.performer = new Performer(workshop, endedBoots, mandates, interlock, readings, this::send);
         this.description = new Description(env, fleet, this::inSession);
     }
 
@@ -354,10 +359,6 @@ public final class Host implements Node {
         deferred.forEach(this::obey);
     }
 
-    private long heapOfTurns() {
-        return workshop.room().heapTaken();
-    }
-
     private long finishedTurnBytes() {
         return window.heavyBytes(uplink == null ? 0 : uplink.backlogBytes());
     }
@@ -426,7 +427,9 @@ public final class Host implements Node {
             agents = Math.max(seated, guests.size());
             performing = performer.busy();
         }
+        workshop.room().countFinished();
         lodging.proceed();
+        readings.proceed();
         if (inSession && depotLinks.clock().settled()) {
             scheduler.dispatch(depotLinks.codePending());
             if (window.pingDue()) {

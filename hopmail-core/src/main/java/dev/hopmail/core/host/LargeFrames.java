@@ -1,5 +1,6 @@
 package dev.hopmail.core.host;
 
+import dev.hopmail.core.node.BytePool;
 import dev.hopmail.core.uplink.HostFrame;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -12,21 +13,21 @@ import java.util.function.Consumer;
  * could do this, since nobody knows a turn's size before it has run.
  */
 final class LargeFrames {
-    /** Readings come whether or not the depot takes them. One past this is tried again. */
-    private static final long MOST_READING_BYTES = 32 << 20;
-
     private final Consumer<HostFrame> uplink;
+    private final BytePool.Account readings;
     // By order key. Each begins with a large frame, and room has been asked for the first queue's.
     private final Map<Long, ArrayDeque<HostFrame>> queues = new LinkedHashMap<>();
     private long turnBytes;
     private long readingBytes;
 
-    LargeFrames(Consumer<HostFrame> uplink) {
+    LargeFrames(Consumer<HostFrame> uplink, BytePool pool) {
+        this.readings = Readings.account(pool);
         this.uplink = uplink;
     }
 
     void send(HostFrame frame) {
-        if (frame instanceof HostFrame.Performed reading && frame.isLarge() && readingBytes > MOST_READING_BYTES) {
+        // A connector need not reserve room first. Such a reading is tried again.
+        if (frame instanceof HostFrame.Performed reading && frame.isLarge() && readingBytes > Readings.MOST_BYTES) {
             send(reading.failed("too many large readings wait for their depot"));
             return;
         }
@@ -81,6 +82,7 @@ final class LargeFrames {
         if (frame instanceof HostFrame.Turned) {
             turnBytes += sign * frame.weight();
         } else {
+            readings.add(sign * frame.weight());
             readingBytes += sign * frame.weight();
         }
     }
@@ -94,6 +96,7 @@ final class LargeFrames {
     void clear() {
         queues.clear();
         turnBytes = 0;
+        readings.add(-readingBytes);
         readingBytes = 0;
     }
 }

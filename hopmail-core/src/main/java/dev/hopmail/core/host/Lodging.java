@@ -1,5 +1,6 @@
 package dev.hopmail.core.host;
 
+import dev.hopmail.core.node.BytePool;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Slice;
@@ -45,16 +46,16 @@ final class Lodging {
     private final Handlers handlers;
     private final Consumer<HostFrame> depot;
     private final BiConsumer<Guest, List<DepotFrame>> onLoaded;
-    private final LongSupplier heapOfTurns;
+    private final BytePool pool;
+    private final BytePool.Account guests;
+    private final BytePool.Account loads;
     private final Long2ObjectHashMap<Incoming> incoming = new Long2ObjectHashMap<>();
     // The room that each needs, by attachment, the oldest first.
     private final SequencedMap<Long, Long> putOff = new LinkedHashMap<>();
     // For copies that were asked for again. They come under new attachments, so any copy uses it up.
     private long invitedBytes;
     private long invitedForNanos;
-    private long loadingBytes;
-    // Only the host's thread writes these.
-    private volatile long usedBytes;
+    // Only the host's thread writes it.
     private volatile long awaitedBytes;
 
     /** {@code onLoaded} gets each guest, with the frames that came for it while it was decoded. */
@@ -63,38 +64,34 @@ final class Lodging {
             Handlers handlers,
             Consumer<HostFrame> depot,
             BiConsumer<Guest, List<DepotFrame>> onLoaded,
-            LongSupplier heapOfTurns) {
+            BytePool pool) {
         this.hostThread = hostThread;
         this.handlers = handlers;
         this.depot = depot;
         this.onLoaded = onLoaded;
-        this.heapOfTurns = heapOfTurns;
+        this.pool = pool;
+        this.guests = pool.account("agents");
+        this.loads = pool.account("loads");
+    }
+
+    /** The one pool of a host with that heap, which its agents, loads, turns and readings share. */
+    static BytePool poolOf(Handlers handlers) {
+        return new BytePool(() -> handlers.heapBytes() - handlers.runtimeBytes());
     }
 
     /** From any thread. */
     long usedBytes() {
-        return usedBytes;
+        return guests.held() + loads.held();
     }
 
     /** Without the copies that are being loaded. */
     long guestsBytes() {
-        return usedBytes - loadingBytes;
+        return guests.held();
     }
 
     /** The room that new turns must leave, or steady ones could put a copy off for ever. From any thread. */
     long awaitedBytes() {
         return awaitedBytes;
-    }
-
-    private void useForLoad(long bytes) {
-        loadingBytes += bytes;
-        use(bytes);
-    }
-
-    private void use(long bytes) {
-        if (bytes != 0) {
-            usedBytes = usedBytes() + bytes;
-        }
     }
 
     void take(DepotFrame.Load load) {
@@ -145,7 +142,7 @@ final class Lodging {
 
     /** One for which guests have left no room meanwhile is asked for too, and then refused. */
     private boolean mayInvite(long bytes) {
-        return fits(invitedBytes + bytes) ? fitsBesideTurns(invitedBytes + bytes) : invitedBytes + loadingBytes == 0;
+        return fits(invitedBytes + bytes) ? fitsBesideTurns(invitedBytes + bytes) : invitedBytes + loads.held() == 0;
     }
 
     /** A copy that was asked for may never come, since its agent may have moved. One that is coming has yet to get its keys' room. */
@@ -164,7 +161,7 @@ final class Lodging {
         handlers.execute(() -> {
             Guest guest = decode(attachment, whole);
             hostThread.execute(() -> {
-                useForLoad(-reserved);
+                loads.add(-reserved);
                 if (incoming.remove(attachment, copy)) {
                     lodge(guest, copy.deferred);
                 }
@@ -183,16 +180,16 @@ final class Lodging {
 
     /** Replaces what is reserved for that copy, if it is admitted. */
     private boolean reserve(long attachment, Incoming copy, long bytes) {
-        useForLoad(-copy.reserved);
+        loads.add(-copy.reserved);
         boolean admitted = admit(attachment, bytes, copy.reserved);
         copy.reserved = admitted ? bytes : 0;
-        useForLoad(copy.reserved);
+        loads.add(copy.reserved);
         return admitted;
     }
 
     /** Says whether a copy may take that room now. Otherwise it is refused or put off. */
     private boolean admit(long attachment, long bytes, long admittedBefore) {
-        if (!fits(bytes - loadingBytes)) {
+        if (!fits(bytes - loads.held())) {
             depot.accept(new HostFrame.NoRoom(attachment));
             return false;
         }
@@ -206,12 +203,12 @@ final class Lodging {
 
     /** Turns leave a sixteenth, so a small agent whose turn was abandoned can be loaded again at once. */
     private boolean fitsBesideTurns(long bytes) {
-        return usedBytes + bytes + heapOfTurns.getAsLong() <= handlers.heapBytes() / 32 * 31;
+        return bytes <= pool.free() - handlers.heapBytes() / 32;
     }
 
     /** An eighth is left for mail, handlers and the collector. */
     private boolean fits(long bytes) {
-        return usedBytes + bytes <= handlers.heapBytes() / 8 * 7 - HOST_BYTES;
+        return usedBytes() + bytes <= handlers.heapBytes() / 8 * 7 - HOST_BYTES;
     }
 
     private void lodge(Guest guest, List<DepotFrame> deferred) {
@@ -228,14 +225,16 @@ final class Lodging {
 
     private void measure(Guest guest) {
         long bytes = GUEST_BYTES + guest.memory.bytes() + (long) ITEM_BYTES * guest.memory.items();
-        use(bytes - guest.heapBytes);
-        guest.heapBytes = bytes;
+        if (bytes != guest.heapBytes) {
+            guests.add(bytes - guest.heapBytes);
+            guest.heapBytes = bytes;
+        }
     }
 
     /** Empties it, since queues may refer to it for a while yet. */
     void left(Guest guest) {
         guest.memory.clear();
-        use(-guest.heapBytes);
+        guests.add(-guest.heapBytes);
         guest.heapBytes = 0;
     }
 
@@ -247,13 +246,13 @@ final class Lodging {
 
     void evict(long attachment) {
         Incoming copy = incoming.remove(attachment);
-        useForLoad(copy == null ? 0 : -copy.reserved);
+        loads.add(copy == null ? 0 : -copy.reserved);
         putOff.remove(attachment);
     }
 
     /** A new session sends everything again. */
     void evictAll() {
-        incoming.values().forEach(copy -> useForLoad(-copy.reserved));
+        incoming.values().forEach(copy -> loads.add(-copy.reserved));
         incoming.clear();
         putOff.clear();
     }

@@ -63,6 +63,7 @@ final class Performer {
     private final Consumer<HostFrame> uplink;
     private final Mandates mandates;
     private final Interlock interlock;
+    private final Readings readings;
     private final Map<Attempt, Running> underWay = new HashMap<>();
     // In case the answer is lost with the uplink.
     private final LinkedHashMap<Attempt, Ended> ended = new LinkedHashMap<>();
@@ -72,8 +73,10 @@ final class Performer {
             List<Long> endedBoots,
             Mandates mandates,
             Interlock interlock,
+            Readings readings,
             Consumer<HostFrame> uplink) {
         this.interlock = interlock;
+        this.readings = readings;
         this.env = workshop.env();
         this.clock = workshop.clock();
         this.host = workshop.host();
@@ -182,7 +185,8 @@ final class Performer {
                     command,
                     Ending.notSent(effect.connector() + " stores no ids on " + host + ", so it cannot be tried again"));
         } else if (effect.read()) {
-            hand(attempt, command, () -> connector.read(command).thenApply(Performer::ofRead));
+            Readings.Lease lease = readings.new Lease();
+            hand(attempt, command, () -> connector.read(command, lease).thenApply(Performer::ofRead), lease::end);
         } else {
             CommandNote note = new CommandNote(
                     effect.recordedMicros(),
@@ -219,15 +223,18 @@ final class Performer {
                         () -> command.late()
                                 ? CompletableFuture.failedFuture(
                                         AttemptException.notSent("its host was still recording it"))
-                                : connector.perform(command).thenApply(Performer::ofCommand));
+                                : connector.perform(command).thenApply(Performer::ofCommand), () -> {});
         }
     }
 
-    private void hand(Attempt attempt, Connector.Command command, Supplier<CompletableFuture<Ending>> call) {
+    private void hand(Attempt attempt, Connector.Command command, Supplier<CompletableFuture<Ending>> call, Runnable afterwards) {
         var _ = CompletableFuture.completedFuture(command)
                 .thenCompose(_ -> call.get())
                 .whenComplete((ending, thrown) -> env.execute(
-                        () -> finish(attempt, command, thrown == null ? ending : failure(command, thrown))));
+                        () -> {
+finish(attempt, command, thrown == null ? ending : failure(command, thrown));
+afterwards.run();
+}));
     }
 
     /**

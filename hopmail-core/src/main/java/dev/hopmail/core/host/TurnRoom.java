@@ -1,5 +1,6 @@
 package dev.hopmail.core.host;
 
+import dev.hopmail.core.node.BytePool;
 import dev.hopmail.api.Limits;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.uplink.Input;
@@ -34,6 +35,8 @@ final class TurnRoom {
 
     private final Env env;
     private final Handlers handlers;
+    private final BytePool pool;
+    private final BytePool.Account account;
     private final Lodging lodging;
     private final LongSupplier finishedBytes;
     // By name, which outlasts a reload.
@@ -46,16 +49,18 @@ final class TurnRoom {
     private long finished;
 
     /** {@code finishedBytes} gives the heavy turns that may not have left. */
-    TurnRoom(Env env, Handlers handlers, Lodging lodging, LongSupplier finishedBytes) {
+    TurnRoom(Env env, Handlers handlers, BytePool pool, Lodging lodging, LongSupplier finishedBytes) {
         this.env = env;
         this.handlers = handlers;
+        this.pool = pool;
+        this.account = pool.account("turns");
         this.lodging = lodging;
         this.finishedBytes = finishedBytes;
     }
 
-    /** The largest turn that fits when there is no other. A sixteenth of the heap is left for mail and the host itself. */
+    /** The largest turn that fits when there is no other. A sixteenth of the heap is left for mail and readings. */
     private long capacity(long agentsBytes) {
-        return Math.max(0, handlers.heapBytes() / 16 * 15 - agentsBytes) / COPIES;
+        return Math.max(0, pool.capacity() - handlers.heapBytes() / 16 - agentsBytes) / COPIES;
     }
 
     /** Loads end, so they only delay a turn. */
@@ -67,9 +72,13 @@ final class TurnRoom {
         return capacity(lodging.usedBytes() + lodging.awaitedBytes());
     }
 
-    /** The heap that turns take now. */
-    synchronized long heapTaken() {
-        return COPIES * (claimed + finishedBytes.getAsLong());
+    /** Brings the pool up to date with the heavy turns that may not have left. */
+    synchronized void countFinished() {
+        long now = finishedBytes.getAsLong();
+        if (now != finished) {
+            account.add(COPIES * (now - finished));
+            finished = now;
+        }
     }
 
     /** Whether that guest's turns should keep the means to be undone, since there may be no room to load it again. */
@@ -97,7 +106,7 @@ final class TurnRoom {
     /** Called in each burst. Gives the first job in line if it has room now. */
     synchronized @Nullable Job next() {
         heapBytes = handlers.heapBytes();
-        finished = finishedBytes.getAsLong();
+        countFinished();
         return !line.isEmpty() && reserve(line.firstEntry().getValue())
                 ? line.pollFirstEntry().getValue().job()
                 : null;
@@ -105,7 +114,7 @@ final class TurnRoom {
 
     /** One that wants more than there is starts when it can have it all, since its turn may yet be smaller. */
     private boolean reserve(Waiter waiter) {
-        finished = finishedBytes.getAsLong();
+        countFinished();
         long bytes = Math.min(waiter.bytes(), capacityAlone());
         boolean fits = claimed + finished + bytes <= capacityForNewTurns();
         if (fits) {
@@ -129,6 +138,7 @@ final class TurnRoom {
     }
 
     private void setClaim(Job job, long bytes) {
+        account.add(COPIES * (bytes - job.claim));
         claimed += bytes - job.claim;
         job.claim = bytes;
     }
@@ -152,7 +162,7 @@ final class TurnRoom {
     void release(Job job) {
         if (job.claim != 0) {
             synchronized (this) {
-                finished = finishedBytes.getAsLong();
+                countFinished();
                 setClaim(job, 0);
             }
         }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** Brings the state machine up to the commit index, a little at a time so that a replay starves nothing else. */
 final class Applier {
     private static final int SLICES = 16;
-    private static final long TURNSTILE_NANOS = 5_000_000;
+    private static final long ASK_AGAIN_NANOS = 5_000_000;
 
     private final LocalLog log;
     private final Env env;
@@ -38,7 +38,7 @@ final class Applier {
         this.machine = setup.machine();
         this.stepBytes = setup.tuning().frameBytes();
         this.onApplied = onApplied;
-        this.large = new LargeStep(env, machine.turnstiles().reads);
+        this.large = new LargeStep(env, LargeStep.reads(machine.pool()));
     }
 
     long applied() {
@@ -90,7 +90,7 @@ final class Applier {
         if (!LargeStep.isLarge(bytes) || large.begin(bytes)) {
             new Read(applied + 1).applyWhenDone();
         } else {
-            env.schedule(TURNSTILE_NANOS, this::resume);
+            env.schedule(ASK_AGAIN_NANOS, this::resume);
         }
     }
 

@@ -1,21 +1,31 @@
 package dev.hopmail.core.log;
 
 import dev.hopmail.core.node.Env;
-import dev.hopmail.core.node.Turnstile;
+import dev.hopmail.core.node.BytePool;
 
-/** A member's place at a turnstile, for the steps of sending or applying that are too large for its own windows. */
+/** A member's lease from its server's pool, for the steps of sending or applying that are too large for its own windows. */
 final class LargeStep {
     private static final long LARGE_BYTES = 4 << 20;
     private static final long ROOM_BYTES = 32 << 20;
 
     private final Env env;
-    private final Turnstile turnstile;
-    /** Of the step that has a place, or 0. */
+    private final BytePool.Account account;
+    /** Of the step that has a lease, or 0. */
     private long bytes;
 
-    LargeStep(Env env, Turnstile turnstile) {
+    LargeStep(Env env, BytePool.Account account) {
         this.env = env;
-        this.turnstile = turnstile;
+        this.account = account;
+    }
+
+    /** For what is read from the disk, until it is applied. */
+    static BytePool.Account reads(BytePool pool) {
+        return pool.account("reads");
+    }
+
+    /** For log entries until that server has synced them, and snapshots' chunks until they are sent. */
+    static BytePool.Account toward(BytePool pool, String server) {
+        return pool.account("toward " + server);
     }
 
     static boolean isLarge(long bytes) {
@@ -25,10 +35,10 @@ final class LargeStep {
     /** Whether a large step may begin. If not, it must be asked for again soon. */
     boolean begin(long stepBytes) {
         bytes = stepBytes;
-        return turnstile.enter(this, bytes, ROOM_BYTES, env.nanos());
+        return account.lease(this, bytes, ROOM_BYTES, env.nanos());
     }
 
-    /** Keeps the place of one that takes long. */
+    /** Keeps the lease of one that takes long. */
     void renew() {
         begin(bytes);
     }
@@ -36,7 +46,7 @@ final class LargeStep {
     void end() {
         if (bytes > 0) {
             bytes = 0;
-            turnstile.leave(this);
+            account.release(this);
         }
     }
 }

@@ -68,7 +68,7 @@ final class Peer {
         this.replica = replica;
         this.log = replica.log;
         this.term = replica.term();
-        this.large = new LargeStep(replica.env, replica.machine.turnstiles().toward(name));
+        this.large = new LargeStep(replica.env, LargeStep.toward(replica.machine.pool(), name));
         this.next = log.lastIndex() + 1;
         this.windowBytes = replica.tuning.windowBytes();
         this.attempt = replica.nextAttempt();

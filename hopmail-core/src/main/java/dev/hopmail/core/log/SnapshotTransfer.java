@@ -58,7 +58,7 @@ final class SnapshotTransfer {
         this.pieceBytes = Math.min(PIECE_BYTES, replica.tuning.frameBytes());
         this.logBytesAtStart = replica.log.appendedBytes();
         this.progressAt = replica.now();
-        this.large = new LargeStep(replica.env, replica.machine.turnstiles().toward(member));
+        this.large = new LargeStep(replica.env, LargeStep.toward(replica.machine.pool(), member));
     }
 
     /**

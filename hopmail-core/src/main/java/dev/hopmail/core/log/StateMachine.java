@@ -1,7 +1,7 @@
 package dev.hopmail.core.log;
 
 import dev.hopmail.core.codec.Slice;
-import dev.hopmail.core.node.Turnstiles;
+import dev.hopmail.core.node.BytePool;
 import java.util.Iterator;
 
 /** What a replicated log drives. Every call is on the member's thread. */
@@ -35,7 +35,7 @@ public interface StateMachine {
     }
 
     /** Those that it shares with the other machines in its heap. */
-    default Turnstiles turnstiles() {
-        return new Turnstiles();
+    default BytePool pool() {
+        return BytePool.unlimited();
     }
 }

@@ -12,7 +12,7 @@ public final class MemoryBudget {
 
     private final long bytes;
     private final Map<Integer, Long> byGroup = new HashMap<>();
-    private final Turnstiles turnstiles = new Turnstiles();
+    private final BytePool pool = new BytePool(() -> WORKING_BYTES / 2 + bytes() / 8);
     private long used;
 
     public MemoryBudget(long bytes) {
@@ -32,8 +32,9 @@ public final class MemoryBudget {
         return Math.min(bytes / 6, MOST_MAIL_CACHE_BYTES);
     }
 
-    public Turnstiles turnstiles() {
-        return turnstiles;
+    /** For copies in transit. A group's own windows always let one large one through, which is too many for a server with many groups. */
+    public BytePool pool() {
+        return pool;
     }
 
     public synchronized long heldBy(int group) {

@@ -10,7 +10,8 @@ import org.junit.jupiter.api.Test;
 class WindowTest {
     private static final long NANOS_PER_POST = 100_000;
 
-    private final Window window = new Window(0);
+    private final Window window = new Window(1, 0);
+    private long ids;
     private final ArrayDeque<Attempt> atDepot = new ArrayDeque<>();
     private long now;
 
@@ -23,7 +24,8 @@ class WindowTest {
     }
 
     private void send(Attempt call, boolean itsTurn) {
-        if (window.admit(call, itsTurn)) {
+        call.id = ++ids;
+        if (window.admit(call, itsTurn, true)) {
             call.sentAt = now;
             atDepot.add(call);
         }
@@ -35,7 +37,7 @@ class WindowTest {
         Attempt saved = atDepot.remove();
         window.saved(saved, now);
         window.release(saved.weight());
-        for (Attempt next = window.next(); next != null; next = window.next()) {
+        for (Attempt next = window.next(_ -> true); next != null; next = window.next(_ -> true)) {
             send(next, true);
         }
     }

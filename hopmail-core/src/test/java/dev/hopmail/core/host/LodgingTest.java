@@ -1,5 +1,6 @@
 package dev.hopmail.core.host;
 
+import dev.hopmail.core.node.BytePool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.codec.Slice;
@@ -31,13 +32,14 @@ class LodgingTest {
             return 16 << 20;
         }
     };
-    private long heapOfTurns;
+    private final BytePool pool = Lodging.poolOf(handlers);
+    private final BytePool.Account turns = pool.account("turns");
     private final Lodging lodging = new Lodging(
             Runnable::run,
             handlers,
             sent::add,
             (guest, frames) -> loaded.put(guest.attachment, frames),
-            () -> heapOfTurns);
+            pool);
 
     private void load(long attachment, int keys) {
         piecesOf(attachment, keys).forEach(lodging::take);
@@ -82,7 +84,7 @@ class LodgingTest {
 
     @Test
     void copiesThatFitWaitAtTheirDepotForTheRoomOfTurnsUnderWay() {
-        heapOfTurns = 16 << 20;
+        turns.add(16 << 20);
         load(1, 20_000);
         load(2, 1);
         load(3, 1);
@@ -93,7 +95,7 @@ class LodgingTest {
         assertThat(apart).isEmpty();
         assertThat(loaded).isEmpty();
 
-        heapOfTurns = 0;
+        turns.add(-turns.held());
         lodging.proceed();
         assertThat(sent).containsExactly(new HostFrame.Reload(1), new HostFrame.Reload(2));
         load(4, 20_000);
@@ -125,9 +127,9 @@ class LodgingTest {
 
     @Test
     void roomForItsKeysIsKeptHoweverSlowlyACopyComesButNotForOneThatIsEvicted() {
-        heapOfTurns = 14 << 20;
+        turns.add(14 << 20);
         load(1, 20_000);
-        heapOfTurns = 0;
+        turns.add(-turns.held());
         lodging.proceed();
         lodging.evict(1);
         lodging.take(piecesOf(2, 20_000).getFirst());

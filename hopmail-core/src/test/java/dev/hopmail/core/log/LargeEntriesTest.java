@@ -2,7 +2,7 @@ package dev.hopmail.core.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hopmail.core.node.Turnstile;
+import dev.hopmail.core.node.BytePool;
 import org.junit.jupiter.api.Test;
 
 /** A large entry waits while another of its server's groups has one under way. */
@@ -14,24 +14,24 @@ class LargeEntriesTest {
     private final TestMember leader = group.member(0);
     private final TestMember follower = group.member(2);
 
-    private boolean occupy(Turnstile turnstile) {
-        return turnstile.enter(OTHER_GROUP, 32 << 20, 0, group.now);
+    private boolean occupy(BytePool.Account account) {
+        return account.lease(OTHER_GROUP, 32 << 20, 0, group.now);
     }
 
     @Test
     void oneIsSentToAServerOnlyOnceAnotherGroupsHasArrivedThere() {
-        Turnstile turnstile = leader.turnstiles.toward(follower.name);
-        occupy(turnstile);
+        BytePool.Account account = LargeStep.toward(leader.pool, follower.name);
+        occupy(account);
         long value = leader.propose(LARGE_BYTES);
         group.run(2_000);
         assertThat(group.member(1).values).contains(value);
         assertThat(follower.values).doesNotContain(value);
 
-        turnstile.leave(OTHER_GROUP);
+        account.release(OTHER_GROUP);
         group.run(500);
 
         assertThat(follower.values).contains(value);
-        assertThat(occupy(turnstile)).isTrue();
+        assertThat(occupy(account)).isTrue();
     }
 
     @Test
@@ -39,21 +39,21 @@ class LargeEntriesTest {
         long value = leader.propose(LARGE_BYTES);
         group.await("its commit", () -> follower.values.contains(value));
         follower.kill();
-        occupy(follower.turnstiles.reads);
+        occupy(LargeStep.reads(follower.pool));
         follower.start();
         group.run(2_000);
         assertThat(follower.values).doesNotContain(value);
 
-        follower.turnstiles.reads.leave(OTHER_GROUP);
+        LargeStep.reads(follower.pool).release(OTHER_GROUP);
         group.run(500);
 
         assertThat(follower.values).contains(value);
-        assertThat(occupy(follower.turnstiles.reads)).isTrue();
+        assertThat(occupy(LargeStep.reads(follower.pool))).isTrue();
     }
 
     @Test
     void aGroupThatHasStoppedLosesItsPlace() {
-        occupy(leader.turnstiles.toward(follower.name));
+        occupy(LargeStep.toward(leader.pool, follower.name));
         long value = leader.propose(LARGE_BYTES);
         group.run(6_000);
 

@@ -3,7 +3,7 @@ package dev.hopmail.core.log;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Link;
-import dev.hopmail.core.node.Turnstiles;
+import dev.hopmail.core.node.BytePool;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
 final class TestMember implements StateMachine {
     final String name;
     final List<Long> values = new ArrayList<>();
-    final Turnstiles turnstiles = new Turnstiles();
+    final BytePool pool = BytePool.unlimited();
     MemoryStorage disk;
     ReplicatedLog log;
     boolean leading;
@@ -183,8 +183,8 @@ final class TestMember implements StateMachine {
     }
 
     @Override
-    public Turnstiles turnstiles() {
-        return turnstiles;
+    public BytePool pool() {
+        return pool;
     }
 
     @Override

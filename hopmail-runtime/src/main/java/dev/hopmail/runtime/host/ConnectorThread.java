@@ -51,6 +51,11 @@ final class ConnectorThread implements Connector, AutoCloseable {
         return inTurn(query, connector::read);
     }
 
+    @Override
+    public CompletableFuture<Value> read(Command query, Room room) {
+        return inTurn(query, _ -> connector.read(query, room));
+    }
+
     private <T> CompletableFuture<T> inTurn(Command command, Function<Command, CompletableFuture<T>> attempt) {
         CompletableFuture<T> ending = CompletableFuture.completedFuture(command)
                 .thenComposeAsync(

@@ -109,6 +109,11 @@ public final class HandlerPool implements Handlers, AutoCloseable {
         return Runtime.getRuntime().maxMemory();
     }
 
+    @Override
+    public long runtimeBytes() {
+        return 8 << 20;
+    }
+
     private void noticeHandover() {
         if (inJob) {
             // The thread that had the loop is still in that job.

@@ -1,5 +1,6 @@
 package dev.hopmail.sim.scenario;
 
+import dev.hopmail.core.node.Tuning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Limits;
@@ -225,7 +226,7 @@ class SenderTest {
         assertThat(rig.diary("b")).hasSize(5);
     }
 
-    @KnownIssue
+    @Test
     void creationsThatWaitForSlowLinksAreNotAllCopiedIntoThem() {
         SimMachine machine = rig.cluster.addClientMachine();
         ClientNode client = rig.cluster.connect(machine, Duration.ofSeconds(30));
@@ -246,7 +247,56 @@ class SenderTest {
         });
         rig.await(all);
         names.forEach(name -> assertThat(rig.awaitDiary(name, 1)).containsExactly(text));
-        ExpectedFailure.rightBehaviour(() -> assertThat(queued.getMax()).isLessThan(2 << 20));
+        assertThat(queued.getMax()).isLessThan(2 << 20);
+    }
+
+    @Test
+    void norAreLargePostsToManyDepots() {
+        Rig wide = new Rig(8, 1, Tuning.DEFAULT);
+        List<String> agents = wide.cluster.hosts().stream().map(host -> host.machine().name()).toList();
+        SimMachine machine = wide.cluster.addClientMachine();
+        ClientNode client = wide.cluster.connect(machine, Duration.ofSeconds(30));
+        client.limitWaitingMail(16 << 20);
+        Sender sender = client.sender("ops/wide");
+        for (String agent : agents) {
+            wide.create(agent, agent);
+            wide.await(sender.send(agent, "first"));
+        }
+        wide.network.bandwidth(List.of(machine), 20_000_000);
+        String text = "x".repeat(500_000);
+        var all = CompletableFuture.allOf(IntStream.range(0, 24)
+                .mapToObj(i -> sender.send(agents.get(i % 8), text))
+                .toArray(CompletableFuture<?>[]::new));
+
+        LongSummaryStatistics queued = new LongSummaryStatistics();
+        wide.until(() -> {
+            queued.accept(Objects.requireNonNull(machine.process()).queuedBytes());
+            return all.isDone();
+        });
+        agents.forEach(agent -> assertThat(wide.awaitDiary(agent, 4)).hasSize(4));
+        assertThat(queued.getMax()).isLessThan(3 << 20);
+    }
+
+    @Test
+    void aFrozenServerDoesNotKeepLargePostsFromTheOthers() {
+        Rig wide = new Rig(8, 1, Tuning.DEFAULT);
+        ClientNode client = wide.newClient();
+        client.limitWaitingMail(16 << 20);
+        Sender sender = client.sender("ops/wide");
+        for (String agent : List.of("host-1", "host-2")) {
+            wide.create(agent, agent);
+            wide.await(sender.send(agent, "first"));
+        }
+        var frozen = wide.leaderOf(wide.depotOf("host-1"));
+        assertThat(wide.leaderOf(wide.depotOf("host-2"))).isNotSameAs(frozen);
+        wide.network.bandwidth(List.of(frozen.machine()), 8_000);
+        String text = "x".repeat(500_000);
+        var behind = IntStream.range(0, 20).mapToObj(_ -> sender.send("host-1", text)).toList();
+        var healthy = sender.send("host-2", text);
+
+        wide.runSeconds(0.5);
+        assertThat(healthy).isCompletedWithValueMatching(Receipt::acknowledged);
+        assertThat(behind).allMatch(receipt -> wide.await(receipt).acknowledged());
     }
 
     @Test

@@ -1,7 +1,7 @@
 package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.core.group.GroupContext;
-import dev.hopmail.core.node.Turnstile;
+import dev.hopmail.core.node.BytePool;
 import dev.hopmail.core.uplink.DepotFrame;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -13,7 +13,7 @@ public final class LargeRoom {
     /** One that takes longer to arrive is on a thin line. It gives up its place, but still counts against the budget. */
     private static final long SLOW_NANOS = 5_000_000_000L;
 
-    /** One frame's room, which is also its place at the server's turnstile. */
+    /** One frame's room, which it leases from the server's pool. */
     private static final class Claim {
         final long bytes;
         long grantedAt;
@@ -24,14 +24,14 @@ public final class LargeRoom {
     }
 
     private final GroupContext<?> context;
-    private final Turnstile turnstile;
+    private final BytePool.Account account;
     private final Map<Uplinks.Uplink, Claim> asked = new LinkedHashMap<>();
     private final Map<Uplinks.Uplink, Claim> granted = new LinkedHashMap<>();
     private final List<Claim> uncommitted = new ArrayList<>();
 
     public LargeRoom(GroupContext<?> context) {
         this.context = context;
-        this.turnstile = context.headroom().turnstiles().turns;
+        this.account = context.headroom().pool().account("turns");
     }
 
     public void ask(Uplinks.Uplink uplink, long bytes) {
@@ -47,7 +47,7 @@ public final class LargeRoom {
             uncommitted.add(used);
             context.afterCommit(() -> {
                 uncommitted.remove(used);
-                turnstile.leave(used);
+                account.release(used);
                 review();
             });
         }
@@ -77,13 +77,13 @@ public final class LargeRoom {
     }
 
     private boolean enter(Claim claim) {
-        return turnstile.enter(
+        return account.lease(
                 claim, claim.bytes, context.headroom().transit(), context.env().nanos());
     }
 
     private boolean leaveIfClosed(Map.Entry<Uplinks.Uplink, Claim> claim) {
         if (!claim.getKey().open) {
-            turnstile.leave(claim.getValue());
+            account.release(claim.getValue());
         }
         return !claim.getKey().open;
     }
