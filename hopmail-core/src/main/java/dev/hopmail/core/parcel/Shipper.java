@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Shipper {
     private static final int CREDIT_BULKY = 3;
     private static final long CREDIT_SMALL_BYTES = 8 << 20;
-    private static final int WINDOW_PIECES = 8;
+    private static final int LEAST_WINDOW_PIECES = 8;
     private static final long PATIENCE_NANOS = 500_000_000;
     private static final long MOST_PATIENCE_NANOS = 4_000_000_000L;
     private static final int TICKS_PER_REVIEW = 10;
@@ -34,6 +34,7 @@ public final class Shipper {
         /** Where each piece ends that has been sent and not yet committed. */
         final ArrayDeque<Position> unanswered = new ArrayDeque<>(2);
 
+        final PieceWindow window = new PieceWindow(LEAST_WINDOW_PIECES);
         Position committed = Position.START;
         long probeAt;
         long patience = PATIENCE_NANOS;
@@ -49,9 +50,15 @@ public final class Shipper {
         }
 
         /** If an earlier leader's pieces have taken the target elsewhere, those that are on their way will not fit. */
-        void reached(Position next) {
+        void reached(Position next, long nanos) {
             committed = next;
-            while (!unanswered.isEmpty() && !unanswered.remove().equals(next)) {}
+            while (!unanswered.isEmpty()) {
+                window.answered(nanos);
+                if (unanswered.remove().equals(next)) {
+                    return;
+                }
+            }
+            window.restart();
         }
     }
 
@@ -174,10 +181,11 @@ public final class Shipper {
             encodedBytes += bulky(shipment.footprint) ? shipment.footprint : 0;
             shipment.cutter = new Cutter(parcel.cargo());
         }
-        while (shipment.unanswered.size() < WINDOW_PIECES && !shipment.sent().isEnd()) {
+        while (shipment.window.open() && !shipment.sent().isEnd()) {
             Position from = shipment.sent();
             Cutter.Cut cut = shipment.cutter.cut(from, context.tuning().pieceBytes());
             shipment.unanswered.add(cut.to());
+            shipment.window.sent(context.env().nanos());
             context.send(
                     parcel.id().group(),
                     new ParcelFrame.Piece(
@@ -211,7 +219,7 @@ public final class Shipper {
             debts.computeIfAbsent(target, _ -> new Debt()).landed++;
             onLanded.accept(id);
         } else if (shipment.committed.before(have.next())) {
-            shipment.reached(have.next());
+            shipment.reached(have.next(), context.env().nanos());
             shipment.patience = PATIENCE_NANOS;
             pump(shipment);
         }
@@ -221,7 +229,7 @@ public final class Shipper {
         Shipment shipment = shipments.get(new Parcel.Id(target, missing.number()));
         if (shipment != null) {
             if (shipment.committed.before(missing.next())) {
-                shipment.reached(missing.next());
+                shipment.reached(missing.next(), context.env().nanos());
             }
             repeat(shipment);
         }
@@ -260,6 +268,7 @@ public final class Shipper {
 
     private void repeat(Shipment shipment) {
         shipment.unanswered.clear();
+        shipment.window.restart();
         shipment.patience = PATIENCE_NANOS;
         pump(shipment);
     }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.host;
 
+import dev.hopmail.core.parcel.PieceWindow;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
@@ -90,17 +91,17 @@ final class Loads {
         }
     }
 
-    /** So that it delays nobody's mail, a piece goes only when the host has taken all those before it, or else at a steady rate and onto an idle link. */
+    /** So that it delays nobody's mail, a piece goes only within its window, or else at a steady rate and onto an idle link. */
     private final class Loading {
         final Resident agent;
         final HostSession session;
         final Uplinks.Uplink uplink;
         private final long attachment;
+        private final PieceWindow window = new PieceWindow(1);
         private @Nullable Pieces pieces;
         private @Nullable Line charged;
         private long startNanos;
         private int sent;
-        private int taken;
 
         Loading(Resident agent, HostSession session, Uplinks.Uplink uplink) {
             this.agent = agent;
@@ -147,7 +148,8 @@ final class Loads {
         }
 
         void taken() {
-            if (++taken == sent && pieces != null && wanted()) {
+            window.answered(context.env().nanos());
+            while (window.open() && pieces != null && wanted()) {
                 sendUpTo(pieces, sent + 1L);
             }
         }
@@ -163,6 +165,7 @@ final class Loads {
         private void sendUpTo(Pieces copy, long count) {
             for (; sent < Math.min(count, copy.count()); sent++) {
                 session.send(new DepotFrame.Load(attachment, copy.bytes(), copy.slice(sent)));
+                window.sent(context.env().nanos());
             }
             if (sent == copy.count()) {
                 end(copy);
