@@ -1,5 +1,10 @@
 package dev.hopmail.core.backup;
 
+import org.jspecify.annotations.Nullable;
+import dev.hopmail.core.codec.Out;
+import dev.hopmail.core.parcel.Position;
+import dev.hopmail.core.parcel.Cutter;
+import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.depot.Depot;
@@ -32,7 +37,6 @@ import java.util.stream.LongStream;
 public final class Verifier {
     private static final int MOST_FAULTS = 10;
     private static final int STEP_BYTES = 1 << 20;
-    private static final Codec<Cargo> CARGO = Codec.of(Cargo.class);
     private static final Codec<HomeItem> HOME_ITEMS = Codec.of(HomeItem.class);
 
     /**
@@ -115,23 +119,21 @@ public final class Verifier {
                     } else if (item instanceof HomeItem.Issued(Map<Integer, Long> numbers)) {
                         addIssued(group, numbers);
                     } else if (item instanceof HomeItem.Shipping(Parcel parcel)) {
-                        add(group, parcel);
+                        add(group, parcel, null);
                     }
                 }));
     }
 
     private void add(int group, DepotState depot) {
         addIssued(group, depot.outbound.issued());
-        depot.outbound.parcels().forEach(parcel -> add(group, parcel));
+        depot.outbound.parcels().forEach(parcel -> add(group, parcel, depot.outbound.backlog(parcel.id())));
         depot.inbound.landed().forEach(each -> landed.put(new Channel(each.source(), group), each));
         String place = label(group);
         depot.agents().forEach(agent -> place(agent.name, found(place, agent)));
     }
 
     private Found found(String place, Resident agent) {
-        Sha256 all = new Sha256();
-        AgentImages.encode(agent, piece -> all.add(piece, 0, piece.length));
-        addToDigest(HexFormat.of().parseHex(all.hex()));
+        addToDigest(sink -> AgentImages.encode(agent, sink));
         return new Found(
                 place,
                 agent.incarnation,
@@ -144,25 +146,25 @@ public final class Verifier {
         numbers.forEach((target, last) -> issued.put(new Channel(source, target), last));
     }
 
-    private void add(int source, Parcel parcel) {
-        Found found = found("a parcel of " + label(source), parcel.cargo());
+    private void add(int source, Parcel parcel, @Nullable Backlog backlog) {
+        Found found = found("a parcel of " + label(source), parcel.cargo(), backlog);
         Channel channel = new Channel(source, parcel.id().group());
         parcels.add(new Shipped(channel, parcel.id().number(), parcel.cargo().name(), found));
     }
 
-    private Found found(String place, Cargo cargo) {
-        addToDigest(CARGO.encode(cargo));
+    private Found found(String place, Cargo cargo, @Nullable Backlog backlog) {
+        addToDigest(sink -> AgentImages.encode(cargo, backlog, sink));
         if (!(cargo instanceof AgentImage image)) {
             return new Found(place, 1, false, 0, 0);
         }
-        long unsettled =
-                image.outbox().queues().values().stream().mapToLong(List::size).sum();
-        return new Found(
-                place,
-                image.incarnation(),
-                image.ended(),
-                image.mailbox().entries().size() + unsettled,
-                image.effects().pending().size());
+        long messages = backlog == null ? 0 : backlog.messages();
+        return new Found(place, image.incarnation(), image.ended(), messages, image.effects().pending().size());
+    }
+
+    private void addToDigest(Consumer<Consumer<byte[]>> pieces) {
+        Sha256 all = new Sha256();
+        pieces.accept(piece -> all.add(piece, 0, piece.length));
+        addToDigest(HexFormat.of().parseHex(all.hex()));
     }
 
     /** A sum, since members keep their agents in different orders. */

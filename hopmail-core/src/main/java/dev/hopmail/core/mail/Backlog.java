@@ -302,6 +302,11 @@ public final class Backlog extends Spillable {
         return size;
     }
 
+    /** How many of them are entries and letters. */
+    public long messages() {
+        return parts.stream().mapToLong(part -> letters(part).size()).sum();
+    }
+
     /** That of its items, spilled or not. It is the same on every member. */
     public long footprint() {
         return footprint;

@@ -1,5 +1,9 @@
 package dev.hopmail.core.parcel;
 
+import java.util.function.Function;
+import java.util.function.BiConsumer;
+import dev.hopmail.core.mail.MailStore;
+import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.Slice;
 import java.util.ArrayList;
@@ -25,6 +29,9 @@ public final class Inbound {
     /** For a snapshot: the next fragment of a parcel that has come as far as {@code next}. */
     public record Kept(Parcel.Id id, int format, Position next, Fragment fragment) {}
 
+    /** For a snapshot: more of the backlog of such a parcel. */
+    public record KeptMail(Parcel.Id id, int format, Backlog.Piece piece) {}
+
     private static final class Channel {
         long low;
         final NavigableSet<Long> above = new TreeSet<>();
@@ -34,6 +41,11 @@ public final class Inbound {
 
     private final Map<Integer, Channel> channels = new TreeMap<>();
     private final Map<Parcel.Id, Arriving> arriving = new LinkedHashMap<>();
+    private final MailStore store;
+
+    public Inbound(MailStore store) {
+        this.store = store;
+    }
 
     /** Where the next piece of that parcel must begin, or its end if it has landed. */
     public Position have(Parcel.Id id) {
@@ -58,7 +70,10 @@ public final class Inbound {
         }
         if (piece.from().equals(Position.START)) {
             old.begun().remove(id);
-            arriving.put(id, new Arriving(piece.format()));
+            Arriving outdated = arriving.put(id, new Arriving(piece.format(), store));
+            if (outdated != null) {
+                outdated.backlog.release();
+            }
         }
         Arriving parcel = Objects.requireNonNull(arriving.get(id));
         piece.fragments().forEach(fragment -> parcel.add(fragment, piece.to().isEnd()));
@@ -79,8 +94,8 @@ public final class Inbound {
         }
         old.begun().remove(id);
         noteLanded(id);
-        Arriving parcel = new Arriving(piece.format());
-        parcel.add(new Fragment(whole.length(), whole), true);
+        Arriving parcel = new Arriving(piece.format(), store);
+        parcel.add(new Fragment(false, whole.length(), whole), true);
         return parcel;
     }
 
@@ -117,7 +132,22 @@ public final class Inbound {
         return all;
     }
 
+    /** Gives a copy of each backlog so far, with the way to keep its pieces. */
+    public void copyBacklogs(BiConsumer<Backlog, Function<Backlog.Piece, KeptMail>> action) {
+        arriving.forEach((id, parcel) -> {
+            int format = parcel.format;
+            action.accept(parcel.backlog.copy(), piece -> new KeptMail(id, format, piece));
+        });
+    }
+
+    /** The footprint of the backlog that has come of that parcel, spilled or not. */
+    public long backlogOf(Parcel.Id id) {
+        Arriving parcel = arriving.get(id);
+        return parcel == null ? 0 : parcel.backlog.footprint();
+    }
+
     public void clear() {
+        arriving.values().forEach(parcel -> parcel.backlog.release());
         channels.clear();
         arriving.clear();
         old.begun().clear();
@@ -130,9 +160,13 @@ public final class Inbound {
     }
 
     public void restore(Kept kept) {
-        Arriving parcel = arriving.computeIfAbsent(kept.id(), _ -> new Arriving(kept.format()));
+        Arriving parcel = arriving.computeIfAbsent(kept.id(), _ -> new Arriving(kept.format(), store));
         parcel.next = kept.next();
         parcel.add(kept.fragment(), false);
+    }
+
+    public void restore(KeptMail kept) {
+        arriving.computeIfAbsent(kept.id(), _ -> new Arriving(kept.format(), store)).backlog.add(kept.piece());
     }
 
     /** Few parcels have partly landed. */

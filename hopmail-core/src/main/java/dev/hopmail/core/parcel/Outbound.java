@@ -1,5 +1,10 @@
 package dev.hopmail.core.parcel;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.BiConsumer;
+import dev.hopmail.core.node.Invariant;
+import dev.hopmail.core.mail.MailStore;
+import dev.hopmail.core.mail.Backlog;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +15,7 @@ import java.util.TreeMap;
 public final class Outbound {
     private final Map<Integer, Long> issued = new TreeMap<>();
     private final Map<Parcel.Id, Parcel> parcels = new LinkedHashMap<>();
+    private final Map<Parcel.Id, Backlog> backlogs = new LinkedHashMap<>();
     private long footprint;
     private long departures;
 
@@ -20,13 +26,39 @@ public final class Outbound {
         return parcel;
     }
 
+    /** The same for an agent with that backlog, which it takes over. */
+    public Parcel put(int target, Cargo cargo, Backlog backlog) {
+        Parcel parcel = put(target, cargo);
+        restore(parcel.id(), backlog);
+        return parcel;
+    }
+
+    /** Null if that parcel has none. */
+    public @Nullable Backlog backlog(Parcel.Id id) {
+        return backlogs.get(id);
+    }
+
+    /** For a snapshot, which must release each. */
+    public void copyBacklogs(BiConsumer<Parcel.Id, Backlog> action) {
+        backlogs.forEach((id, backlog) -> action.accept(id, backlog.copy()));
+    }
+
     public void landed(Parcel.Id id) {
+        Backlog backlog = backlogs.remove(id);
+        if (backlog != null) {
+            backlog.release();
+        }
         Parcel parcel = parcels.remove(id);
         footprint -= parcel == null ? 0 : parcel.cargo().footprint();
     }
 
+    /** Without the backlogs, which their store counts. */
     public long footprint() {
         return footprint;
+    }
+
+    boolean has(Parcel.Id id) {
+        return parcels.containsKey(id);
     }
 
     public Collection<Parcel> parcels() {
@@ -56,6 +88,8 @@ public final class Outbound {
     public void clear() {
         issued.clear();
         parcels.clear();
+        backlogs.values().forEach(Backlog::release);
+        backlogs.clear();
         footprint = 0;
         departures = 0;
     }
@@ -63,6 +97,15 @@ public final class Outbound {
     public void restore(Map<Integer, Long> numbers) {
         issued.putAll(numbers);
         departures = issued.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    public void restore(Parcel.Id id, Backlog backlog) {
+        Invariant.check(backlog.size() == 0 || backlogs.put(id, backlog) == null, "a parcel has one backlog");
+    }
+
+    /** Adds to the backlog of a parcel, which may itself come later. */
+    public void restore(Parcel.Id id, Backlog.Piece more, MailStore store) {
+        backlogs.computeIfAbsent(id, _ -> new Backlog(store)).add(more);
     }
 
     public void restore(Parcel parcel) {

@@ -1,5 +1,7 @@
 package dev.hopmail.core.parcel;
 
+import dev.hopmail.core.node.Invariant;
+import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
@@ -39,9 +41,9 @@ public final class Shipper {
         long probeAt;
         long patience = PATIENCE_NANOS;
 
-        Shipment(Parcel parcel, Observer.@Nullable Hop hop) {
+        Shipment(Parcel parcel, long backlogBytes, Observer.@Nullable Hop hop) {
             this.parcel = parcel;
-            this.footprint = parcel.cargo().footprint();
+            this.footprint = parcel.cargo().footprint() + Math.min(backlogBytes, Parcel.BACKLOG_IN_HEAP_BYTES);
             this.hop = hop;
         }
 
@@ -71,6 +73,7 @@ public final class Shipper {
     }
 
     private final GroupContext<?> context;
+    private final Outbound outbound;
     private final Consumer<Parcel.Id> onLanded;
     private final Map<Parcel.Id, Shipment> shipments = new LinkedHashMap<>();
     private final Map<Integer, Debt> debts = new HashMap<>();
@@ -80,6 +83,7 @@ public final class Shipper {
     /** Resumes every parcel in {@code outbound}. {@code onLanded} must propose the record that removes one. */
     public Shipper(GroupContext<?> context, Outbound outbound, Consumer<Parcel.Id> onLanded) {
         this.context = context;
+        this.outbound = outbound;
         this.onLanded = onLanded;
         outbound.parcels().forEach(parcel -> ship(parcel, null));
     }
@@ -161,7 +165,8 @@ public final class Shipper {
     }
 
     public void ship(Parcel parcel, Observer.@Nullable Hop hop) {
-        Shipment shipment = new Shipment(parcel, hop);
+        Backlog backlog = outbound.backlog(parcel.id());
+        Shipment shipment = new Shipment(parcel, backlog == null ? 0 : backlog.footprint(), hop);
         shipments.put(parcel.id(), shipment);
         charge(parcel.id().group(), shipment.footprint, 1);
         pump(shipment);
@@ -169,6 +174,7 @@ public final class Shipper {
 
     private void pump(Shipment shipment) {
         Parcel parcel = shipment.parcel;
+        Invariant.check(outbound.has(parcel.id()), "a parcel keeps its backlog while it is shipped");
         shipment.probeAt = context.env().nanos() + shipment.patience;
         if (!context.connected(parcel.id().group())) {
             return;
@@ -179,7 +185,7 @@ public final class Shipper {
                 return;
             }
             encodedBytes += bulky(shipment.footprint) ? shipment.footprint : 0;
-            shipment.cutter = new Cutter(parcel.cargo());
+            shipment.cutter = new Cutter(parcel.cargo(), outbound.backlog(parcel.id()));
         }
         while (shipment.window.open() && !shipment.sent().isEnd()) {
             Position from = shipment.sent();

@@ -1,5 +1,7 @@
 package dev.hopmail.core.restore;
 
+import dev.hopmail.core.depot.state.AgentImages;
+import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.Depot;
@@ -25,15 +27,17 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where every agent is, found by replaying one group at a time. It keeps names and parcels, and no resident. In one cut
+ * Where every agent is, found by replaying one group at a time. It keeps names and parcels, and no resident or long backlog. In one cut
  * each living name has exactly one copy. Among logs of different moments the highest incarnation counts.
  */
 final class Census {
     /** An agent's newest copy. {@code parcel} is null if it is resident, and {@code ended} says that it has retired. */
-    record Whereabouts(Location location, @Nullable Cargo parcel, boolean ended) {}
+    record Whereabouts(Location location, @Nullable Shipment parcel, boolean ended) {}
 
-    private record Shipment(int source, Parcel parcel) {}
+    /** Unless it is {@code whole}, its backlog has been left in its source. */
+    record Shipment(int source, Parcel parcel, boolean whole) {}
 
+    private static final int KEPT_BACKLOG_BYTES = 256 << 10;
     private static final int CHUNK_BYTES = 1 << 20;
 
     final Evenness evenness;
@@ -77,7 +81,11 @@ final class Census {
         }
         state.pointers.forEach(
                 (agent, pointer) -> pointedAt.merge(agent, pointer.next().incarnation(), Math::max));
-        state.outbound.parcels().forEach(parcel -> shipments.add(new Shipment(depot, parcel)));
+        for (Parcel parcel : state.outbound.parcels()) {
+            Backlog backlog = state.outbound.backlog(parcel.id());
+            boolean whole = backlog == null || backlog.footprint() <= KEPT_BACKLOG_BYTES;
+            shipments.add(new Shipment(depot, whole ? new Parcel(parcel.id(), AgentImages.of(state, parcel)) : parcel, whole));
+        }
         landed.put(depot, state.inbound.landed());
         evenness.sent(depot, state.outbound.issued(), state.outbound.parcels());
         evenness.landed(depot, state.inbound.landed());
@@ -96,7 +104,7 @@ final class Census {
                 Location location = cargo instanceof AgentImage image
                         ? new Location(image.host(), id.group(), image.incarnation())
                         : new Location(((Newborn) cargo).host(), id.group(), 1);
-                found(cargo.name(), new Whereabouts(location, cargo, false));
+                found(cargo.name(), new Whereabouts(location, shipment, false));
             }
         }
         shipments.clear();
@@ -123,7 +131,7 @@ final class Census {
             }
         });
         evenness.sent(home, issued, parcels);
-        parcels.forEach(parcel -> shipments.add(new Shipment(home, parcel)));
+        parcels.forEach(parcel -> shipments.add(new Shipment(home, parcel, true)));
         countParcels();
         names.forEach(this::countName);
     }

@@ -1,5 +1,9 @@
 package dev.hopmail.core.restore;
 
+import dev.hopmail.core.parcel.Outbound;
+import java.util.Objects;
+import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
@@ -15,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Makes the snapshots with which depots and homes start a new era. Only one group's state is in memory at a time. */
+/** Makes the snapshots with which depots and homes start a new era. At most two groups' states are in memory at a time. */
 final class Rewrite {
     private static final int CHUNK_BYTES = 1_800 << 10;
 
@@ -23,7 +27,7 @@ final class Rewrite {
     private final Census census;
     private final long leastEpoch;
     private final long micros;
-    private final Map<Integer, List<Cargo>> parcels = new HashMap<>();
+    private final Map<Integer, List<Census.Shipment>> parcels = new HashMap<>();
     private final Map<Integer, List<String>> namesByHome = new HashMap<>();
 
     Rewrite(Remains remains, Census census, ClusterMap map, long micros) {
@@ -46,16 +50,32 @@ final class Rewrite {
     }
 
     Iterator<byte[]> depot(int group) {
-        DepotRewrite depot =
-                ((Depot) remains.replay(ClusterMap.Kind.DEPOT, group).service()).rewrite(micros);
+        List<Census.Shipment> shipments = parcels.getOrDefault(group, List.of());
+        Map<Integer, DepotState> sources = new TreeMap<>();
+        shipments.stream()
+                .filter(shipment -> !shipment.whole())
+                .forEach(shipment -> sources.computeIfAbsent(shipment.source(), source -> replay(source).state()));
+        DepotRewrite depot = replay(group).rewrite(micros);
         depot.drop(agent -> {
             Census.Whereabouts newest = census.agents().get(agent);
             return newest == null
                     || newest.parcel() != null
                     || newest.location().depot() != group;
         });
-        parcels.getOrDefault(group, List.of()).forEach(depot::land);
+        for (Census.Shipment shipment : shipments) {
+            Parcel parcel = shipment.parcel();
+            depot.land(parcel.cargo());
+            if (!shipment.whole()) {
+                Outbound source = Objects.requireNonNull(sources.get(shipment.source())).outbound;
+                depot.addBacklog(parcel.cargo().name(), Objects.requireNonNull(source.backlog(parcel.id())));
+            }
+        }
+        sources.values().forEach(DepotState::close);
         return depot.finish(leastEpoch, CHUNK_BYTES);
+    }
+
+    private Depot replay(int depot) {
+        return (Depot) remains.replay(ClusterMap.Kind.DEPOT, depot).service();
     }
 
     /** The depots say where each agent is. A name that none has is retired, so that its mail comes back. */

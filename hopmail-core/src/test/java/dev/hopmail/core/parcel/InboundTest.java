@@ -1,5 +1,7 @@
 package dev.hopmail.core.parcel;
 
+import dev.hopmail.core.node.SpillDisk;
+import dev.hopmail.core.mail.MailStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.codec.Slice;
@@ -10,11 +12,11 @@ import org.junit.jupiter.api.Test;
 class InboundTest {
     private static final Parcel.Id ID = new Parcel.Id(7, 1);
 
-    private final Inbound inbound = new Inbound();
+    private final Inbound inbound = new Inbound(new MailStore(SpillDisk.NONE));
     private final Cargo cargo = new Newborn("relay-7", "Patrol", "host-0", "@admin", null, List.of());
 
     private List<ParcelFrame.Piece> cut(Position from, int pieceBytes) {
-        return Parcels.cut(new Cutter(cargo), from, pieceBytes);
+        return Parcels.cut(new Cutter(cargo, null), from, pieceBytes);
     }
 
     private List<Cargo> landedBy(List<ParcelFrame.Piece> pieces) {

@@ -1,5 +1,6 @@
 package dev.hopmail.sim.check;
 
+import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.depot.state.AgentImages;
 import dev.hopmail.core.depot.state.DepotState;
@@ -69,6 +70,11 @@ public final class DepotsAgree {
             CRC32C crc = new CRC32C();
             AgentImages.encode(agent, crc::update);
             sum += crc.getValue() + agent.mailbox().footprint() + agent.outbox().footprint();
+        }
+        for (Parcel parcel : state.outbound.parcels()) {
+            CRC32C crc = new CRC32C();
+            AgentImages.encode(parcel.cargo(), state.outbound.backlog(parcel.id()), crc::update);
+            sum += crc.getValue();
         }
         return sum;
     }

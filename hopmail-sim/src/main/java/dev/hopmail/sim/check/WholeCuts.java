@@ -112,7 +112,7 @@ public final class WholeCuts extends Checker {
             if (state.service() instanceof Depot depot) {
                 AgentImages.of(depot.state()).forEach(image -> add(image, true));
                 for (Parcel parcel : depot.state().outbound.parcels()) {
-                    add((AgentImage) parcel.cargo(), false);
+                    add(AgentImages.of(depot.state(), parcel), false);
                 }
             } else if (state.service() instanceof Home home) {
                 home.snapshot(Integer.MAX_VALUE)

@@ -299,9 +299,14 @@ public final class DepotLeader implements DepotEvents {
     }
 
     private void takePiece(int source, ParcelFrame.Piece piece) {
-        Position have = state.inbound.have(new Parcel.Id(source, piece.number()));
+        Parcel.Id id = new Parcel.Id(source, piece.number());
+        Position have = state.inbound.have(id);
         if (piece.from().before(have)) {
             context.send(source, new ParcelFrame.Have(piece.number(), have));
+            return;
+        }
+        if (context.headroom().left() < 0 && state.inbound.backlogOf(id) > Parcel.BACKLOG_IN_HEAP_BYTES) {
+            // A member cannot spill it. Its source will ask, and send the piece again.
             return;
         }
         if (piece.hop() != null) {

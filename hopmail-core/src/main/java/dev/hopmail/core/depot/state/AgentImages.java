@@ -1,9 +1,11 @@
 package dev.hopmail.core.depot.state;
 
+import org.jspecify.annotations.Nullable;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.parcel.Cargo;
 import java.util.function.Consumer;
+import dev.hopmail.core.parcel.Parcel;
 import java.util.stream.Stream;
 
 /** A depot's agents, for whoever has replayed a backup into it. */
@@ -14,14 +16,15 @@ public final class AgentImages {
 
     /** Gives all of an agent in pieces, which are the same whichever member's state it is in. */
     public static void encode(Resident agent, Consumer<byte[]> sink) {
-        sink.accept(Codec.of(Cargo.class).encode(agent.frozenWithoutBacklog()));
         Backlog backlog = Backlog.of(agent);
-        encode(backlog, sink);
+        encode(agent.frozenWithoutBacklog(), backlog, sink);
         backlog.release();
     }
 
-    public static void encode(Backlog backlog, Consumer<byte[]> sink) {
-        for (long from = 0; from < backlog.size(); ) {
+    /** The same for what a parcel holds. */
+    public static void encode(Cargo cargo, @Nullable Backlog backlog, Consumer<byte[]> sink) {
+        sink.accept(Codec.of(Cargo.class).encode(cargo));
+        for (long from = 0; backlog != null && from < backlog.size(); ) {
             Backlog.Piece piece = backlog.piece(from, PIECE_BYTES);
             sink.accept(Codec.of(Backlog.Piece.class).encode(piece));
             from += piece.size();
@@ -31,5 +34,18 @@ public final class AgentImages {
     /** With all their mail, read into the heap. Each encodes to the same bytes whichever member's state this is. They share its values, so it must not change. */
     public static Stream<AgentImage> of(DepotState state) {
         return state.agents().stream().map(Resident::frozenImage);
+    }
+
+    /** The agent in one of that state's parcels, with all of its backlog. */
+    public static AgentImage of(DepotState state, Parcel parcel) {
+        Backlog backlog = state.outbound.backlog(parcel.id());
+        if (backlog == null) {
+            return (AgentImage) parcel.cargo();
+        }
+        Resident agent = new Resident((AgentImage) parcel.cargo(), state.totals.mail);
+        backlog.copy().moveTo(agent);
+        AgentImage image = agent.frozenImage();
+        agent.discard();
+        return image;
     }
 }

@@ -82,7 +82,7 @@ final class AgentParts {
         return parts;
     }
 
-    /** Adds the parts that follow a parcel's first. */
+    /** Adds the parts that follow a parcel's first, and its backlog. */
     static void restore(Resident agent, Arriving parcel) {
         while (parcel.hasParts()) {
             DepotItem item = parcel.takePart(DepotItem.class);
@@ -92,6 +92,7 @@ final class AgentParts {
                 restore(agent, (DepotItem.Annex) item);
             }
         }
+        parcel.moveBacklogTo(agent);
     }
 
     private static boolean isSmall(AgentImage image, long footprint) {

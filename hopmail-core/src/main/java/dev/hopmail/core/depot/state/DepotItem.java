@@ -64,6 +64,13 @@ public sealed interface DepotItem {
     @Tag(40)
     record Landing(Inbound.Kept kept) implements DepotItem {}
 
+    @Tag(41)
+    record LandingMail(Inbound.KeptMail kept) implements DepotItem {}
+
+    /** More of the backlog of a parcel that is being shipped. It may come before that parcel. */
+    @Tag(42)
+    record ShippingMail(Parcel.Id id, Backlog.Piece piece) implements DepotItem {}
+
     /** Left by a departing host: where the agent went. It outlives the host. {@code departure} counts its depot's parcels. */
     @Tag(3)
     record Pointer(

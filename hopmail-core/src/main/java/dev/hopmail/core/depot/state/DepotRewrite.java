@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.state;
 
+import java.util.Objects;
+import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.group.SteadyTime;
 import dev.hopmail.core.parcel.Cargo;
@@ -13,6 +15,7 @@ import java.util.function.Predicate;
  * pointers or attachments, so it depends on nothing that other groups or hosts remember.
  */
 public final class DepotRewrite {
+    private static final int STEP_BYTES = 256 << 10;
     private static final String UNFINISHED = "it may have acted after the backup that was restored";
 
     private final Rules rules;
@@ -44,6 +47,18 @@ public final class DepotRewrite {
         } else {
             state.add((AgentImage) cargo);
         }
+    }
+
+    /** Copies the backlog of an agent that has landed without it, from the state of its source. */
+    public void addBacklog(String name, Backlog backlog) {
+        Resident agent = Objects.requireNonNull(state.agent(name));
+        for (long next = 0; next < backlog.size(); ) {
+            Backlog.Piece piece = backlog.piece(next, STEP_BYTES);
+            piece.addTo(agent);
+            next += piece.size();
+            state.relieve();
+        }
+        state.recount(agent);
     }
 
     /**

@@ -33,7 +33,7 @@ public final class DepotState {
     private static final int AUDIT_ENTRIES = 2_000;
 
     public final Outbound outbound = new Outbound();
-    public final Inbound inbound = new Inbound();
+    public final Inbound inbound;
     /** Oldest first. An agent has a pointer here only while it is not resident. */
     public final Map<String, DepotItem.Pointer> pointers = new LinkedHashMap<>();
 
@@ -82,6 +82,7 @@ public final class DepotState {
 
     public DepotState(SpillDisk disk) {
         totals = new Totals(disk);
+        inbound = new Inbound(totals.mail);
         compaction = new Compaction(totals.mail.arena, agents);
     }
 
@@ -285,6 +286,8 @@ public final class DepotState {
             fixed.add(restore);
         }
         outbound.parcels().forEach(parcel -> fixed.add(new DepotItem.Shipping(parcel)));
+        outbound.copyBacklogs((id, backlog) -> stream(backlog, piece -> new DepotItem.ShippingMail(id, piece)));
+        inbound.copyBacklogs((backlog, kept) -> stream(backlog, kept.andThen(DepotItem.LandingMail::new)));
         Iterator<DepotItem> first = fixed.iterator();
         ArrayDeque<Resident> left = new ArrayDeque<>(agents);
         snapshot = new Chunks<>(DepotItem.class, stepBytes, new Iterator<DepotItem>() {
@@ -352,6 +355,8 @@ public final class DepotState {
             case DepotItem.OldLanding landing -> inbound.old.restore(landing.partial());
             case DepotItem.Landing(Inbound.Kept kept) -> inbound.restore(kept);
             case DepotItem.CededHosts kept -> cededHosts.putAll(kept.mapVersions());
+            case DepotItem.LandingMail(Inbound.KeptMail kept) -> inbound.restore(kept);
+            case DepotItem.ShippingMail mail -> outbound.restore(mail.id(), mail.piece(), totals.mail);
             case DepotItem.Heard kept -> heard.putAll(kept.positions());
             case DepotItem.Retirements kept -> retirements.putAll(kept.positions());
             case DepotItem.Restore last -> restore = last;
@@ -378,8 +383,9 @@ public final class DepotState {
                 : parcel;
     }
 
-    private static Parcel pack(Parcel.Id id, Resident agent) {
-        Parcel parcel = new Parcel(id, agent.frozenImage());
+    private Parcel pack(Parcel.Id id, Resident agent) {
+        Parcel parcel = new Parcel(id, agent.frozenWithoutBacklog());
+        outbound.restore(id, Backlog.of(agent));
         agent.discard();
         return parcel;
     }

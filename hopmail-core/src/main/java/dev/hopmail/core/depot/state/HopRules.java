@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Location;
@@ -79,7 +80,7 @@ final class HopRules {
     private Parcel freeze(Resident agent, int target, int chain) {
         rules.events.freezing(agent);
         agent.chain = chain;
-        Parcel parcel = state.outbound.put(target, agent.frozenImage());
+        Parcel parcel = state.outbound.put(target, agent.frozenWithoutBacklog(), Backlog.of(agent));
         state.remove(agent);
         Location next = new Location(agent.host, target, agent.incarnation);
         state.pointers.put(

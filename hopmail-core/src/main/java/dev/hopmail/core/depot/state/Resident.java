@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Outcome;
@@ -207,7 +208,7 @@ public final class Resident extends AgentHeader {
                 trail,
                 orders,
                 ended,
-                weight(),
+                weight(!mailbox.entries().isEmpty()),
                 skipped,
                 chosenHost,
                 staying,
@@ -224,12 +225,26 @@ public final class Resident extends AgentHeader {
     }
 
     /** Roughly its encoded size, without its outbox. It is among a parcel's bytes, so its formula is part of the format. */
-    private long weight() {
+    private long weight(boolean withMailbox) {
         return memory().bytes()
-                + mailbox().bytes()
+                + (withMailbox ? mailbox().bytes() + 32L * mailbox().size() : 0)
                 + Skips.bytes(skipped)
-                + 32L * (lanes().size() + mailbox().size())
+                + 32L * lanes().size()
                 + 512;
+    }
+
+    /** The heap that it needs on its way to another depot, since a long backlog streams from disk to disk. */
+    public long parcelFootprint() {
+        long all = footprint();
+        return all <= Parcel.BACKLOG_IN_HEAP_BYTES ? all : all - Math.max(0, backlogFootprint() - Parcel.BACKLOG_IN_HEAP_BYTES);
+    }
+
+    /** The part of its footprint that can spill. A queue itself cannot. */
+    private long backlogFootprint() {
+        return mailbox().footprint()
+                + outbox().footprint()
+                - (long) Footprint.QUEUE * outbox().existingQueues().size()
+                + outside.values().stream().mapToLong(lane -> lane.footprint()).sum();
     }
 
     /** The heap that it takes, as {@link Footprint} estimates it. */

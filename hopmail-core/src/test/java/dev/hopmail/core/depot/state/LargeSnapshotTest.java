@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.mail.Backlog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Payload;
@@ -154,7 +155,7 @@ class LargeSnapshotTest {
         addSenders(agent);
         state.recount(agent);
         byte[] left = asParcel(agent);
-        Parcel parcel = state.outbound.put(2, agent.frozenImage());
+        Parcel parcel = state.outbound.put(2, agent.frozenWithoutBacklog(), Backlog.of(agent));
         state.remove(agent);
         byte[] back = asParcel(add("large", 20));
 
@@ -162,7 +163,7 @@ class LargeSnapshotTest {
 
         assertThat(restored.outbound.parcels()).singleElement().satisfies(same -> {
             assertThat(same.id()).isEqualTo(parcel.id());
-            assertThat(Arrays.equals(Codec.of(Cargo.class).encode(same.cargo()), left))
+            assertThat(Arrays.equals(Codec.of(Cargo.class).encode(AgentImages.of(restored, same)), left))
                     .isTrue();
         });
         assertThat(Arrays.equals(asParcel(restored.agent("large")), back)).isTrue();
@@ -170,12 +171,16 @@ class LargeSnapshotTest {
 
     @Test
     void soIsAParcelThatHasPartlyLanded() {
-        List<ParcelFrame.Piece> frames =
-                Parcels.cut(new Cutter(add("large", 30).frozenImage()), Position.START, 100_000);
+        Resident agent = add("large", 30);
+        addReplies(agent);
+        state.recount(agent);
+        Cutter cutter = new Cutter(agent.frozenWithoutBacklog(), Backlog.of(agent));
+        List<ParcelFrame.Piece> frames = Parcels.cut(cutter, Position.START, 100_000);
         frames.subList(0, frames.size() - 1).forEach(frame -> state.inbound.add(2, frame));
 
-        Arriving parcel = throughSmallChunks().inbound.add(2, frames.getLast());
-        Resident landed = new DepotState().add((AgentImage) parcel.takePart(Cargo.class));
+        DepotState restored = throughSmallChunks();
+        Arriving parcel = restored.inbound.add(2, frames.getLast());
+        Resident landed = new Resident((AgentImage) parcel.takePart(Cargo.class), restored.totals.mail);
         AgentParts.restore(landed, parcel);
 
         assertThat(Arrays.equals(asParcel(landed), asParcel(state.agent("large"))))

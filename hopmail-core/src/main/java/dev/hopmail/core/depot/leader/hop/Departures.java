@@ -119,7 +119,7 @@ public final class Departures implements Reviewer {
     }
 
     private Reason forRoom(Resident agent, ClusterMap.Host host) {
-        Kind credit = shipper.bulky(agent.footprint()) ? Kind.BULKY_CREDIT : Kind.CREDIT;
+        Kind credit = shipper.bulky(agent.parcelFootprint()) ? Kind.BULKY_CREDIT : Kind.CREDIT;
         return new Reason(fitsInMemory(agent, host) ? credit : Kind.MEMORY, host.depot());
     }
 
@@ -271,12 +271,12 @@ public final class Departures implements Reviewer {
 
     boolean hasCredit(Resident agent, ClusterMap.Host host) {
         return host.depot() == context.group()
-                || (shipper.hasCredit(host.depot(), agent.footprint()) && fitsInMemory(agent, host));
+                || (shipper.hasCredit(host.depot(), agent.parcelFootprint()) && fitsInMemory(agent, host));
     }
 
     private boolean fitsInMemory(Resident agent, ClusterMap.Host host) {
         return host.depot() == context.group()
-                || agent.footprint() <= context.grantFrom(host.depot()).largestParcel();
+                || agent.parcelFootprint() <= context.grantFrom(host.depot()).largestParcel();
     }
 
     void depart(Resident agent, ClusterMap.Host host, Arrival.Cause cause) {
@@ -310,7 +310,7 @@ public final class Departures implements Reviewer {
         context.propose(new DepotRecord.Depart(
                 agent.name, agent.incarnation, host.depot(), host.name(), cause, chain, evensOut, ahead));
         if (host.depot() != context.group()) {
-            shipper.reserve(host.depot(), agent.footprint());
+            shipper.reserve(host.depot(), agent.parcelFootprint());
         }
     }
 
@@ -320,7 +320,7 @@ public final class Departures implements Reviewer {
         Invariant.check(!stay.leaving && host.depot() != context.group(), "an agent follows its host once, and away");
         stay.leaving = true;
         context.propose(new DepotRecord.FollowHost(agent.name, agent.incarnation, host.depot(), nextChain(agent)));
-        shipper.reserve(host.depot(), agent.footprint());
+        shipper.reserve(host.depot(), agent.parcelFootprint());
     }
 
     private static int nextChain(Resident agent) {

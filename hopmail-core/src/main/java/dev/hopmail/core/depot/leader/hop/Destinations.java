@@ -80,7 +80,9 @@ final class Destinations {
     /** Null if there is none just now. An agent whose host is {@code down} takes any that there is. */
     ClusterMap.@Nullable Host choose(Resident agent, boolean down) {
         ClusterMap.Host near = live.isEmpty() ? null : lessLoaded();
-        if (near != null && roomHere && !shunned(near) && load(near) < meanAgents + SPARE_AGENTS) {
+        // It would stand still until all of it had been sent.
+        boolean longBacklog = agent.footprint() > agent.parcelFootprint();
+        if (near != null && !shunned(near) && (longBacklog || (roomHere && load(near) < meanAgents + SPARE_AGENTS))) {
             return near;
         }
         ClusterMap.Host far = anywhere(agent);

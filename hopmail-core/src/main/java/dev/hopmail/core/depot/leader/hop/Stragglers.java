@@ -50,7 +50,7 @@ final class Stragglers {
         int tries = agent.arrival == null ? 0 : unchosenHosts(agent).size();
         if (tries > 0 && tries <= MOST_TRIES) {
             Wait wait = new Wait();
-            wait.due = ticks + ((FIRST_WAIT_TICKS + agent.footprint() / BYTES_PER_TICK) << (tries - 1));
+            wait.due = ticks + ((FIRST_WAIT_TICKS + agent.parcelFootprint() / BYTES_PER_TICK) << (tries - 1));
             waits.put(agent, wait);
         }
     }
