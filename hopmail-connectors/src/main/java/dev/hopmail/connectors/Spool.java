@@ -54,21 +54,22 @@ final class Spool {
         /** {@code onLoss} hears why, if it is cleared now or later for want of room. */
         void add(byte[] more, Consumer<String> onLoss) {
             synchronized (Spool.this) {
-            giveUp = onLoss;
-            try {
-                write(more);
-            } catch (IOException e) {
-                lose("its answer cannot be kept in " + folder + ": " + e);
-            }
-            while (fileBytes > mostFileBytes && !arriving.isEmpty()) {
-                arriving.getFirst().lose("answers that are arriving have reached " + mostFileBytes + " bytes");
-            }
+                giveUp = onLoss;
+                try {
+                    write(more);
+                } catch (IOException e) {
+                    lose("its answer cannot be kept in " + folder + ": " + e);
+                }
+                while (fileBytes > mostFileBytes && !arriving.isEmpty()) {
+                    arriving.getFirst().lose("answers that are arriving have reached " + mostFileBytes + " bytes");
+                }
             }
         }
 
         private void write(byte[] more) throws IOException {
             if (file == null && size + more.length > SMALL_BYTES && heapBytes + more.length > mostHeapBytes) {
-                file = FileChannel.open(Files.createTempFile(folder, "hopmail-answer", ""), READ, WRITE, DELETE_ON_CLOSE);
+                file = FileChannel.open(
+                        Files.createTempFile(folder, "hopmail-answer", ""), READ, WRITE, DELETE_ON_CLOSE);
                 heapBytes -= size;
                 fileBytes += size;
                 heap.writeTo(Channels.newOutputStream(file));
@@ -108,20 +109,20 @@ final class Spool {
 
         void clear() {
             synchronized (Spool.this) {
-            end();
-            if (file == null) {
-                heapBytes -= size;
-            } else {
-                fileBytes -= size;
-                try {
-                    file.close();
-                } catch (IOException e) {
-                    // Nothing in it is wanted.
+                end();
+                if (file == null) {
+                    heapBytes -= size;
+                } else {
+                    fileBytes -= size;
+                    try {
+                        file.close();
+                    } catch (IOException e) {
+                        // Nothing in it is wanted.
+                    }
                 }
-            }
-            heap = new ByteArrayOutputStream();
-            file = null;
-            size = 0;
+                heap = new ByteArrayOutputStream();
+                file = null;
+                size = 0;
             }
         }
     }

@@ -1,6 +1,5 @@
 package dev.hopmail.connectors;
 
-import org.assertj.core.api.Assertions;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -22,6 +21,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.GZIPOutputStream;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 
 /** An agent sees no headers, so it must get an answer with its encodings undone, or not at all. */

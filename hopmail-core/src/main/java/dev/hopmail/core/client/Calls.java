@@ -1,6 +1,5 @@
 package dev.hopmail.core.client;
 
-import java.util.SequencedMap;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -217,7 +217,9 @@ final class Calls {
         boolean copy = !(probes && call.op() instanceof AgentRequest.Post);
         // A creation is asked after with its whole message, so that needs room too.
         boolean fits = !copy || mayCopy(line, call);
-        Window window = (probes && fits) || call.weight() == 0 ? null : windows.computeIfAbsent(line.group, group -> new Window(group, now));
+        Window window = (probes && fits) || call.weight() == 0
+                ? null
+                : windows.computeIfAbsent(line.group, group -> new Window(group, now));
         if (window != null && !window.admit(call, itsTurn, fits)) {
             // A call that leaves any later might be applied with nobody left to hear of it.
             retryAt(call, now + (call.timeoutNanos - (now - call.startedAt)) / 2);
@@ -356,7 +358,10 @@ final class Calls {
         if (call.phase() instanceof Attempt.Queued) {
             String why = "too many of this client's calls wait for the cluster";
             if (call.taken) {
-                fail(call, Problem.TIMEOUT, why + ", but an earlier copy of this call may have taken effect, or may yet");
+                fail(
+                        call,
+                        Problem.TIMEOUT,
+                        why + ", but an earlier copy of this call may have taken effect, or may yet");
             } else {
                 refuse(call, Problem.OVERLOADED, why);
             }

@@ -42,7 +42,8 @@ final class ClientPool {
 
     HopmailException refusal() {
         return new HopmailException(
-                Problem.OVERLOADED, "the messages that wait in this client have reached " + mostWaitingBytes + " bytes");
+                Problem.OVERLOADED,
+                "the messages that wait in this client have reached " + mostWaitingBytes + " bytes");
     }
 
     /** Whether a message of that size may be copied into that link now. Links that are behind get only half of the room. */

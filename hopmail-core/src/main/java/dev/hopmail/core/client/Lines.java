@@ -157,7 +157,9 @@ final class Lines {
 
     /** As {@link ClientPool#leased}, for all links. */
     long leasedBytes() {
-        return byKey.values().stream().mapToLong(line -> ClientPool.leased(line.link.backlogBytes())).sum();
+        return byKey.values().stream()
+                .mapToLong(line -> ClientPool.leased(line.link.backlogBytes()))
+                .sum();
     }
 
     List<Line> deadWithBacklog(long now) {

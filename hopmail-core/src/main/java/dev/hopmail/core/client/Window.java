@@ -1,15 +1,14 @@
 package dev.hopmail.core.client;
 
-import java.util.function.Predicate;
-import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import dev.hopmail.core.flow.LoadWindow;
 import dev.hopmail.core.node.Invariant;
-import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +39,8 @@ final class Window {
         boolean queued = !fits || (!itsTurn && (bytes >= limit.size() || hasWaiting()));
         if (queued) {
             call.enter(new Attempt.Queued(this));
-            waiting.computeIfAbsent(call.sender(), _ -> new PriorityQueue<>(Comparator.comparingLong(each -> each.id))).add(call);
+            waiting.computeIfAbsent(call.sender(), _ -> new PriorityQueue<>(Comparator.comparingLong(each -> each.id)))
+                    .add(call);
         } else {
             bytes += call.weight();
             limit.used(bytes);

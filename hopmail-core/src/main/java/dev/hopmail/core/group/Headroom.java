@@ -1,7 +1,7 @@
 package dev.hopmail.core.group;
 
-import dev.hopmail.core.node.MemoryBudget;
 import dev.hopmail.core.node.BytePool;
+import dev.hopmail.core.node.MemoryBudget;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

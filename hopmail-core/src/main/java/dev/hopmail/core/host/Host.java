@@ -1,11 +1,11 @@
 package dev.hopmail.core.host;
 
-import dev.hopmail.core.node.BytePool;
 import dev.hopmail.api.Connector;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.log.Seen;
+import dev.hopmail.core.node.BytePool;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Invariant;

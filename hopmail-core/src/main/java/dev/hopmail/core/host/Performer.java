@@ -223,18 +223,19 @@ final class Performer {
                         () -> command.late()
                                 ? CompletableFuture.failedFuture(
                                         AttemptException.notSent("its host was still recording it"))
-                                : connector.perform(command).thenApply(Performer::ofCommand), () -> {});
+                                : connector.perform(command).thenApply(Performer::ofCommand),
+                        () -> {});
         }
     }
 
-    private void hand(Attempt attempt, Connector.Command command, Supplier<CompletableFuture<Ending>> call, Runnable afterwards) {
+    private void hand(
+            Attempt attempt, Connector.Command command, Supplier<CompletableFuture<Ending>> call, Runnable afterwards) {
         var _ = CompletableFuture.completedFuture(command)
                 .thenCompose(_ -> call.get())
-                .whenComplete((ending, thrown) -> env.execute(
-                        () -> {
-finish(attempt, command, thrown == null ? ending : failure(command, thrown));
-afterwards.run();
-}));
+                .whenComplete((ending, thrown) -> env.execute(() -> {
+                    finish(attempt, command, thrown == null ? ending : failure(command, thrown));
+                    afterwards.run();
+                }));
     }
 
     /**

@@ -1,7 +1,7 @@
 package dev.hopmail.core.host;
 
-import dev.hopmail.core.node.BytePool;
 import dev.hopmail.api.Limits;
+import dev.hopmail.core.node.BytePool;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.uplink.Input;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package dev.hopmail.core.log;
 
-import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.BytePool;
+import dev.hopmail.core.node.Env;
 
 /** A member's lease from its server's pool, for the steps of sending or applying that are too large for its own windows. */
 final class LargeStep {

@@ -89,10 +89,13 @@ public final class BytePool {
                 } else {
                     long awaited = leases.entrySet().stream()
                             .takeWhile(each -> !each.getKey().equals(holder))
-                            .mapToLong(each -> each.getValue().granted() ? 0 : each.getValue().bytes())
+                            .mapToLong(each -> each.getValue().granted()
+                                    ? 0
+                                    : each.getValue().bytes())
                             .sum();
                     // It may pass those who wait only if it leaves them their room.
-                    granted = (awaited == 0 || awaited + bytes <= Math.min(mostBytes - held, free())) && tryTake(bytes, mostBytes);
+                    granted = (awaited == 0 || awaited + bytes <= Math.min(mostBytes - held, free()))
+                            && tryTake(bytes, mostBytes);
                 }
                 leases.put(holder, new Lease(bytes, nanos, granted));
                 return granted;

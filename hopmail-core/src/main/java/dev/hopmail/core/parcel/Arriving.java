@@ -1,11 +1,11 @@
 package dev.hopmail.core.parcel;
 
-import dev.hopmail.core.mail.MailHeader;
-import dev.hopmail.core.mail.MailStore;
-import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Slice;
+import dev.hopmail.core.mail.Backlog;
+import dev.hopmail.core.mail.MailHeader;
+import dev.hopmail.core.mail.MailStore;
 import dev.hopmail.core.node.Invariant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -42,7 +42,8 @@ public final class Cutter {
             Part part = open != null && open.first() == item ? open : encode(item);
             Slice bytes = part.bytes();
             int length = Math.min(room, bytes.length() - offset);
-            fragments.add(new Fragment(item >= parts.size(), bytes.length(), new Slice(bytes.array(), bytes.from() + offset, length)));
+            fragments.add(new Fragment(
+                    item >= parts.size(), bytes.length(), new Slice(bytes.array(), bytes.from() + offset, length)));
             room -= length;
             offset += length;
             open = offset < bytes.length() ? part : null;

@@ -1,11 +1,9 @@
 package dev.hopmail.core.parcel;
 
-import java.util.function.Function;
-import java.util.function.BiConsumer;
-import dev.hopmail.core.mail.MailStore;
-import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.Slice;
+import dev.hopmail.core.mail.Backlog;
+import dev.hopmail.core.mail.MailStore;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +12,8 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -166,7 +166,9 @@ public final class Inbound {
     }
 
     public void restore(KeptMail kept) {
-        arriving.computeIfAbsent(kept.id(), _ -> new Arriving(kept.format(), store)).backlog.add(kept.piece());
+        arriving.computeIfAbsent(kept.id(), _ -> new Arriving(kept.format(), store))
+                .backlog
+                .add(kept.piece());
     }
 
     /** Few parcels have partly landed. */

@@ -1,15 +1,15 @@
 package dev.hopmail.core.parcel;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.BiConsumer;
-import dev.hopmail.core.node.Invariant;
-import dev.hopmail.core.mail.MailStore;
 import dev.hopmail.core.mail.Backlog;
+import dev.hopmail.core.mail.MailStore;
+import dev.hopmail.core.node.Invariant;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The replicated sending ends of a group's channels. A parcel stays until its target has committed it. */
 public final class Outbound {

@@ -1,10 +1,10 @@
 package dev.hopmail.core.parcel;
 
-import dev.hopmail.core.node.Invariant;
-import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.mail.Backlog;
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.store.Footprint;
 import java.util.ArrayDeque;

@@ -1,16 +1,16 @@
 package dev.hopmail.core.restore;
 
-import dev.hopmail.core.depot.state.AgentImages;
-import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.depot.state.AgentImage;
+import dev.hopmail.core.depot.state.AgentImages;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.group.Service;
 import dev.hopmail.core.home.HomeItem;
+import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.parcel.Cargo;
 import dev.hopmail.core.parcel.Inbound;
 import dev.hopmail.core.parcel.Newborn;
@@ -84,7 +84,8 @@ final class Census {
         for (Parcel parcel : state.outbound.parcels()) {
             Backlog backlog = state.outbound.backlog(parcel.id());
             boolean whole = backlog == null || backlog.footprint() <= KEPT_BACKLOG_BYTES;
-            shipments.add(new Shipment(depot, whole ? new Parcel(parcel.id(), AgentImages.of(state, parcel)) : parcel, whole));
+            shipments.add(new Shipment(
+                    depot, whole ? new Parcel(parcel.id(), AgentImages.of(state, parcel)) : parcel, whole));
         }
         landed.put(depot, state.inbound.landed());
         evenness.sent(depot, state.outbound.issued(), state.outbound.parcels());

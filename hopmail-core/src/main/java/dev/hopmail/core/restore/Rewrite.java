@@ -1,22 +1,21 @@
 package dev.hopmail.core.restore;
 
-import dev.hopmail.core.parcel.Outbound;
-import java.util.Objects;
-import dev.hopmail.core.depot.state.DepotState;
-import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.depot.state.DepotRewrite;
+import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.home.HomeItem;
-import dev.hopmail.core.parcel.Cargo;
+import dev.hopmail.core.parcel.Outbound;
+import dev.hopmail.core.parcel.Parcel;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** Makes the snapshots with which depots and homes start a new era. At most two groups' states are in memory at a time. */
@@ -54,7 +53,8 @@ final class Rewrite {
         Map<Integer, DepotState> sources = new TreeMap<>();
         shipments.stream()
                 .filter(shipment -> !shipment.whole())
-                .forEach(shipment -> sources.computeIfAbsent(shipment.source(), source -> replay(source).state()));
+                .forEach(shipment -> sources.computeIfAbsent(
+                        shipment.source(), source -> replay(source).state()));
         DepotRewrite depot = replay(group).rewrite(micros);
         depot.drop(agent -> {
             Census.Whereabouts newest = census.agents().get(agent);

@@ -1,9 +1,9 @@
 package dev.hopmail.core.host;
 
-import dev.hopmail.core.node.BytePool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.codec.Slice;
+import dev.hopmail.core.node.BytePool;
 import dev.hopmail.core.parcel.Pieces;
 import dev.hopmail.core.uplink.Caution;
 import dev.hopmail.core.uplink.DepotFrame;
@@ -35,11 +35,7 @@ class LodgingTest {
     private final BytePool pool = Lodging.poolOf(handlers);
     private final BytePool.Account turns = pool.account("turns");
     private final Lodging lodging = new Lodging(
-            Runnable::run,
-            handlers,
-            sent::add,
-            (guest, frames) -> loaded.put(guest.attachment, frames),
-            pool);
+            Runnable::run, handlers, sent::add, (guest, frames) -> loaded.put(guest.attachment, frames), pool);
 
     private void load(long attachment, int keys) {
         piecesOf(attachment, keys).forEach(lodging::take);

@@ -1,9 +1,9 @@
 package dev.hopmail.core.log;
 
 import dev.hopmail.core.codec.Slice;
+import dev.hopmail.core.node.BytePool;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Link;
-import dev.hopmail.core.node.BytePool;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package dev.hopmail.core.parcel;
 
-import dev.hopmail.core.node.SpillDisk;
-import dev.hopmail.core.mail.MailStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.codec.Slice;
+import dev.hopmail.core.mail.MailStore;
+import dev.hopmail.core.node.SpillDisk;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;

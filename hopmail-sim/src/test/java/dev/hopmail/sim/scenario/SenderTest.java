@@ -1,6 +1,5 @@
 package dev.hopmail.sim.scenario;
 
-import dev.hopmail.core.node.Tuning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Limits;
@@ -15,6 +14,7 @@ import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.group.GroupFrame;
+import dev.hopmail.core.node.Tuning;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.SimProcess;
 import dev.hopmail.sim.world.World;
@@ -253,7 +253,8 @@ class SenderTest {
     @Test
     void norAreLargePostsToManyDepots() {
         Rig wide = new Rig(8, 1, Tuning.DEFAULT);
-        List<String> agents = wide.cluster.hosts().stream().map(host -> host.machine().name()).toList();
+        List<String> agents =
+                wide.cluster.hosts().stream().map(host -> host.machine().name()).toList();
         SimMachine machine = wide.cluster.addClientMachine();
         ClientNode client = wide.cluster.connect(machine, Duration.ofSeconds(30));
         client.limitWaitingMail(16 << 20);
@@ -291,7 +292,9 @@ class SenderTest {
         assertThat(wide.leaderOf(wide.depotOf("host-2"))).isNotSameAs(frozen);
         wide.network.bandwidth(List.of(frozen.machine()), 8_000);
         String text = "x".repeat(500_000);
-        var behind = IntStream.range(0, 20).mapToObj(_ -> sender.send("host-1", text)).toList();
+        var behind = IntStream.range(0, 20)
+                .mapToObj(_ -> sender.send("host-1", text))
+                .toList();
         var healthy = sender.send("host-2", text);
 
         wide.runSeconds(0.5);

@@ -68,7 +68,9 @@ class StreamedParcelTest {
     /** Its outbox waits for that many names that do not exist yet, and its mailbox for its resumption. */
     private void createLaden(int absent) {
         receivers = Rig.numbered("absent-", absent);
-        rig.on("store", (turn, _) -> IntStream.range(0, VALUES).forEach(i -> turn.set(StateKey.bytes("value " + i), value(i))));
+        rig.on(
+                "store",
+                (turn, _) -> IntStream.range(0, VALUES).forEach(i -> turn.set(StateKey.bytes("value " + i), value(i))));
         rig.create("a", "host-1");
         rig.await(rig.sender.ask("a", "store"));
         for (String receiver : receivers) {
@@ -79,8 +81,13 @@ class StreamedParcelTest {
         WAITING.forEach(text -> rig.send("a", text));
         rig.network.tap((_, _, frame, _) -> {
             if (frame instanceof ParcelFrame.Piece piece && !piece.alone()) {
-                piece.fragments().forEach(fragment -> sentBytes += fragment.bytes().length());
-                rig.cluster.servers().forEach(server -> mostHeap = Math.max(mostHeap, states(server).mapToLong(DepotState::footprint).sum()));
+                piece.fragments()
+                        .forEach(fragment -> sentBytes += fragment.bytes().length());
+                rig.cluster
+                        .servers()
+                        .forEach(server -> mostHeap = Math.max(
+                                mostHeap,
+                                states(server).mapToLong(DepotState::footprint).sum()));
             }
             return true;
         });
@@ -112,16 +119,23 @@ class StreamedParcelTest {
 
     private void assertAllIsThereOnceAndInOrder() {
         rig.await(rig.client.resume("a"));
-        List<String> expected = Stream.of(List.of("store"), receivers, WAITING).flatMap(List::stream).toList();
-        assertThat(rig.awaitDiary("a", expected.size()).stream().filter(line -> !line.startsWith("later"))).isEqualTo(expected);
+        List<String> expected = Stream.of(List.of("store"), receivers, WAITING)
+                .flatMap(List::stream)
+                .toList();
+        assertThat(rig.awaitDiary("a", expected.size()).stream().filter(line -> !line.startsWith("later")))
+                .isEqualTo(expected);
         var state = rig.await(rig.client.read("a"));
         for (int i = 0; i < VALUES; i++) {
-            assertThat(Arrays.equals(state.get(StateKey.bytes("value " + i)).orElseThrow(), value(i))).isTrue();
+            assertThat(Arrays.equals(state.get(StateKey.bytes("value " + i)).orElseThrow(), value(i)))
+                    .isTrue();
         }
-        List<String> letters = IntStream.range(0, LETTERS).mapToObj(StreamedParcelTest::letter).toList();
+        List<String> letters =
+                IntStream.range(0, LETTERS).mapToObj(StreamedParcelTest::letter).toList();
         for (String receiver : receivers) {
             rig.create(receiver, "host-5");
-            assertThat(rig.awaitDiary(receiver, LETTERS).equals(letters)).as("mail to " + receiver).isTrue();
+            assertThat(rig.awaitDiary(receiver, LETTERS).equals(letters))
+                    .as("mail to " + receiver)
+                    .isTrue();
             rig.await(rig.client.retire(receiver));
         }
         rig.until(() -> rig.cluster.servers().stream()
@@ -131,13 +145,17 @@ class StreamedParcelTest {
 
     private boolean isAt(Step step, Object frame) {
         if (!(frame instanceof ParcelFrame.Piece piece)) {
-            return step == Step.LANDED && frame instanceof ParcelFrame.Have have && have.next().isEnd();
+            return step == Step.LANDED
+                    && frame instanceof ParcelFrame.Have have
+                    && have.next().isEnd();
         }
         Fragment first = piece.fragments().getFirst();
         return switch (step) {
             case FIRST_PIECE -> piece.from().equals(Position.START);
-            case INSIDE_A_VALUE -> !first.mail() && piece.from().item() > 1 && piece.from().offset() > 0;
-            case INSIDE_A_LETTER -> first.mail() && first.partBytes() > MIB && piece.from().item() > 2 * LETTERS;
+            case INSIDE_A_VALUE ->
+                !first.mail() && piece.from().item() > 1 && piece.from().offset() > 0;
+            case INSIDE_A_LETTER ->
+                first.mail() && first.partBytes() > MIB && piece.from().item() > 2 * LETTERS;
             case LAST_PIECE -> piece.to().isEnd();
             case LANDED -> false;
         };
@@ -147,7 +165,10 @@ class StreamedParcelTest {
     private Runnable stopAt(Step step) {
         Predicate<Object> lost = frame -> {
             struck |= isAt(step, frame);
-            return struck && (step == Step.LANDED ? frame instanceof ParcelFrame.Have : frame instanceof ParcelFrame.Piece || frame instanceof ParcelFrame.Probe);
+            return struck
+                    && (step == Step.LANDED
+                            ? frame instanceof ParcelFrame.Have
+                            : frame instanceof ParcelFrame.Piece || frame instanceof ParcelFrame.Probe);
         };
         Runnable goOn = rig.drop(lost::test);
         beginMove();
@@ -163,7 +184,8 @@ class StreamedParcelTest {
     }
 
     static Stream<Arguments> stepsAndFaults() {
-        return Stream.of(Step.values()).flatMap(step -> Stream.of(Fault.values()).map(fault -> Arguments.of(step, fault)));
+        return Stream.of(Step.values())
+                .flatMap(step -> Stream.of(Fault.values()).map(fault -> Arguments.of(step, fault)));
     }
 
     @ParameterizedTest
@@ -192,7 +214,8 @@ class StreamedParcelTest {
         shrinkServers();
         createLaden(32);
         List<String> later = Rig.numbered("later ", 50);
-        rig.network.bandwidth(rig.cluster.servers().stream().map(SimServer::machine).toList(), 400_000_000);
+        rig.network.bandwidth(
+                rig.cluster.servers().stream().map(SimServer::machine).toList(), 400_000_000);
 
         beginMove();
         rig.until(() -> sentBytes > MIB);
@@ -203,7 +226,8 @@ class StreamedParcelTest {
         assertThat(sentBytes).isGreaterThan(BUDGET);
         assertThat(mostHeap).isLessThan(BUDGET / 2);
         assertAllIsThereOnceAndInOrder();
-        assertThat(rig.diary("a").stream().filter(line -> line.startsWith("later"))).isEqualTo(later);
+        assertThat(rig.diary("a").stream().filter(line -> line.startsWith("later")))
+                .isEqualTo(later);
     }
 
     @Test
@@ -220,7 +244,7 @@ class StreamedParcelTest {
     @Test
     void aRescueLeavesALongBacklogInItsDepotIfAHostThereIsUp() {
         createLaden(5);
-        Rig.numbered("crowd-", 40).forEach(agent -> rig.create(agent, "host-2"));
+        Rig.numbered("crowd-", 140).forEach(agent -> rig.create(agent, "host-2"));
 
         rig.machine("host-1").cutPower();
 
@@ -239,7 +263,7 @@ class StreamedParcelTest {
         beginMove();
         rig.world.runFor(10 * World.SECOND);
         assertThat(isIn(target)).isFalse();
-        assertThat(mostHeap).isBetween(BUDGET / 2L, BUDGET + 8L * MIB);
+        assertThat(states(full).mapToLong(DepotState::footprint).sum()).isBetween(BUDGET / 2L, (long) BUDGET);
 
         full.spill().full(false);
         rig.until(() -> isIn(target));

@@ -305,7 +305,8 @@ public final class DepotLeader implements DepotEvents {
             context.send(source, new ParcelFrame.Have(piece.number(), have));
             return;
         }
-        if (context.headroom().left() < 0 && state.inbound.backlogOf(id) > Parcel.BACKLOG_IN_HEAP_BYTES) {
+        if (context.headroom().left() < context.headroom().budget() / 8
+                && state.inbound.backlogOf(id) > Parcel.BACKLOG_IN_HEAP_BYTES) {
             // A member cannot spill it. Its source will ask, and send the piece again.
             return;
         }

@@ -1,13 +1,13 @@
 package dev.hopmail.core.depot.state;
 
-import java.util.Objects;
-import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.group.SteadyTime;
+import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.parcel.Cargo;
 import dev.hopmail.core.parcel.Newborn;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /**

@@ -1,12 +1,12 @@
 package dev.hopmail.core.depot.state;
 
-import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.core.depot.state.compat.UnboundAgents;
 import dev.hopmail.core.group.SteadyTime;
+import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.parcel.Arriving;
 import dev.hopmail.core.parcel.Cargo;

@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.state;
 
-import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Outcome;
@@ -17,6 +16,7 @@ import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.store.Footprint;
 import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.Input;
@@ -236,7 +236,9 @@ public final class Resident extends AgentHeader {
     /** The heap that it needs on its way to another depot, since a long backlog streams from disk to disk. */
     public long parcelFootprint() {
         long all = footprint();
-        return all <= Parcel.BACKLOG_IN_HEAP_BYTES ? all : all - Math.max(0, backlogFootprint() - Parcel.BACKLOG_IN_HEAP_BYTES);
+        return all <= Parcel.BACKLOG_IN_HEAP_BYTES
+                ? all
+                : all - Math.max(0, backlogFootprint() - Parcel.BACKLOG_IN_HEAP_BYTES);
     }
 
     /** The part of its footprint that can spill. A queue itself cannot. */

@@ -1,12 +1,12 @@
 package dev.hopmail.core.depot.state;
 
-import dev.hopmail.core.mail.Backlog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.group.SteadyTime;
+import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.OutsideLane;

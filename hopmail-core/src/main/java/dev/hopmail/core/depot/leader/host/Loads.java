@@ -1,9 +1,9 @@
 package dev.hopmail.core.depot.leader.host;
 
-import dev.hopmail.core.parcel.PieceWindow;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.parcel.PieceWindow;
 import dev.hopmail.core.parcel.Pieces;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.WorkingCopy;
