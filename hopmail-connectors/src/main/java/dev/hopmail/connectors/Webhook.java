@@ -84,7 +84,7 @@ final class Webhook implements Connector {
 
     @Override
     public CompletableFuture<Value> read(Command query) {
-        return read(query, _ -> CompletableFuture.completedFuture(null));
+        return read(query, _ -> CompletableFuture.allOf());
     }
 
     @Override

@@ -1,10 +1,5 @@
 package dev.hopmail.core.backup;
 
-import org.jspecify.annotations.Nullable;
-import dev.hopmail.core.codec.Out;
-import dev.hopmail.core.parcel.Position;
-import dev.hopmail.core.parcel.Cutter;
-import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.depot.Depot;
@@ -16,6 +11,7 @@ import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.group.GroupState;
 import dev.hopmail.core.home.Home;
 import dev.hopmail.core.home.HomeItem;
+import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.node.SpillDisk;
 import dev.hopmail.core.parcel.Cargo;
 import dev.hopmail.core.parcel.Inbound;
@@ -31,7 +27,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Replays a cut, and checks that its groups agree. It holds one group's state at a time, and every agent's name. */
 public final class Verifier {
@@ -158,7 +156,12 @@ public final class Verifier {
             return new Found(place, 1, false, 0, 0);
         }
         long messages = backlog == null ? 0 : backlog.messages();
-        return new Found(place, image.incarnation(), image.ended(), messages, image.effects().pending().size());
+        return new Found(
+                place,
+                image.incarnation(),
+                image.ended(),
+                messages,
+                image.effects().pending().size());
     }
 
     private void addToDigest(Consumer<Consumer<byte[]>> pieces) {

@@ -1,10 +1,10 @@
 package dev.hopmail.sim.check;
 
-import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.depot.state.AgentImages;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.World;

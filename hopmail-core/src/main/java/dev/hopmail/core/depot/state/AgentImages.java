@@ -1,12 +1,12 @@
 package dev.hopmail.core.depot.state;
 
-import org.jspecify.annotations.Nullable;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.parcel.Cargo;
-import java.util.function.Consumer;
 import dev.hopmail.core.parcel.Parcel;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A depot's agents, for whoever has replayed a backup into it. */
 public final class AgentImages {
