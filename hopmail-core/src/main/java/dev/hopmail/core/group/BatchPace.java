@@ -29,12 +29,12 @@ final class BatchPace {
     }
 
     /** Not positive if a batch may be cut now. */
-    long untilCut(long now, int uncommitted, long gatherNanos) {
+    long untilCut(long now, int uncommitted, long gatherNanos, long tickNanos) {
         long gap = batchNanos
                 * Math.clamp(uncommitted, USUAL_UNCOMMITTED, MOST_SLOWING * USUAL_UNCOMMITTED)
                 / USUAL_UNCOMMITTED;
         // Half a read early, so that a paced burst never finds itself just too soon.
-        return cutAt + Math.max(gap, gatherNanos / 2) - readNanos / 2 - now;
+        return cutAt + Math.max(gap, gatherNanos / 2) - Math.max(readNanos, tickNanos) / 2 - now;
     }
 
     void cut(long now, int records) {

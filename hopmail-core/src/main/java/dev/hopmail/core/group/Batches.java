@@ -113,7 +113,11 @@ final class Batches<R> implements OpenEntry {
     void flush(ReplicatedLog log) {
         if (urgent && uncommitted.size() < MAX_UNCOMMITTED) {
             long now = context.env().nanos();
-            long wait = pace.untilCut(now, uncommitted.size(), context.gatherNanos());
+            long wait = pace.untilCut(
+                    now,
+                    uncommitted.size(),
+                    context.gatherNanos(),
+                    context.env().tickNanos());
             if (wait <= 0) {
                 pace.cut(now, records);
                 // The log takes its copy below, before anything else is added.

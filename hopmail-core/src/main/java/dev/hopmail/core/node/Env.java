@@ -11,6 +11,16 @@ public interface Env extends Executor {
     /** The wall clock, in microseconds since 1970. It may jump, and no promise rests on it. */
     long micros();
 
+    /** The time that this node's own work has taken so far, whichever threads it has shared. */
+    default long busyNanos() {
+        return 0;
+    }
+
+    /** The time between bursts while its thread runs by a clock, and otherwise 0. */
+    default long tickNanos() {
+        return 0;
+    }
+
     /** Differs with each start of a process, since boot ids and tokens are drawn from it. */
     RandomGenerator random();
 
@@ -43,6 +53,11 @@ public interface Env extends Executor {
     /** Runs a task on the node's thread, soon and in order. */
     @Override
     void execute(Runnable task);
+
+    /** Runs a task that touches no node, once all the nodes on this thread have had their bursts. They may share one run. */
+    default void afterBursts(Runnable task) {
+        task.run();
+    }
 
     /**
      * Starts a link to a node of a server. Frames may be sent at once.

@@ -31,12 +31,21 @@ class BatchPaceTest {
     @CsvSource({"0, 1000", "4, 1000", "8, 2000", "100, 3000"})
     void slowCommitsSpaceOutBatches(int uncommitted, long micros) {
         cutOften(0, 1);
-        assertThat(pace.untilCut(now, uncommitted, 0)).isEqualTo(micros * 1_000);
+        assertThat(pace.untilCut(now, uncommitted, 0, 0)).isEqualTo(micros * 1_000);
     }
 
     @Test
     void aPacedReadThatComesALittleEarlyStillCuts() {
         cutOften(100, 1);
-        assertThat(pace.untilCut(now + MILLI * 9 / 10, 1, 0)).isNotPositive();
+        assertThat(pace.untilCut(now + MILLI * 9 / 10, 1, 0, 0)).isNotPositive();
+    }
+
+    @Test
+    void aQuietLeaderOnAClockCutsAtEachTick() {
+        BatchPace quiet = new BatchPace(1_000);
+        long tick = MILLI * 8 / 10;
+        quiet.cut(MILLI, 1);
+        assertThat(quiet.untilCut(MILLI + tick, 1, 0, 0)).isPositive();
+        assertThat(quiet.untilCut(MILLI + tick, 1, 0, tick)).isNotPositive();
     }
 }

@@ -112,7 +112,7 @@ final class MemberStorage implements Storage {
     @Override
     public void sync(Runnable durable) {
         Callbacks asked = callbacks();
-        files.writer.sync(() -> asked.post(durable));
+        files.writer.sync(() -> asked.post(durable), asked.env());
     }
 
     @Override

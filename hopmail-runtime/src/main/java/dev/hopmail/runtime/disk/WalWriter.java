@@ -1,6 +1,7 @@
 package dev.hopmail.runtime.disk;
 
 import dev.hopmail.core.log.Ballot;
+import dev.hopmail.core.node.Env;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -43,6 +44,7 @@ final class WalWriter {
     private final Executor housekeeper;
     private final long segmentBytes;
     private final Thread thread;
+    private final Runnable wake;
 
     // Bounded by the members: each has a window, and stops writing during a fault.
     private final ConcurrentLinkedQueue<Task> queue = new ConcurrentLinkedQueue<>();
@@ -71,6 +73,7 @@ final class WalWriter {
         recovery.holdings().forEach((group, holding) -> ballots.put(group, holding.ballot));
         end = recovery.end();
         thread = Thread.ofPlatform().name("wal-writer").daemon().unstarted(this::run);
+        wake = () -> LockSupport.unpark(thread);
     }
 
     void start() {
@@ -90,7 +93,13 @@ final class WalWriter {
     /** Runs the callback on the writer's thread once all that was queued before it is durable. */
     void sync(Runnable durable) {
         queue.add(new Sync(durable));
-        LockSupport.unpark(thread);
+        wake.run();
+    }
+
+    /** The same from a member's thread, all of whose members then share one write. */
+    void sync(Runnable durable, Env member) {
+        queue.add(new Sync(durable));
+        member.afterBursts(wake);
     }
 
     String fault() {

@@ -1,6 +1,7 @@
 package dev.hopmail.runtime.host;
 
 import dev.hopmail.core.host.Handlers;
+import dev.hopmail.runtime.CoreWaits;
 import dev.hopmail.runtime.net.Halt;
 import dev.hopmail.runtime.net.NodeLoop;
 import java.util.ArrayDeque;

@@ -34,7 +34,7 @@ final class Dialler {
         Channel channel = Sockets.open();
         channel.config().setConnectTimeoutMillis(CONNECT_MILLIS);
         return new TlsConnection(
-                channel, loop.network().dialling(), loop.network().hook(), loop.buffers());
+                channel, loop.network().dialling(), loop.network().hook(), loop.buffers);
     }
 
     private void start(Channel channel) {

@@ -30,9 +30,8 @@ final class Listener {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel accepted) {
-                        SocketBuffers own = buffers.get();
-                        TlsConnection connection = new TlsConnection(accepted, tls, network.hook(), own);
-                        connection.giveTo(new Reception(network, connection), own);
+                        TlsConnection connection = new TlsConnection(accepted, tls, network.hook(), buffers::get);
+                        connection.giveTo(new Reception(network, connection), buffers::get);
                     }
                 })
                 .bind(local)

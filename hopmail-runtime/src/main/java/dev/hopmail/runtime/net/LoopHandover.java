@@ -22,7 +22,7 @@ final class LoopHandover {
     }
 
     private final String name;
-    private final SteppedEventLoop io;
+    private final Poller poller;
     private final Runnable loop;
     private final AtomicBoolean started = new AtomicBoolean();
     private final CountDownLatch ended = new CountDownLatch(1);
@@ -32,9 +32,9 @@ final class LoopHandover {
     private Consumer<Throwable> onBug = Halt::because;
 
     /** Each thread that takes over calls {@code loop} afresh. */
-    LoopHandover(String name, SteppedEventLoop io, Runnable loop) {
+    LoopHandover(String name, Poller poller, Runnable loop) {
         this.name = name;
-        this.io = io;
+        this.poller = poller;
         this.loop = loop;
     }
 
@@ -52,7 +52,7 @@ final class LoopHandover {
         if (started.compareAndSet(false, true)) {
             handTo(new FastThreadLocalThread(
                     () -> {
-                        io.begin();
+                        poller.begin();
                         steer();
                     },
                     name));
@@ -61,7 +61,7 @@ final class LoopHandover {
 
     private void handTo(Thread thread) {
         try {
-            io.moveTo(thread);
+            poller.moveTo(thread);
             thread.setDaemon(true);
             thread.start();
         } catch (OutOfMemoryError e) {

@@ -11,9 +11,11 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import javax.net.ssl.SSLException;
@@ -29,6 +31,9 @@ public final class Network implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Network.class);
     private static final long WARNING_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int WARNINGS_PER_GAP = 20;
+
+    /** Its nodes' periodic timers count from here, so they share wake-ups with each other and not with other processes. */
+    final long phaseNanos = ThreadLocalRandom.current().nextLong(1L << 40);
 
     private final Credentials credentials;
     private final String cluster;
@@ -80,20 +85,20 @@ public final class Network implements AutoCloseable {
 
     /** A loop for a node that only dials: a host or a client. */
     public NodeLoop loop(String name) {
-        return add(new NodeLoop(this, new LoopThread(name), true, Link.SUPERVISOR, false));
+        LoopThread thread = new LoopThread(name, false);
+        return add(new NodeLoop(this, thread, thread, Link.SUPERVISOR, false));
     }
 
     /** A loop for a server's node. Once started, it gets the incoming links that want that group. */
     public NodeLoop loop(String name, int group) {
-        return add(new NodeLoop(this, new LoopThread(name), true, group, true));
+        LoopThread thread = new LoopThread(name, false);
+        return add(new NodeLoop(this, thread, thread, group, true));
     }
 
-    /** The same on the exchange's thread, for a node that does less in a burst than a wake-up would cost. */
-    public synchronized NodeLoop sharedLoop(int group) {
-        if (sharedThread == null) {
-            sharedThread = new LoopThread("exchange");
-        }
-        return add(new NodeLoop(this, sharedThread, false, group, true));
+    /** The same for a node that moves to the exchange's thread whenever it is light. Only after {@link #listen}. */
+    public NodeLoop sharingLoop(String name, int group) {
+        LoopThread shared = Objects.requireNonNull(sharedThread, "the network does not listen yet");
+        return add(new NodeLoop(this, new LoopThread(name, true), shared, group, true));
     }
 
     private NodeLoop add(NodeLoop loop) {
@@ -108,7 +113,9 @@ public final class Network implements AutoCloseable {
         SslContext accepting =
                 tls(SslContextBuilder.forServer(credentials.keyManager()).clientAuth(ClientAuth.REQUIRE));
         if (!exchange.isOpen()) {
-            NodeLoop loop = sharedLoop(Exchange.GROUP);
+            LoopThread shared = new LoopThread("exchange", true);
+            sharedThread = shared;
+            NodeLoop loop = add(new NodeLoop(this, shared, shared, Exchange.GROUP, true));
             loop.start(exchange.open(loop));
         }
         Listener listener = new Listener(this, accepting, address);
@@ -164,10 +171,6 @@ public final class Network implements AutoCloseable {
     public void close() {
         listeners.forEach(Listener::close);
         loops.forEach(NodeLoop::close);
-        LoopThread shared = sharedThread;
-        if (shared != null) {
-            shared.close();
-        }
     }
 
     LinkHook hook() {

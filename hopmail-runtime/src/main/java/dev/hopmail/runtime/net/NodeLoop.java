@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,14 +44,20 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
         }
     }
 
+    final LoopThread ownThread;
+    /** Where it runs while it is light, which for most kinds of node is its own thread too. */
+    final LoopThread sharedThread;
+
+    /** Those of the thread that runs it now. */
+    final Supplier<SocketBuffers> buffers;
+
+    final NodeLoad load = new NodeLoad(System.nanoTime());
+
     private final Network network;
     private final int group;
     private final boolean accepts;
     private final Clocks clocks;
-    private final LoopThread thread;
-    private final boolean ownsThread;
     private final SteppedEventLoop io;
-    private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final PriorityQueue<Timer> timers = new PriorityQueue<>();
     private final Set<SocketLink> links = new HashSet<>();
@@ -68,18 +75,21 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
     // What its links state. It follows the process's on its own thread, so that no frame of one era is sent in the
     // next.
     private volatile Era era = Era.NONE;
+    private volatile LoopThread thread;
     private volatile boolean hasTasks;
     private volatile boolean closing;
 
-    NodeLoop(Network network, LoopThread thread, boolean ownsThread, int group, boolean accepts) {
+    NodeLoop(Network network, LoopThread ownThread, LoopThread sharedThread, int group, boolean accepts) {
         this.network = network;
         this.group = group;
         this.accepts = accepts;
         this.circuits = new Circuits(this, network.exchange(), group);
         this.clocks = network.hooks().clocks();
-        this.thread = thread;
-        this.ownsThread = ownsThread;
-        this.io = thread.io;
+        this.ownThread = ownThread;
+        this.sharedThread = sharedThread;
+        this.thread = ownThread;
+        this.buffers = () -> thread.buffers;
+        this.io = new SteppedEventLoop(ownThread.poller);
     }
 
     /** Gives the node to its thread, which calls {@link Node#start} first. */
@@ -179,13 +189,28 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
         if (node != null) {
             CompletableFuture<Void> done = new CompletableFuture<>();
             execute(() -> done.complete(null));
-            CompletableFuture.anyOf(done, ended, thread.ended).join();
+            CompletableFuture.anyOf(done, ownThread.ended).join();
         }
     }
 
     @Override
     public long nanos() {
         return clocks.nanos();
+    }
+
+    @Override
+    public long busyNanos() {
+        return load.busyNanos();
+    }
+
+    @Override
+    public long tickNanos() {
+        return thread.tickNanos();
+    }
+
+    @Override
+    public void afterBursts(Runnable task) {
+        thread.afterBursts(task);
     }
 
     @Override
@@ -214,10 +239,10 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
         timers.add(new Timer(nanos() + Math.clamp(delayNanos, 0, Long.MAX_VALUE / 4), timersSet++, task));
     }
 
-    /** At multiples of the interval, so that the thread's ticks coincide. */
+    /** At multiples of the interval, so that a thread's ticks coincide. */
     @Override
     public void every(long intervalNanos, Runnable task) {
-        long late = Math.floorMod(nanos() + thread.phaseNanos, intervalNanos);
+        long late = Math.floorMod(nanos() + network.phaseNanos, intervalNanos);
         schedule(intervalNanos - late + (late > intervalNanos / 2 ? intervalNanos : 0), () -> {
             task.run();
             every(intervalNanos, task);
@@ -262,10 +287,20 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
         circuits.flush();
         circuits.close();
         List.copyOf(links).forEach(SocketLink::close);
-        ended.complete(null);
+        io.stop();
+        ownThread.closeSoon();
+    }
+
+    /** Between bursts, on the thread that it leaves, which must not touch it afterwards. */
+    void moveTo(LoopThread next) {
+        LOG.debug("Group {} changes threads, with a load of {}", group, load.share());
+        thread = next;
+        io.moveTo(next.poller);
     }
 
     void burst() {
+        long start = System.nanoTime();
+        io.step();
         long now = nanos();
         long newest = timersSet;
         // A timer set by one of these waits for the next burst, however short its delay.
@@ -287,6 +322,7 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
         }
         dirty.clear();
         stirred = false;
+        load.burstTook(System.nanoTime() - start);
     }
 
     /** Says whether what follows the flush left the only tasks. */
@@ -322,7 +358,7 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
     }
 
     boolean idle() {
-        return !hasTasks && !closing;
+        return !hasTasks && !closing && io.idle();
     }
 
     boolean hasOwnTasks() {
@@ -339,7 +375,8 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
     }
 
     long untilNextTimer() {
-        return timers.isEmpty() ? SECOND : clocks.realNanos(timers.peek().due() - nanos());
+        long own = timers.isEmpty() ? SECOND : clocks.realNanos(timers.peek().due() - nanos());
+        return Math.min(own, io.untilNextTimer());
     }
 
     @Override
@@ -396,10 +433,6 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
         return io;
     }
 
-    SocketBuffers buffers() {
-        return thread.buffers;
-    }
-
     int group() {
         return group;
     }
@@ -409,11 +442,12 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
     public void close() {
         network.forget(this);
         closing = true;
-        if (ownsThread) {
-            thread.close();
-        } else if (node != null && !isOwnThread()) {
+        if (node == null) {
+            ownThread.closeSoon();
+        }
+        if (!isOwnThread()) {
             io.wakeUp();
-            CompletableFuture.anyOf(ended, thread.ended).join();
+            ownThread.handover.awaitEnd();
         }
     }
 }

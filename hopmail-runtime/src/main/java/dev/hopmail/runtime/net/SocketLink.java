@@ -71,8 +71,8 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
         this.era = loop.era();
         this.conduit = new Conduit.Direct(connection, this);
         this.dialled = phase == Phase.DIALLING;
-        this.writer = new SocketWriter(queue, loop.buffers(), this::transmit);
-        connection.giveTo(this, loop.buffers());
+        this.writer = new SocketWriter(queue, loop.buffers, this::transmit);
+        connection.giveTo(this, loop.buffers);
     }
 
     static SocketLink dialled(NodeLoop loop, TlsConnection connection, String server, String address, int group) {
@@ -123,7 +123,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
         connection.close();
         connection = next;
         conduit = new Conduit.Direct(next, this);
-        next.giveTo(this, loop.buffers());
+        next.giveTo(this, loop.buffers);
         secondsSinceRead = 0;
     }
 

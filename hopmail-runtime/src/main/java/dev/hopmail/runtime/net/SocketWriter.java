@@ -4,6 +4,7 @@ import dev.hopmail.core.link.FrameQueue;
 import dev.hopmail.core.node.Frame;
 import java.nio.ByteBuffer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Moves a link's queue into its socket, one write at a time, since no frame can pass what has been written. Writes
@@ -14,15 +15,15 @@ final class SocketWriter implements FrameQueue.Sink {
     private static final int MOST_WRITES_IN_A_BURST = 16;
 
     private final FrameQueue queue;
-    private final ByteBuffer buffer;
+    private final Supplier<SocketBuffers> buffers;
     private final Predicate<ByteBuffer> socket;
     private int writeBytes = LEAST_BYTES;
     private int unwrittenBytes;
 
     /** The socket answers as {@link Conduit#write} does. */
-    SocketWriter(FrameQueue queue, SocketBuffers buffers, Predicate<ByteBuffer> socket) {
+    SocketWriter(FrameQueue queue, Supplier<SocketBuffers> buffers, Predicate<ByteBuffer> socket) {
         this.queue = queue;
-        this.buffer = buffers.plainOut;
+        this.buffers = buffers;
         this.socket = socket;
     }
 
@@ -38,7 +39,7 @@ final class SocketWriter implements FrameQueue.Sink {
     }
 
     private void writeOnce() {
-        buffer.clear();
+        ByteBuffer buffer = buffers.get().plainOut.clear();
         boolean more = true;
         while (more && buffer.position() < writeBytes) {
             more = queue.take(this) && queue.bytes() > 0;
@@ -54,7 +55,7 @@ final class SocketWriter implements FrameQueue.Sink {
 
     @Override
     public void accept(Frame.Priority lane, byte[] bytes, int offset, int length) {
-        buffer.put(bytes, offset, length);
+        buffers.get().plainOut.put(bytes, offset, length);
     }
 
     /** The socket has taken all that it was given. */

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.net;
 
+import dev.hopmail.core.node.Invariant;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelPromise;
@@ -8,55 +9,76 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
-import io.netty.channel.IoHandlerContext;
-import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.IoRegistration;
 import io.netty.util.concurrent.AbstractScheduledEventExecutor;
 import io.netty.util.concurrent.DefaultPromise;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import io.netty.util.concurrent.Promise;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Netty's side of a {@link NodeLoop}, which steps it. Unlike Netty's own manual loop, it can move to another thread. */
+/** Netty's side of one {@link NodeLoop}, which steps it. Unlike Netty's own loops, it can move to another thread's poller. */
 final class SteppedEventLoop extends AbstractScheduledEventExecutor implements IoEventLoop {
+    private static final Logger LOG = LoggerFactory.getLogger(SteppedEventLoop.class);
+
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final Promise<Void> terminated = new DefaultPromise<>(GlobalEventExecutor.INSTANCE);
-    private final Wait wait = new Wait();
-    private final BooleanSupplier idle;
-    private final IoHandler poller;
-    private volatile @Nullable Thread owner;
+    private final Set<SocketWatch> watches = new HashSet<>();
+    private final Queue<SocketWatch> ready = new ArrayDeque<>();
+    private volatile Poller poller;
     private volatile boolean stopping;
+    // It has had no step on this poller's thread yet.
+    private boolean arriving = true;
 
-    /** It sleeps only while {@code idle}. Whoever makes that false from another thread must call {@link #wakeUp}. */
-    SteppedEventLoop(IoHandlerFactory pollers, BooleanSupplier idle) {
-        this.idle = idle;
-        poller = pollers.newHandler(this);
+    SteppedEventLoop(Poller poller) {
+        this.poller = poller;
     }
 
-    /** Never during a {@link #step}. */
-    void moveTo(Thread thread) {
-        owner = thread;
+    /** Between a step and the next poll. From then on it belongs to the other poller's thread. */
+    void moveTo(Poller next) {
+        Invariant.check(ready.isEmpty(), "a node moves only once its ready sockets have been served");
+        watches.forEach(SocketWatch::leave);
+        arriving = true;
+        poller = next;
     }
 
-    /** On its own thread, before the first step. */
-    void begin() {
-        poller.initialize();
-    }
-
-    /** Waits up to that long for the sockets, and then does what is ready. */
-    void step(long mostNanos) {
-        // Netty asks for delays by this clock, not by its own, which starts at zero. Mixed, every wait is zero.
-        long now = System.nanoTime();
-        wait.nanos = mostNanos <= 0 ? 0 : Math.min(mostNanos, delayNanos(now, mostNanos));
-        wait.deadline = now + wait.nanos;
-        poller.run(wait);
+    /** Serves the sockets that the last poll found ready, and runs Netty's tasks and timers. */
+    void step() {
+        if (arriving) {
+            arriving = false;
+            watches.forEach(this::rejoin);
+        }
+        for (SocketWatch watch = ready.poll(); watch != null; watch = ready.poll()) {
+            try {
+                watch.serve();
+            } catch (RuntimeException e) {
+                giveUp(watch, e);
+            }
+        }
         runTasks();
+    }
+
+    private void rejoin(SocketWatch watch) {
+        try {
+            watch.join(poller);
+        } catch (Exception e) {
+            giveUp(watch, e);
+        }
+    }
+
+    private void giveUp(SocketWatch watch, Exception cause) {
+        LOG.warn("Closing a socket that cannot be served", cause);
+        tasks.add(watch::closeChannel);
     }
 
     private void runTasks() {
@@ -66,21 +88,40 @@ final class SteppedEventLoop extends AbstractScheduledEventExecutor implements I
         }
     }
 
-    void wakeUp() {
-        if (!stopping) {
-            poller.wakeup();
-        }
+    void ready(SocketWatch watch) {
+        ready.add(watch);
     }
 
-    /** Closes its channels and frees its poller. On its own thread. */
+    int readySockets() {
+        return ready.size();
+    }
+
+    void forget(SocketWatch watch) {
+        watches.remove(watch);
+    }
+
+    boolean idle() {
+        return !arriving && tasks.isEmpty();
+    }
+
+    long untilNextTimer() {
+        long deadline = nextScheduledTaskDeadlineNanos();
+        return deadline < 0 ? Long.MAX_VALUE : deadline - ticker().nanoTime();
+    }
+
+    void wakeUp() {
+        poller.wakeUp();
+    }
+
+    /** Closes its channels. On its own thread. */
     void stop() {
         stopping = true;
-        poller.prepareToDestroy();
         runTasks();
-        terminated.setSuccess(null);
+        terminated.trySuccess(null);
+        runTasks();
+        List.copyOf(watches).forEach(SocketWatch::closeChannel);
         runTasks();
         cancelScheduledTasks();
-        poller.destroy();
     }
 
     @Override
@@ -97,7 +138,7 @@ final class SteppedEventLoop extends AbstractScheduledEventExecutor implements I
 
     @Override
     public boolean inEventLoop(Thread thread) {
-        return thread.equals(owner);
+        return poller.isExecutorThread(thread);
     }
 
     @Override
@@ -105,7 +146,9 @@ final class SteppedEventLoop extends AbstractScheduledEventExecutor implements I
         Promise<IoRegistration> registered = newPromise();
         // Channels ask only from this loop's thread.
         try {
-            return registered.setSuccess(poller.register(handle));
+            SocketWatch watch = new SocketWatch(this, handle, poller);
+            watches.add(watch);
+            return registered.setSuccess(watch);
         } catch (Exception e) {
             return registered.setFailure(e);
         }
@@ -132,12 +175,12 @@ final class SteppedEventLoop extends AbstractScheduledEventExecutor implements I
 
     @Override
     public boolean isCompatible(Class<? extends IoHandle> handleType) {
-        return poller.isCompatible(handleType);
+        return poller.handler().isCompatible(handleType);
     }
 
     @Override
     public boolean isIoType(Class<? extends IoHandler> handlerType) {
-        return poller.getClass().equals(handlerType);
+        return poller.handler().getClass().equals(handlerType);
     }
 
     @Override
@@ -184,25 +227,5 @@ final class SteppedEventLoop extends AbstractScheduledEventExecutor implements I
     @Override
     public boolean awaitTermination(long timeout, TimeUnit unit) throws InterruptedException {
         return terminated.await(timeout, unit);
-    }
-
-    private final class Wait implements IoHandlerContext {
-        long nanos;
-        long deadline;
-
-        @Override
-        public boolean canBlock() {
-            return nanos > 0 && tasks.isEmpty() && idle.getAsBoolean();
-        }
-
-        @Override
-        public long delayNanos(long now) {
-            return Math.max(0, deadline - now);
-        }
-
-        @Override
-        public long deadlineNanos() {
-            return deadline;
-        }
     }
 }

@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
@@ -57,7 +58,7 @@ public final class TlsConnection extends ChannelInboundHandlerAdapter {
     private final @Nullable Socket socket;
     private final SSLEngine engine;
     private final LinkHook hook;
-    private SocketBuffers buffers;
+    private Supplier<SocketBuffers> buffers;
     private @Nullable Owner owner;
     private byte[] partOfRecord = NO_BYTES;
     private int partBytes;
@@ -66,7 +67,7 @@ public final class TlsConnection extends ChannelInboundHandlerAdapter {
     private boolean closed;
 
     /** It must be {@linkplain #giveTo given} to an owner before its channel connects or reads. */
-    TlsConnection(Channel channel, SslContext tls, LinkHook hook, SocketBuffers buffers) {
+    TlsConnection(Channel channel, SslContext tls, LinkHook hook, Supplier<SocketBuffers> buffers) {
         this.channel = channel;
         this.socket = channel instanceof UnixChannel unix && unix.fd() instanceof Socket own ? own : null;
         this.engine = tls.newEngine(channel.alloc());
@@ -78,7 +79,7 @@ public final class TlsConnection extends ChannelInboundHandlerAdapter {
         channel.pipeline().addLast(this);
     }
 
-    void giveTo(Owner next, SocketBuffers ofItsLoop) {
+    void giveTo(Owner next, Supplier<SocketBuffers> ofItsLoop) {
         owner = next;
         buffers = ofItsLoop;
     }
@@ -120,14 +121,14 @@ public final class TlsConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) throws SSLException {
         ByteBuf received = (ByteBuf) message;
-        ByteBuffer cipher = buffers.cipherIn.clear().limit(received.writerIndex());
+        ByteBuffer cipher = buffers.get().cipherIn.clear().limit(received.writerIndex());
         received.release();
         if (closed) {
             return;
         }
         hook.countRead(cipher.limit() - partBytes);
         boolean wasEstablished = established;
-        ByteBuffer plain = buffers.plainIn.clear();
+        ByteBuffer plain = buffers.get().plainIn.clear();
         boolean open = decrypt(cipher, plain);
         partBytes = open ? cipher.remaining() : 0;
         if (partBytes > 0) {
@@ -150,8 +151,9 @@ public final class TlsConnection extends ChannelInboundHandlerAdapter {
     /** Takes all the whole records. False if the peer has ended the stream. */
     private boolean decrypt(ByteBuffer cipher, ByteBuffer plain) throws SSLException {
         while (true) {
-            SSLEngineResult result = engine.unwrap(cipher, buffers.recordIn.clear());
-            plain.put(buffers.recordIn.flip());
+            SSLEngineResult result =
+                    engine.unwrap(cipher, buffers.get().recordIn.clear());
+            plain.put(buffers.get().recordIn.flip());
             if (result.getStatus() == SSLEngineResult.Status.CLOSED) {
                 return false;
             } else if (result.getStatus() == SSLEngineResult.Status.BUFFER_OVERFLOW) {
@@ -187,7 +189,7 @@ public final class TlsConnection extends ChannelInboundHandlerAdapter {
     }
 
     private SSLEngineResult sendEnginesOwn() throws SSLException {
-        ByteBuffer cipher = buffers.cipherOut.clear();
+        ByteBuffer cipher = buffers.get().cipherOut.clear();
         SSLEngineResult result = engine.wrap(ByteBuffer.wrap(NO_BYTES), cipher);
         send();
         return result;
@@ -202,7 +204,7 @@ public final class TlsConnection extends ChannelInboundHandlerAdapter {
         if (closed) {
             return false;
         }
-        ByteBuffer cipher = buffers.cipherOut.clear();
+        ByteBuffer cipher = buffers.get().cipherOut.clear();
         try {
             while (plain.hasRemaining()) {
                 SSLEngineResult result = engine.wrap(plain, cipher);
@@ -222,12 +224,12 @@ public final class TlsConnection extends ChannelInboundHandlerAdapter {
 
     /** Sends what has been put into {@link SocketBuffers#cipherOut}. */
     private boolean send() {
-        ByteBuffer cipher = buffers.cipherOut.flip();
+        ByteBuffer cipher = buffers.get().cipherOut.flip();
         hook.countWritten(cipher.remaining());
         // Once it is closed, its number may be another connection's.
         if (socket != null && pendingWrites == 0 && cipher.hasRemaining() && socket.isOpen()) {
             try {
-                cipher.position(socket.sendAddress(buffers.cipherOutAddress, 0, cipher.limit()));
+                cipher.position(socket.sendAddress(buffers.get().cipherOutAddress, 0, cipher.limit()));
             } catch (IOException e) {
                 channel.close();
                 return false;
@@ -320,7 +322,7 @@ public final class TlsConnection extends ChannelInboundHandlerAdapter {
 
                 @Override
                 public ByteBuf allocate(ByteBufAllocator unused) {
-                    ByteBuf into = buffers.received.retain().clear();
+                    ByteBuf into = buffers.get().received.retain().clear();
                     return partBytes == 0 ? into : into.writeBytes(partOfRecord, 0, partBytes);
                 }
             };

@@ -31,8 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 
-/** A server's members, over its one store. Homes share the exchange's thread. A depot may need a whole core, and the roster
- * takes long steps, so each of those has its own. */
+/** A server's members, over its one store. All share a thread while they are light, but for the roster, which takes long steps. */
 final class RunningMembers implements Members {
     private final String server;
     private final Network network;
@@ -76,9 +75,9 @@ final class RunningMembers implements Members {
 
     void start(ClusterMap.Group group, Topology topology, Storage disk) {
         String thread = group.label().replace(' ', '-');
-        NodeLoop loop = group.kind() == ClusterMap.Kind.HOME
-                ? network.sharedLoop(group.id())
-                : network.loop(thread, group.id());
+        NodeLoop loop = group.kind() == ClusterMap.Kind.ROSTER
+                ? network.loop(thread, group.id())
+                : network.sharingLoop(thread, group.id());
         SpillFolder.Share spilled = spill.share(group.id(), group.kind() == ClusterMap.Kind.DEPOT);
         loop.spillTo(spilled);
         ReplicatedLog.Factory log = Raft.factory(disk, server, group.founders());

@@ -70,8 +70,10 @@ final class ExchangeTest {
 
     @Test
     void membersOnTheExchangesThreadComeAndGoWithoutDisturbingEachOther() throws InterruptedException {
-        Probe leaving = new Probe(far.sharedLoop(8), true);
-        Probe staying = new Probe(far.sharedLoop(9), true);
+        Probe leaving = new Probe(far.sharingLoop("home-8", 8), true);
+        Probe staying = new Probe(far.sharingLoop("home-9", 9), true);
+        leaving.awaitThread("exchange");
+        staying.awaitThread("exchange");
         Link toLeaving = caller.dial("far", farAddress, 8);
         Link toStaying = caller.dial("far", farAddress, 9);
         caller.send(toLeaving, 1, "");
@@ -84,7 +86,7 @@ final class ExchangeTest {
         caller.expect(2);
         assertThat(staying.next().thread()).isEqualTo("exchange");
 
-        var _ = new Probe(far.sharedLoop(8), true);
+        var _ = new Probe(far.sharingLoop("home-8", 8), true);
         caller.send(caller.dial("far", farAddress, 8), 3, "");
         caller.expect(3);
     }

@@ -57,6 +57,16 @@ public final class Probe implements Node {
         return CompletableFuture.supplyAsync(task, loop).join();
     }
 
+    public String thread() {
+        return onLoop(() -> Thread.currentThread().getName());
+    }
+
+    public void awaitThread(String name) throws InterruptedException {
+        while (!thread().equals(name)) {
+            Thread.sleep(20);
+        }
+    }
+
     public Link dial(String server, String address, int group) {
         return onLoop(() -> loop.connect(server, address, group));
     }

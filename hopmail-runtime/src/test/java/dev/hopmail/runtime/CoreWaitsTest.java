@@ -1,4 +1,4 @@
-package dev.hopmail.runtime.host;
+package dev.hopmail.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;

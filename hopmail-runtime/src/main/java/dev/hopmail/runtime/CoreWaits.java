@@ -1,4 +1,4 @@
-package dev.hopmail.runtime.host;
+package dev.hopmail.runtime;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,14 +10,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** How long threads have waited for a core, as Linux's scheduler counts it. Elsewhere that is always 0. Thread-safe. */
-final class CoreWaits {
+public final class CoreWaits {
+    /** A thread's time on a core, and waiting for one. */
+    public record Times(long runNanos, long waitNanos) {
+        public static final Times NONE = new Times(0, 0);
+
+        public Times since(Times earlier) {
+            return new Times(runNanos - earlier.runNanos, waitNanos - earlier.waitNanos);
+        }
+    }
+
     private static final Path OWN_THREAD = Path.of("/proc/thread-self");
     private static final Logger LOG = LoggerFactory.getLogger(CoreWaits.class);
 
     private final Map<Thread, Path> files = Collections.synchronizedMap(new WeakHashMap<>());
 
     /** Only a thread itself can learn the kernel's number for it. */
-    void enrol() {
+    public void enrol() {
         try {
             files.put(Thread.currentThread(), OWN_THREAD.toRealPath().resolve("schedstat"));
         } catch (IOException e) {
@@ -25,13 +34,20 @@ final class CoreWaits {
         }
     }
 
-    long nanos(Thread thread) {
+    public long nanos(Thread thread) {
+        return of(thread).waitNanos();
+    }
+
+    public Times of(Thread thread) {
         Path file = files.get(thread);
+        if (file == null) {
+            return Times.NONE;
+        }
         try {
-            // Time on a core, time waiting for one, and turns on one.
-            return file == null ? 0 : Long.parseLong(Files.readString(file).split(" ", -1)[1]);
+            String[] fields = Files.readString(file).split(" ", -1);
+            return new Times(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
         } catch (IOException e) {
-            return 0;
+            return Times.NONE;
         }
     }
 }
