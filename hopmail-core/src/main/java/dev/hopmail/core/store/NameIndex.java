@@ -73,11 +73,7 @@ public final class NameIndex<T> extends AbstractCollection<T> {
     @Override
     public boolean add(T item) {
         if (3 * size >= hashes.length) {
-            List<T> all = List.copyOf(this);
-            hashes = new int[2 * hashes.length];
-            items = new Object[hashes.length];
-            size = 0;
-            addAll(all);
+            grow();
         }
         Name name = naming.nameOf(item);
         int slot = find(name);
@@ -88,6 +84,25 @@ public final class NameIndex<T> extends AbstractCollection<T> {
         items[slot] = item;
         size++;
         return true;
+    }
+
+    /** Without reading the items. */
+    private void grow() {
+        int[] oldHashes = hashes;
+        @Nullable Object[] oldItems = items;
+        hashes = new int[2 * oldHashes.length];
+        items = new Object[hashes.length];
+        int mask = hashes.length - 1;
+        for (int old = 0; old < oldHashes.length; old++) {
+            if (oldHashes[old] != FREE) {
+                int slot = oldHashes[old] & mask;
+                while (hashes[slot] != FREE) {
+                    slot = (slot + 1) & mask;
+                }
+                hashes[slot] = oldHashes[old];
+                items[slot] = oldItems[old];
+            }
+        }
     }
 
     public void removeNamed(Name name) {

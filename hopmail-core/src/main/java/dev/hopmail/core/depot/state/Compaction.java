@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.state;
 
+import java.util.Collections;
+import java.util.Iterator;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.store.Arena;
 import java.util.ArrayDeque;
@@ -15,7 +17,7 @@ final class Compaction {
 
     private final Arena arena;
     private final Collection<Resident> agents;
-    private ArrayDeque<Resident> left = new ArrayDeque<>();
+    private Iterator<Resident> left = Collections.emptyIterator();
 
     Compaction(Arena arena, Collection<Resident> agents) {
         this.arena = arena;
@@ -23,20 +25,20 @@ final class Compaction {
     }
 
     void step() {
-        if (left.isEmpty()) {
+        if (!left.hasNext()) {
             if (!arena.fragmented()) {
                 return;
             }
             arena.beginCompacting();
-            left = new ArrayDeque<>(agents);
+            left = agents.iterator();
         }
         for (int visits = 0, letters = 0;
-                visits < AGENTS_PER_STEP && letters < LETTERS_PER_STEP && !left.isEmpty();
+                visits < AGENTS_PER_STEP && letters < LETTERS_PER_STEP && left.hasNext();
                 visits++) {
-            Resident agent = left.remove();
+            Resident agent = left.next();
             letters += agent.mailbox().size() + agent.outbox().size();
             agent.move();
         }
-        Invariant.check(!left.isEmpty() || !arena.compacting(), "every block belongs to a resident");
+        Invariant.check(left.hasNext() || !arena.compacting(), "every block belongs to a resident");
     }
 }

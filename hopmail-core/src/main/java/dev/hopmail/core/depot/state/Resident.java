@@ -103,7 +103,12 @@ public final class Resident extends AgentHeader {
     long countedFootprint;
 
     int countedEffects;
-    boolean listedAsUnusual;
+    long traits;
+
+    // Its place in the Directory, and its number among those admitted to that. Not replicated.
+    Directory.@Nullable Range range;
+    int slotInRange;
+    long admitted;
 
     /** The footprint of its outside lanes and of what was skipped. Not replicated. */
     long keptBytes;

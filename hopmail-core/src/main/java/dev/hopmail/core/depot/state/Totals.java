@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.mail.MailStore;
 import dev.hopmail.core.node.SpillDisk;
 import java.util.LinkedHashSet;
@@ -11,9 +12,12 @@ public final class Totals {
     /** It counts mail, lanes, values and timers by itself. */
     public final MailStore mail;
 
-    private final Set<Resident> unusual = new LinkedHashSet<>();
+    public final Directory directory = new Directory();
+    public final Traits traits = new Traits();
+
     private long footprint;
     private long effects;
+    private int unusual;
 
     Totals(SpillDisk disk) {
         mail = new MailStore(disk);
@@ -21,14 +25,29 @@ public final class Totals {
 
     /** Counts a resident as it is now, in place of how it was. */
     void count(Resident agent) {
+        if (agent.admitted == 0) {
+            directory.admit(agent);
+        }
         replace(agent, agent.footprintOutsideArena(), agent.effects.size());
-        if (agent.listedAsUnusual != isUnusual(agent)) {
-            agent.listedAsUnusual = !agent.listedAsUnusual;
-            if (agent.listedAsUnusual) {
-                unusual.add(agent);
-            } else {
-                unusual.remove(agent);
-            }
+        replaceTraits(agent, traits.of(agent, isUnusual(agent)));
+    }
+
+    private void replaceTraits(Resident agent, long now) {
+        if (now != agent.traits) {
+            unusual += Long.signum(now & Traits.UNUSUAL) - Long.signum(agent.traits & Traits.UNUSUAL);
+            traits.count(agent.traits, -1);
+            traits.count(now, 1);
+            agent.traits = now;
+            Directory.setTraits(agent, now);
+        }
+    }
+
+    /** For the simulator: throws unless every agent's traits are current. */
+    public void checkTraits() {
+        for (Resident agent : directory) {
+            Invariant.check(
+                    agent.traits == traits.of(agent, Traits.has(agent.traits, Traits.UNUSUAL)),
+                    "every change to an agent's traits is counted");
         }
     }
 
@@ -43,9 +62,8 @@ public final class Totals {
 
     void remove(Resident agent) {
         replace(agent, 0, 0);
-        if (agent.listedAsUnusual) {
-            unusual.remove(agent);
-        }
+        replaceTraits(agent, 0);
+        directory.dismiss(agent);
     }
 
     private void replace(Resident agent, long bytes, int unfinishedEffects) {
@@ -55,13 +73,15 @@ public final class Totals {
         agent.countedEffects = unfinishedEffects;
     }
 
-    /** Those who have failed or are paused, have effects, want to hop or have long queues. */
-    public List<Resident> unusual() {
-        unusual.removeIf(agent -> {
-            agent.listedAsUnusual = isUnusual(agent);
-            return !agent.listedAsUnusual;
-        });
-        return List.copyOf(unusual);
+    /** How many {@link Directory#unusual} would give. */
+    public int unusualCount() {
+        return unusual;
+    }
+
+    /** Says whether a resident is unusual now, and counts it so. Nothing else notices when a long queue has shrunk. */
+    public boolean stillUnusual(Resident agent) {
+        count(agent);
+        return Traits.has(agent.traits, Traits.UNUSUAL);
     }
 
     long footprint() {

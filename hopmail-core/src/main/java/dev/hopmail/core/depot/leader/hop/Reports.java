@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.leader.hop;
 
+import java.util.function.Predicate;
+import java.util.Iterator;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.depot.leader.host.AgentSession;
@@ -31,6 +33,7 @@ public final class Reports {
     private static final int REPORTS_PER_TICK = 256;
     // Homes know of nearly all of these already, and mail that misses one has it reported at once.
     private static final int INHERITED_PER_TICK = 32;
+    private static final int LOOKS_PER_TICK = 1_000;
 
     private record Resting(Resident agent, long incarnation, long due) {}
 
@@ -40,8 +43,11 @@ public final class Reports {
     private final DepotState state;
     private final long inheritedDue;
     private final ArrayDeque<Resting> resting = new ArrayDeque<>();
-    private final ArrayDeque<Resident> inherited = new ArrayDeque<>();
     private final Set<Integer> homesToTell = new HashSet<>();
+    /** Those of these that are {@link #inDoubt} are reported at leisure: a leader here or at their home may have lost a report. */
+    private Iterator<Resident> unreviewed;
+
+    private Predicate<Resident> inDoubt = _ -> true;
 
     /** Unacknowledged, one for each agent, in the order of their retries. */
     private final Map<String, Sent> sent = new LinkedHashMap<>();
@@ -51,6 +57,7 @@ public final class Reports {
     public Reports(GroupContext<DepotRecord> context, DepotState state) {
         this.context = context;
         this.state = state;
+        this.unreviewed = state.totals.directory.iterator();
         this.forgottenThrough = state.outbound.departures();
         this.inheritedDue = context.env().nanos() + context.tuning().restMillis() * 1_000_000L;
     }
@@ -63,11 +70,6 @@ public final class Reports {
         } else {
             rest(agent);
         }
-    }
-
-    /** Reports, at leisure, an agent whose report the last leader may have lost. */
-    public void inherit(Resident agent) {
-        inherited.add(agent);
     }
 
     /** Reports the agent if it is still on this host after a rest. */
@@ -170,18 +172,19 @@ public final class Reports {
                 report(rested.agent());
             }
         }
-        if (inherited.isEmpty() && !homesToTell.isEmpty()) {
-            for (Resident agent : state.agents()) {
-                if (homesToTell.contains(context.topology().homeOf(agent.name))) {
-                    inherit(agent);
-                }
-            }
+        if (!unreviewed.hasNext() && !homesToTell.isEmpty()) {
+            Set<Integer> homes = Set.copyOf(homesToTell);
             homesToTell.clear();
+            unreviewed = state.totals.directory.iterator();
+            inDoubt = agent -> homes.contains(context.topology().homeOf(agent.name));
         }
-        for (int i = 0; i < INHERITED_PER_TICK && !inherited.isEmpty() && now - inheritedDue >= 0; i++) {
-            Resident agent = inherited.remove();
-            if (agent.session != null && !agent.ended) {
+        for (int looks = 0, told = 0;
+                looks < LOOKS_PER_TICK && told < INHERITED_PER_TICK && unreviewed.hasNext() && now - inheritedDue >= 0;
+                looks++) {
+            Resident agent = unreviewed.next();
+            if (!agent.ended && inDoubt.test(agent)) {
                 report(agent);
+                told++;
             }
         }
         for (int i = 0; i < RETRIES_PER_TICK && !sent.isEmpty(); i++) {

@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.leader.mail;
 
+import java.util.Collections;
+import java.util.Iterator;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
@@ -13,25 +15,36 @@ import java.util.function.Consumer;
 /** Keeps lanes from growing for ever: visits each agent in turn, and asks the senders of idle lanes for their marks. */
 public final class Sweeper {
     private static final int QUESTIONS_PER_TICK = 1_024;
+    private static final int ENDINGS_PER_TICK = 256;
+    private static final int VISITS_AFTER_ENDING = 3;
 
     /** One that is over its tick's budget. */
     private record Question(Resident agent, String sender) {}
+
+    /** An agent that has just ended. It is visited a few times out of turn, or churn would fill the heap between two rounds. */
+    private record Ending(Resident agent, long due, int visitsLeft) {}
 
     private final GroupContext<DepotRecord> context;
     private final DepotState state;
     private final Mailroom mailroom;
     private final Consumer<Resident> onSweptClean;
-    private final ArrayDeque<Resident> round = new ArrayDeque<>();
+    private final Consumer<Resident> onVisit;
+    private final ArrayDeque<Ending> endings = new ArrayDeque<>();
     private final ArrayDeque<Question> questions = new ArrayDeque<>();
     private final Map<String, Long> seenEnded = new HashMap<>();
+    private Iterator<Resident> round = Collections.emptyIterator();
+    /** At least as many as the round has left. */
+    private int unvisited;
+
     private int budget;
     private int visitsPerTick;
     private long nanosPerVisit;
     private long nextRound;
 
-    /** {@code onSweptClean} hears, once a round, of each ended agent that has no lanes left. */
+    /** {@code onSweptClean} hears, once a round, of each ended agent that has no lanes left, and {@code onVisit} of every agent. */
     public Sweeper(
-            GroupContext<DepotRecord> context, DepotState state, Mailroom mailroom, Consumer<Resident> onSweptClean) {
+            GroupContext<DepotRecord> context, DepotState state, Mailroom mailroom, Consumer<Resident> onSweptClean, Consumer<Resident> onVisit) {
+        this.onVisit = onVisit;
         this.context = context;
         this.state = state;
         this.mailroom = mailroom;
@@ -45,13 +58,14 @@ public final class Sweeper {
 
     public void tick() {
         long now = context.env().nanos();
-        if (round.isEmpty() && now - nextRound >= 0) {
+        if (!round.hasNext() && now - nextRound >= 0) {
             long roundNanos = context.tuning().laneIdleMillis() * 500_000L;
             nextRound = now + roundNanos;
             seenEnded.keySet().removeIf(name -> state.agent(name) == null);
-            round.addAll(state.agents());
-            visitsPerTick = (int) (round.size() * GroupContext.TICK_NANOS / roundNanos) + 1;
-            nanosPerVisit = roundNanos / Math.max(1, round.size());
+            round = state.totals.directory.iterator();
+            unvisited = state.agents().size();
+            visitsPerTick = (int) (unvisited * GroupContext.TICK_NANOS / roundNanos) + 1;
+            nanosPerVisit = roundNanos / Math.max(1, unvisited);
         }
         budget = QUESTIONS_PER_TICK;
         long idleBefore = idleBefore(context);
@@ -62,7 +76,34 @@ public final class Sweeper {
             }
         }
         for (int visits = 0; visits < visitsPerTick && visitIsDue(now) && budget > 0; visits++) {
-            visit(round.remove(), idleBefore);
+            Resident agent = round.next();
+            unvisited--;
+            onVisit.accept(agent);
+            visit(agent, idleBefore);
+        }
+        for (int visits = 0; visits < ENDINGS_PER_TICK && endingIsDue(now) && budget > 0; visits++) {
+            Ending ending = endings.remove();
+            if (ending.agent().ended && ending.agent().session != null) {
+                visit(ending.agent(), idleBefore);
+                visitSoon(ending.agent(), ending.visitsLeft() - 1);
+            }
+        }
+    }
+
+    private boolean endingIsDue(long now) {
+        return !endings.isEmpty() && now - endings.getFirst().due() >= 0;
+    }
+
+    /** A retiring agent that leaves its host is probably ending. */
+    public void unseating(Resident agent) {
+        if (agent.mailbox().closed()) {
+            visitSoon(agent, VISITS_AFTER_ENDING);
+        }
+    }
+
+    private void visitSoon(Resident agent, int visits) {
+        if (visits > 0) {
+            endings.add(new Ending(agent, context.env().nanos() + context.tuning().laneIdleMillis() * 50_000L, visits));
         }
     }
 
@@ -77,7 +118,7 @@ public final class Sweeper {
 
     /** Spreads even a few agents over the whole round, or their questions would take all of a leader's time. */
     private boolean visitIsDue(long now) {
-        return !round.isEmpty() && (round.size() + visitsPerTick) * nanosPerVisit >= nextRound - now;
+        return round.hasNext() && (unvisited + visitsPerTick) * nanosPerVisit >= nextRound - now;
     }
 
     /** An agent that never stays for a round would otherwise never be swept. One with many lanes cannot wait long. */

@@ -3,41 +3,42 @@ package dev.hopmail.core.depot.leader.query;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.node.Env;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
-/** Passes over all residents for operators, a slice at a time, so that watching a depot does not hold up its mail. */
+/** Gathers the alerts of the agents that may have any, a slice at a time, so that watching a depot does not hold up its mail. */
 public final class AgentScan {
-    public static final int SLICE = 500;
+    static final int SLICE = 500;
     private static final long GAP_NANOS = 100_000;
     /** On a busy thread slices grow to end the pass in this time, or its leader would be reported as down. */
     private static final long PASS_NANOS = 200_000_000;
     /** Callers repeat their calls, so one past this can be dropped. */
     private static final int MOST_WAITING = 64;
 
-    private record Request(Runnable begun, Consumer<Resident> visit, Runnable done) {}
-
     private final Env env;
     private final DepotState state;
-    private final ArrayDeque<Request> waiting = new ArrayDeque<>();
+    private final Survey survey;
+    private final Supplier<Set<Resident>> heldUp;
+    private final List<Consumer<Census.Alerts>> waiting = new ArrayList<>();
     private boolean busy;
     private boolean stopped;
 
-    public AgentScan(Env env, DepotState state) {
+    /** {@code heldUp} gives a new set of the agents that may have an alert which only the leader knows of. */
+    public AgentScan(Env env, DepotState state, Survey survey, Supplier<Set<Resident>> heldUp) {
         this.env = env;
         this.state = state;
+        this.survey = survey;
+        this.heldUp = heldUp;
     }
 
-    /** Visits each agent that was here as the pass began, then runs {@code done}, unless leadership ends first. */
-    public void walk(Consumer<Resident> visit, Runnable done) {
-        walk(() -> {}, visit, done);
-    }
-
-    /** The same, and runs {@code begun} at the moment that decides who is visited. */
-    public void walk(Runnable begun, Consumer<Resident> visit, Runnable done) {
+    /** Answers at once if one slice will do, and never if leadership ends first. */
+    public void gather(Consumer<Census.Alerts> answer) {
         if (waiting.size() < MOST_WAITING) {
-            waiting.add(new Request(begun, visit, done));
+            waiting.add(answer);
         }
         begin();
     }
@@ -46,34 +47,47 @@ public final class AgentScan {
         stopped = true;
     }
 
-    /** All who wait share one pass, since its cost is fetching each agent from memory. */
     private void begin() {
         if (!busy && !waiting.isEmpty()) {
             busy = true;
-            List<Request> requests = List.copyOf(waiting);
+            Pass pass = new Pass();
             waiting.clear();
-            requests.forEach(request -> request.begun().run());
-            slice(requests, state.agents().toArray(), 0, env.nanos());
+            pass.slice();
         }
     }
 
-    // An array of Object, because filling one of Resident would fetch every agent to check its class.
-    private void slice(List<Request> requests, Object[] agents, int from, long startNanos) {
-        if (stopped) {
-            return;
-        }
-        long due = agents.length * Math.min(env.nanos() - startNanos, PASS_NANOS) / PASS_NANOS;
-        int to = (int) Math.min(Math.max(from + SLICE, due), agents.length);
-        for (int i = from; i < to; i++) {
-            Resident agent = (Resident) agents[i];
-            requests.forEach(request -> request.visit().accept(agent));
-        }
-        if (to < agents.length) {
-            env.schedule(GAP_NANOS, () -> slice(requests, agents, to, startNanos));
-        } else {
-            requests.forEach(request -> request.done().run());
-            busy = false;
-            begin();
+    /** All who wait share one. */
+    private final class Pass {
+        private final List<Consumer<Census.Alerts>> answers = List.copyOf(waiting);
+        private final Census.Alerts alerts = new Census.Alerts(survey);
+        private final Set<Resident> first = heldUp.get();
+        private final Iterator<Resident> firstLeft = first.iterator();
+        private final Iterator<Resident> unusual = state.totals.directory.unusual().iterator();
+        private final long expected = (long) first.size() + state.totals.unusualCount();
+        private final long startNanos = env.nanos();
+        private long visited;
+
+        void slice() {
+            if (stopped) {
+                return;
+            }
+            long until = Math.max(visited + SLICE, expected * (env.nanos() - startNanos) / PASS_NANOS);
+            for (; visited < until && firstLeft.hasNext(); visited++) {
+                alerts.add(firstLeft.next());
+            }
+            for (; visited < until && unusual.hasNext(); visited++) {
+                Resident agent = unusual.next();
+                if (state.totals.stillUnusual(agent) && !first.contains(agent)) {
+                    alerts.add(agent);
+                }
+            }
+            if (firstLeft.hasNext() || unusual.hasNext()) {
+                env.schedule(GAP_NANOS, this::slice);
+            } else {
+                answers.forEach(answer -> answer.accept(alerts));
+                busy = false;
+                begin();
+            }
         }
     }
 }

@@ -33,7 +33,6 @@ import java.util.stream.Stream;
 /** Describes residents and the district, for operators. */
 public final class Census {
     private static final int SHOWN = 50;
-    private static final int MAX_PAGE = 10_000;
     static final int MAX_ALERTS = 200;
     private static final long SKEW_MICROS = 5_000_000;
     // Twice what the largest bundle takes to fetch.
@@ -45,7 +44,7 @@ public final class Census {
         return new Location(agent.host, depot, agent.incarnation);
     }
 
-    private static AgentInfo.Phase phase(Resident agent) {
+    static AgentInfo.Phase phase(Resident agent) {
         HostSession session = agent.session == null ? null : AgentSession.of(agent).host;
         if (agent.health.isPaused()) {
             return AgentInfo.Phase.PAUSED;
@@ -114,68 +113,21 @@ public final class Census {
                 agent.ordersJudged);
     }
 
-    /** One page of a listing, as it is gathered. */
-    public static final class Page {
-        public static final ServerAnswer TOO_LATE = new ServerAnswer.Refused(
-                Problem.TOO_OLD, "a depot no longer knows who has left it since the listing began; list again");
-
-        private final ServerRequest.ListAgents query;
-        private final int limit;
-        private final TreeMap<String, Resident> page = new TreeMap<>();
-        private List<String> departed = List.of();
-
-        public Page(ServerRequest.ListAgents query) {
-            this.query = query;
-            this.limit = Math.clamp(query.limit(), 1, MAX_PAGE);
-        }
-
-        /** As the pass begins, so that an agent which was here at that count is either visited or named. */
-        public void noteDeparted(DepotState state, long sinceDepartures) {
-            departed = state.pointers.values().stream()
-                    .filter(pointer -> pointer.departure() > sinceDepartures && query.covers(pointer.agent()))
-                    .map(DepotItem.Pointer::agent)
-                    .toList();
-        }
-
-        public void offer(Resident agent) {
-            if (query.covers(agent.name)
-                    && (page.size() < limit || agent.name.compareTo(page.lastKey()) < 0)
-                    && query.matches(agent.type, agent.host, listedAs(agent))) {
-                page.put(agent.name, agent);
-                if (page.size() > limit) {
-                    page.pollLastEntry();
-                }
-            }
-        }
-
-        /** One that is paused or retiring too shows that, but holds up its host's removal like any that is parked. */
-        private AgentInfo.Phase listedAs(Resident agent) {
-            return query.phase() == AgentInfo.Phase.PARKED && agent.session != null && Parking.parked(agent)
-                    ? AgentInfo.Phase.PARKED
-                    : phase(agent);
-        }
-
-        public ServerAnswer.Agents answer(int depot) {
-            return new ServerAnswer.Agents(
-                    page.values().stream()
-                            .map(agent -> describe(agent, depot, false))
-                            .toList(),
-                    departed);
-        }
-    }
-
     /** Gathers residents' alerts. Each kind has its own cap, so that a flood of one hides no other. */
     public static final class Alerts {
         private final Map<String, List<DepotStatus.Alert>> alerts = new TreeMap<>();
         private final List<DepotStatus.Alert> found = new ArrayList<>();
-        private final MemoryAlerts memory = new MemoryAlerts();
+        private final Survey survey;
+
+        public Alerts(Survey survey) {
+            this.survey = survey;
+        }
 
         public void add(Resident agent) {
             if (agent.session == null) {
                 return;
             }
-            memory.consider(agent);
-
+            survey.see(agent);
             addAlerts(agent, found);
             for (DepotStatus.Alert alert : found) {
                 List<DepotStatus.Alert> ofKind = alerts.computeIfAbsent(alert.kind(), _ -> new ArrayList<>());
@@ -238,7 +190,8 @@ public final class Census {
             Alerts ofAgents,
             List<DepotStatus.Alert> heldBack) {
         List<DepotStatus.Alert> alerts = new ArrayList<>(heldBack);
-        ofAgents.memory.addForDepot(context, state, alerts);
+        ofAgents.survey.seeAllIfFew(state);
+        MemoryAlerts.addForDepot(context, state, ofAgents.survey.largest.top(), alerts);
         List<DepotStatus.HostStatus> described = new ArrayList<>();
         for (ClusterMap.Host host : context.topology().districtAndLeavers(context.group())) {
             HostSession session = hosts.session(host.name());

@@ -17,23 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Says that memory is short, and who holds it. */
 final class MemoryAlerts {
-    private static final int NAMED = 3;
-
-    private record Holder(String agent, long footprint, String mostly) {}
-
-    /** Largest first. */
-    private final List<Holder> largest = new ArrayList<>();
-
-    void consider(Resident agent) {
-        long footprint = agent.footprint();
-        if (largest.size() < NAMED || footprint > largest.getLast().footprint()) {
-            largest.add(new Holder(agent.name, footprint, mostly(agent)));
-            largest.sort(Comparator.comparingLong(Holder::footprint).reversed());
-            if (largest.size() > NAMED) {
-                largest.removeLast();
-            }
-        }
-    }
+    private MemoryAlerts() {}
 
     private static String mostly(Resident agent) {
         long half = agent.footprint() / 2;
@@ -47,10 +31,10 @@ final class MemoryAlerts {
         return agent.memory().footprint() > half ? ", mostly its state" : "";
     }
 
-    void addForDepot(GroupContext<?> context, DepotState state, List<DepotStatus.Alert> alerts) {
+    static void addForDepot(GroupContext<?> context, DepotState state, List<Resident> largest, List<DepotStatus.Alert> alerts) {
         if (context.headroom().spare() < 0) {
             String holders = largest.stream()
-                    .map(holder -> "; " + holder.agent() + " has " + size(holder.footprint()) + holder.mostly())
+                    .map(agent -> "; " + agent.name + " has " + size(agent.footprint()) + mostly(agent))
                     .collect(Collectors.joining());
             // First, since it is the cause of the others.
             alerts.addFirst(new DepotStatus.Alert(

@@ -1,5 +1,8 @@
 package dev.hopmail.core.depot.leader.query;
 
+import java.util.Collections;
+import java.util.Iterator;
+import dev.hopmail.core.depot.state.Directory;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
@@ -12,20 +15,27 @@ import java.util.List;
 
 /** Closes the lanes of revoked senders, which would otherwise keep their replies and their share of an agent's lanes. */
 public final class RevokedLanes {
+    private static final int AGENTS_PER_TICK = 1_000;
+
     private final GroupContext<DepotRecord> context;
-    private final AgentScan rounds;
+    private final Directory agents;
+    private Iterator<Resident> left = Collections.emptyIterator();
     private List<String> reviewed = List.of();
 
-    public RevokedLanes(GroupContext<DepotRecord> context, AgentScan rounds) {
+    public RevokedLanes(GroupContext<DepotRecord> context, Directory agents) {
         this.context = context;
-        this.rounds = rounds;
+        this.agents = agents;
     }
 
     /** Looks at every agent once after each revocation, and once under each leader. */
     public void tick() {
         List<String> revoked = context.topology().map().revoked();
         if (revoked.size() != reviewed.size()) {
-            rounds.walk(() -> reviewed = revoked, this::review, () -> {});
+            reviewed = revoked;
+            left = agents.iterator();
+        }
+        for (int i = 0; i < AGENTS_PER_TICK && left.hasNext(); i++) {
+            review(left.next());
         }
     }
 
