@@ -65,6 +65,10 @@ public sealed interface AgentAnswer extends Answer {
     @Tag(39)
     record CopyRefused(ServerAnswer.Refused refusal) implements AgentAnswer {}
 
+    /** Refuses a creation as {@code OVERLOADED} for lack of room, which unlike a busy moment is not worth waiting out. */
+    @Tag(117)
+    record NoRoom(String detail) implements AgentAnswer {}
+
     @Tag(47)
     record OpenLanes(List<OpenLane> lanes) implements AgentAnswer {}
 

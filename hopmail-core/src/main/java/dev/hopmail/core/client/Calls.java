@@ -456,6 +456,10 @@ final class Calls {
                 call.copied |= !toOffer;
                 refused(call, copy.refusal(), toOffer, now);
             }
+            case AgentAnswer.NoRoom(String detail) -> {
+                call.passing = null;
+                refused(call, new ServerAnswer.Refused(Problem.OVERLOADED, detail), toOffer, now);
+            }
             case ServerAnswer.Refused refusal -> refused(call, refusal, toOffer, now);
             case Answer result -> succeed(call, result, now);
         }

@@ -1,5 +1,7 @@
 package dev.hopmail.core.home;
 
+import dev.hopmail.core.call.AgentAnswer;
+import dev.hopmail.core.call.Answer;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.Problem;
@@ -40,7 +42,7 @@ final class Births {
     }
 
     /** Calls {@code created} once the name is committed to this creator and token, now or by an earlier attempt. */
-    void create(Newborn wish, long token, Consumer<HomeItem.Name> created, Consumer<ServerAnswer.Refused> refused) {
+    void create(Newborn wish, long token, Consumer<HomeItem.Name> created, Consumer<Answer> refused) {
         create(wish, token, created, refused, false);
     }
 
@@ -48,7 +50,7 @@ final class Births {
             Newborn wish,
             long token,
             Consumer<HomeItem.Name> created,
-            Consumer<ServerAnswer.Refused> refused,
+            Consumer<Answer> refused,
             boolean mapIsCurrent) {
         HomeItem.Name name = names.get(wish.name());
         if (name != null) {
@@ -63,8 +65,7 @@ final class Births {
         List<Integer> awaited = context.awaited();
         if (!awaited.isEmpty()) {
             // Any of them may have an agent of this name, which this home has forgotten.
-            refused.accept(new ServerAnswer.Refused(
-                    Problem.OVERLOADED, "new agents must wait: " + silent(awaited.getFirst())));
+            refused.accept(silent(awaited.getFirst()));
             return;
         }
         ClusterMap.Host host =
@@ -90,9 +91,9 @@ final class Births {
             });
             return;
         }
-        String shortage = refusal == null && host != null ? shortage(wish, host) : null;
-        if (shortage != null) {
-            refused.accept(new ServerAnswer.Refused(Problem.OVERLOADED, "new agents must wait: " + shortage));
+        Answer hindrance = refusal == null && host != null ? hindrance(wish, host) : null;
+        if (hindrance != null) {
+            refused.accept(hindrance);
             return;
         }
         if (host == null || refusal != null) {
@@ -116,14 +117,23 @@ final class Births {
         context.afterCommit(() -> create(wish, token, created, refused));
     }
 
-    private static String silent(int depot) {
-        return "depot " + depot + " has not answered since the servers of this name's home were started";
+    private static Answer silent(int depot) {
+        return new ServerAnswer.Refused(
+                Problem.OVERLOADED,
+                "new agents must wait: depot " + depot
+                        + " has not answered since the servers of this name's home were started");
+    }
+
+    private @Nullable Answer hindrance(Newborn wish, ClusterMap.Host host) {
+        if (context.unchecked().contains(host.depot())) {
+            return silent(host.depot());
+        }
+        String shortage = shortage(wish, host);
+        return shortage == null ? null : new AgentAnswer.NoRoom("new agents must wait: " + shortage);
     }
 
     private @Nullable String shortage(Newborn wish, ClusterMap.Host host) {
-        if (context.unchecked().contains(host.depot())) {
-            return silent(host.depot());
-        } else if (context.headroom().spare() < 0) {
+        if (context.headroom().spare() < 0) {
             return context.headroom().shortage();
         }
         return wish.footprint() > context.grantFrom(host.depot()).largestParcel()

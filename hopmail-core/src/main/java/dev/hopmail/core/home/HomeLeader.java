@@ -1,5 +1,6 @@
 package dev.hopmail.core.home;
 
+import dev.hopmail.core.call.Answer;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentRequest;
@@ -187,14 +188,15 @@ final class HomeLeader {
                 wish,
                 mail.letter().seq(),
                 name -> forward(envelope, name),
-                refusal -> respond(
-                        envelope,
-                        mail,
-                        switch (refusal.problem()) {
-                            case OVERLOADED -> Body.Verdict.FULL;
-                            case NAME_TAKEN -> Body.Verdict.NAME_TAKEN;
-                            default -> Body.Verdict.BAD_SPAWN;
-                        }));
+                refusal -> respond(envelope, mail, verdict(refusal)));
+    }
+
+    private static Body.Verdict verdict(Answer refusal) {
+        return switch (refusal instanceof ServerAnswer.Refused refused ? refused.problem() : Problem.OVERLOADED) {
+            case OVERLOADED -> Body.Verdict.FULL;
+            case NAME_TAKEN -> Body.Verdict.NAME_TAKEN;
+            default -> Body.Verdict.BAD_SPAWN;
+        };
     }
 
     private void forward(Envelope envelope, HomeItem.Name name) {

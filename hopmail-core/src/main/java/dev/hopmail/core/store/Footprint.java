@@ -4,14 +4,17 @@ import dev.hopmail.api.Payload;
 
 /** Estimates of heap, for a server's memory budget. They err high, and include what a leader keeps beside the state. */
 public final class Footprint {
-    public static final int AGENT = 2_000;
+    /** A resident, with its places in indexes and its leader's session, but without its name and its trail. */
+    public static final int AGENT = 1_000;
     /** A message, a notice or an effect, without its payload. */
     public static final int ENTRY = 200;
     /** An outbox's queue for one receiver. */
     public static final int QUEUE = 700;
     /** A value, a timer, a lane or one of its slots. */
     public static final int ITEM = 100;
-    /** A home's record of a name, or a depot's pointer. */
+    /** A home's record of a living agent, without the characters of its name and its creator's. */
+    public static final int HOME_NAME = 184;
+    /** A depot's pointer, or an outside lane. */
     public static final int NAME = 240;
 
     private static final int REGION = 2 << 20;

@@ -1,5 +1,7 @@
 package dev.hopmail.sim.scenario;
 
+import dev.hopmail.client.HopmailException;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -112,6 +114,23 @@ class MemoryBudgetTest {
         rig.until(() -> details("memory").isEmpty());
         rig.create("new", "host-1");
         rig.send("hoarder", LARGE);
+    }
+
+    @Test
+    void creationsThatCannotFitAreRefusedAtOnce() {
+        List<Problem> problems = new ArrayList<>();
+        for (int round = 0; problems.size() < 500; round++) {
+            List<CompletableFuture<Void>> calls = Rig.numbered("idle-" + round + "-", 500).stream()
+                    .map(name -> rig.client.create(name, Rig.TYPE, "host-1", null))
+                    .toList();
+            rig.runSeconds(1);
+            assertThat(calls).allMatch(CompletableFuture::isDone);
+            calls.stream()
+                    .filter(CompletableFuture::isCompletedExceptionally)
+                    .forEach(call -> problems.add(((HopmailException) call.exceptionNow()).problem()));
+        }
+        assertThat(problems).containsOnly(Problem.OVERLOADED);
+        assertThat(most).isBetween(BUDGET / 2L, (long) BUDGET);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.leader;
 
+import dev.hopmail.core.depot.leader.query.Survey;
+import dev.hopmail.core.depot.leader.query.Page;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
@@ -133,6 +135,7 @@ public final class DepotLeader implements DepotEvents {
     private final Reviews reviews;
 
     private final AgentScan rounds;
+    private final Survey survey = new Survey();
     private final RevokedLanes revokedLanes;
     private final AlertEvents alertEvents;
     private final Notices notices;
@@ -178,14 +181,14 @@ public final class DepotLeader implements DepotEvents {
         effects = new EffectDispatcher(context, departures::goBack, openAttempts, uplinks, this::wake);
         recalls = new Recalls(context, router, this::wake);
         inquiries = new Inquiries(context, router, desk, departures, memory, copies, mapCheck, recalls);
-        sweeper = new Sweeper(context, state, mailroom, reports::retired);
+        sweeper = new Sweeper(context, state, mailroom, reports::retired, survey::see);
         alertEvents = new AlertEvents(context);
         notices = new Notices(context);
         // The hop comes first, or the next effect of an agent that always has one would hold it again.
         reviews = new Reviews(
                 context.env(), List.of(departures, effects), List.of(new HopWaits(), recalls, roomRequests, inquiries));
-        rounds = new AgentScan(context.env(), state);
-        revokedLanes = new RevokedLanes(context, rounds);
+        rounds = new AgentScan(context.env(), state, survey, this::heldUp);
+        revokedLanes = new RevokedLanes(context, state.totals.directory);
     }
 
     private void wake(Resident agent) {
@@ -204,7 +207,8 @@ public final class DepotLeader implements DepotEvents {
 
     public void start() {
         // The one pass over all agents, since each needs a session. Few have work under way.
-        Set<Resident> busy = new LinkedHashSet<>(state.totals.unusual());
+        Set<Resident> busy = new LinkedHashSet<>();
+        state.totals.directory.unusual().forEach(busy::add);
         for (Resident agent : state.agents()) {
             landed(agent);
             if (!agent.outbox().isEmpty()) {
@@ -213,7 +217,6 @@ public final class DepotLeader implements DepotEvents {
             if (!agent.ended) {
                 hosts.seat(agent);
                 rescue.seated(agent);
-                reports.inherit(agent);
             }
         }
         for (Resident agent : busy) {
@@ -239,17 +242,12 @@ public final class DepotLeader implements DepotEvents {
                     router.route(envelope);
                 }
             }
-            case ServerRequest.ListResidents list -> {
-                Census.Page page = new Census.Page(list.query());
-                context.confirm(() -> rounds.walk(
-                        () -> page.noteDeparted(state, list.departures()),
-                        page::offer,
-                        () -> link.send(CallFrame.Return.of(
-                                id,
-                                reports.remembersSince(list.departures())
-                                        ? page.answer(context.group())
-                                        : Census.Page.TOO_LATE))));
-            }
+            case ServerRequest.ListResidents list ->
+                context.confirm(() -> link.send(CallFrame.Return.of(
+                        id,
+                        reports.remembersSince(list.departures())
+                                ? new Page(state, hosts, list.query()).answer(context.group(), list.departures())
+                                : Page.TOO_LATE)));
             case ServerRequest.ListParcels _ ->
                 context.confirm(() -> link.send(CallFrame.Return.of(
                         id,
@@ -535,8 +533,8 @@ public final class DepotLeader implements DepotEvents {
         }
         if (++ticks % POINTER_REVIEW_TICKS == 0) {
             reports.reviewPointers(POINTERS_PER_REVIEW);
-            revokedLanes.tick();
         }
+        revokedLanes.tick();
         if (ticks % TRIM_TICKS == 0) {
             pool.trim();
         }
@@ -552,8 +550,10 @@ public final class DepotLeader implements DepotEvents {
     /** Walks every agent, and so checks what {@link #status(Consumer)} relies on. */
     public DepotStatus statusAtOnce() {
         state.checkTotals();
-        Set<Resident> watched = watched();
-        Census.Alerts alerts = new Census.Alerts();
+        Set<Resident> watched = heldUp();
+        state.totals.directory.unusual().forEach(watched::add);
+        // Its own survey, so that checking changes nothing.
+        Census.Alerts alerts = new Census.Alerts(new Survey());
         for (Resident agent : state.agents()) {
             Invariant.check(watched.contains(agent) || !Census.hasAlerts(agent), "an agent with an alert is watched");
             alerts.add(agent);
@@ -570,9 +570,9 @@ public final class DepotLeader implements DepotEvents {
         }
     }
 
-    /** All agents that may have an alert. */
-    private Set<Resident> watched() {
-        Set<Resident> watched = new LinkedHashSet<>(state.totals.unusual());
+    /** The agents that may have an alert without being unusual. */
+    private Set<Resident> heldUp() {
+        Set<Resident> watched = new LinkedHashSet<>();
         heldTurns.forEachHeld(watched::add);
         outboxes.forEachAwaitingName(watched::add);
         return watched;
@@ -590,16 +590,7 @@ public final class DepotLeader implements DepotEvents {
     }
 
     public void status(Consumer<@Nullable DepotStatus> answer) {
-        Census.Alerts alerts = new Census.Alerts();
-        Runnable done = () -> answer.accept(alertEvents.review(status(alerts)));
-        Set<Resident> watched = watched();
-        // A shortage's alert names the largest agents, which only a walk finds.
-        if (memory.isShort() || watched.size() > AgentScan.SLICE) {
-            rounds.walk(alerts::add, done);
-        } else {
-            watched.forEach(alerts::add);
-            done.run();
-        }
+        rounds.gather(alerts -> answer.accept(alertEvents.review(status(alerts))));
     }
 
     public void beforeEntry() {
@@ -656,6 +647,7 @@ public final class DepotLeader implements DepotEvents {
     public void unseating(Resident agent) {
         hosts.unseat(agent);
         rescue.unseating(agent);
+        sweeper.unseating(agent);
         reviews.mark(agent);
     }
 

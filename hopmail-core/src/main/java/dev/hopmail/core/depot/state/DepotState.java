@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.state;
 
+import java.util.SequencedMap;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.log.LogPosition;
@@ -35,7 +36,7 @@ public final class DepotState {
     public final Outbound outbound = new Outbound();
     public final Inbound inbound;
     /** Oldest first. An agent has a pointer here only while it is not resident. */
-    public final Map<String, DepotItem.Pointer> pointers = new LinkedHashMap<>();
+    public final SequencedMap<String, DepotItem.Pointer> pointers = new LinkedHashMap<>();
 
     public final ArrayDeque<AuditEntry> audit = new ArrayDeque<>();
 
@@ -83,7 +84,7 @@ public final class DepotState {
     public DepotState(SpillDisk disk) {
         totals = new Totals(disk);
         inbound = new Inbound(totals.mail);
-        compaction = new Compaction(totals.mail.arena, agents);
+        compaction = new Compaction(totals.mail.arena, totals.directory);
     }
 
     public @Nullable Resident agent(Name name) {
@@ -166,6 +167,7 @@ public final class DepotState {
 
     /** For the simulator: throws unless the running totals equal sums over all agents. */
     public void checkTotals() {
+        totals.checkTraits();
         Invariant.check(
                 totals.mail.inMailboxes() == sum(agent -> agent.mailbox().size())
                         && totals.mail.inOutboxes()

@@ -138,6 +138,7 @@ final class HopRules {
         Resident agent = state.edit(park.agent(), park.incarnation());
         if (agent != null) {
             agent.parkedAtVersion = park.mapVersion();
+            state.recount(agent);
             if (park.mapVersion() != 0) {
                 rules.detach(agent);
             }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.state;
 
+import java.util.Collections;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Outcome;
@@ -47,8 +48,8 @@ public final class Resident extends AgentHeader {
 
     public final String type;
     public final Effects effects;
-    /** By sender, without the {@code @}. */
-    public final Map<String, OutsideLane> outside = new LinkedHashMap<>();
+    /** By sender, without the {@code @}. Agents that have never had one share an empty map. */
+    public Map<String, OutsideLane> outside = Collections.emptyMap();
 
     /** The last numbers of closed lanes, oldest first. Their senders may not know what was saved. */
     private Map<String, Long> closedLanes;
@@ -81,6 +82,8 @@ public final class Resident extends AgentHeader {
     public int chain;
 
     private Trail trail;
+    /** With its trail, and its name as text and as UTF-8. */
+    private int bareFootprint;
     /** The tokens of operators' latest orders. */
     public List<Long> orders;
     /** How many it has obeyed, refused or found done already. */
@@ -124,7 +127,7 @@ public final class Resident extends AgentHeader {
         mailbox().restore(image.mailbox());
         lanes().restore(image.lanes());
         outbox().restore(image.outbox());
-        image.outside().forEach((sender, lane) -> outside.put(sender, new OutsideLane(lane, store)));
+        image.outside().forEach((sender, lane) -> putLane(sender, new OutsideLane(lane, store)));
         epochs = image.epochs();
         effects = new Effects(image.effects());
         health = image.health().fine() ? Health.FINE : image.health();
@@ -143,6 +146,7 @@ public final class Resident extends AgentHeader {
         chain = image.chain();
         trail = image.trail();
         arrivedAs = trail.lastIncarnation();
+        bareFootprint = Footprint.AGENT + 3 * name(new Name()).length() + trail.bytes();
         orders = image.orders();
         ordersJudged = image.ordersJudged();
         retryOvertaken = image.retryOvertaken();
@@ -264,7 +268,7 @@ public final class Resident extends AgentHeader {
     }
 
     long footprintOutsideArena() {
-        return Footprint.AGENT + effects.footprint() + keptBytes;
+        return bareFootprint + effects.footprint() + keptBytes;
     }
 
     void keepSkipped(List<Skips.Kept> kept) {
@@ -311,6 +315,11 @@ public final class Resident extends AgentHeader {
         }
     }
 
+    private void putLane(String sender, OutsideLane lane) {
+        outside = outside.isEmpty() ? new LinkedHashMap<>(2) : outside;
+        outside.put(sender, lane);
+    }
+
     OutsideLane addLane(String sender) {
         long last = closedLanes.getOrDefault(sender, 0L);
         if (last > 0) {
@@ -318,7 +327,7 @@ public final class Resident extends AgentHeader {
             keptBytes -= Footprint.NAME;
         }
         OutsideLane lane = new OutsideLane(new OutsideLane.Image(0, 0, last, List.of()), store());
-        outside.put(sender, lane);
+        putLane(sender, lane);
         keptBytes += lane.recount();
         return lane;
     }
@@ -368,8 +377,10 @@ public final class Resident extends AgentHeader {
     }
 
     void noteHop(AgentInfo.Hop hop) {
+        bareFootprint -= trail.bytes();
         trail = trail.with(hop);
         arrivedAs = hop.incarnation();
+        bareFootprint += trail.bytes();
     }
 
     public long ordersJudged() {

@@ -114,6 +114,7 @@ public final class Rules {
             agent.host = "";
             agent.wantedHost = "";
             agent.arrival = null;
+            state.recount(agent);
         }
     }
 }

@@ -46,7 +46,7 @@ public final class Totals {
     public void checkTraits() {
         for (Resident agent : directory) {
             Invariant.check(
-                    agent.traits == traits.of(agent, Traits.has(agent.traits, Traits.UNUSUAL)),
+                    agent.traits == (traits.of(agent, false) | (agent.traits & Traits.MAY_LINGER)),
                     "every change to an agent's traits is counted");
         }
     }

@@ -72,6 +72,10 @@ public final class Trail extends AbstractList<AgentInfo.Hop> {
         return size;
     }
 
+    int bytes() {
+        return hops.length;
+    }
+
     /** Copies what it reads. */
     public static final class Coder extends Codec<Trail> {
         @Override

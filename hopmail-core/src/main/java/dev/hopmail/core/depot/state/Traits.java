@@ -11,7 +11,7 @@ import java.util.Map;
  * <pre>traits = host's number (32 bits), type's number (24), flags (8)</pre>
  */
 public final class Traits {
-    /** It has failed or is paused, has effects, wants to hop or has long queues. The flag may outlast its cause. */
+    /** It has failed or is paused, has effects, wants to hop or has long queues. */
     static final long UNUSUAL = 1;
 
     public static final long PAUSED = 2;
@@ -20,6 +20,8 @@ public final class Traits {
     public static final long STAYING = 16;
     /** It stays, and a drain has parked it. */
     public static final long PARKED = 32;
+    /** These flags may outlast their causes. */
+    static final long MAY_LINGER = UNUSUAL | PAUSED | HOPPING;
 
     /** A host or a type. */
     private static final class Label {

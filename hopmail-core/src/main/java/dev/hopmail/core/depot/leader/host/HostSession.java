@@ -1,6 +1,7 @@
 package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.depot.state.Traits;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
@@ -43,13 +44,18 @@ public final class HostSession {
     /** Shared with the other hosts' sessions. */
     final FrameDraft delivery;
 
+    final Traits traits;
+    /** Ends of parkings that have been proposed and not applied. */
+    int releases;
+
     private final GroupContext<?> context;
     // This session's turns, by weight.
     long turnsReceived;
     long turnsPulsed;
     long turnsApplied;
 
-    HostSession(String host, FrameDraft delivery, GroupContext<?> context) {
+    HostSession(String host, FrameDraft delivery, GroupContext<?> context, Traits traits) {
+        this.traits = traits;
         this.context = context;
         this.host = host;
         this.delivery = delivery;

@@ -63,7 +63,7 @@ public final class HostSessions {
     }
 
     public HostSession session(String host) {
-        return sessions.computeIfAbsent(host, _ -> new HostSession(host, delivery, context));
+        return sessions.computeIfAbsent(host, _ -> new HostSession(host, delivery, context, state.totals.traits));
     }
 
     public Collection<HostSession> sessions() {

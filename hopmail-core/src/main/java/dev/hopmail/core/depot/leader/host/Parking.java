@@ -26,11 +26,19 @@ public final class Parking {
             return false;
         }
         // A draining host that is down may come back, so only the record makes it safe.
-        return (stay.parked && agent.parkedAtVersion != 0) || (stay.host.shunned() && !stay.host.drainKnown);
+        return (stay.parked && agent.parkedAtVersion != 0) || parksAllWhoStay(stay.host);
     }
 
+    public static boolean parksAllWhoStay(HostSession session) {
+        return session.shunned() && !session.drainKnown;
+    }
+
+    /** How many are {@link #parked}. While any parking is being undone, none makes the host safe. */
     public static int countAt(HostSession session) {
-        return (int) session.agents.stream().filter(Parking::parked).count();
+        if (parksAllWhoStay(session)) {
+            return session.traits.stayingOn(session.host);
+        }
+        return session.releases > 0 ? 0 : session.traits.parkedOn(session.host);
     }
 
     /** Takes over a parking that an earlier leader committed. */
@@ -85,6 +93,7 @@ public final class Parking {
     }
 
     private void release(HostSession session) {
+        boolean undone = false;
         for (Resident agent : session.agents) {
             AgentSession stay = AgentSession.of(agent);
             // A map from before the drain does not end it.
@@ -93,11 +102,16 @@ public final class Parking {
             } else if (stay.parked || stay.withheld) {
                 if (stay.parked) {
                     context.propose(new DepotRecord.Park(agent.name, agent.incarnation, 0));
+                    undone = true;
                 }
                 stay.parked = false;
                 stay.withheld = false;
                 session.reloads.add(new DepotRecord.Attach(agent.name, agent.incarnation, agent.attachment, false));
             }
+        }
+        if (undone) {
+            session.releases++;
+            context.afterCommit(() -> session.releases--);
         }
     }
 }
