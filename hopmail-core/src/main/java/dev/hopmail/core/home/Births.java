@@ -23,21 +23,18 @@ final class Births {
     private static final int HOST_DRAWS = 16;
 
     private final GroupContext<HomeRecord> context;
-    private final Map<String, HomeItem.Name> names;
-    private final Set<HomeItem.Denied> denied;
+    private final Names names;
     private final Shipper shipper;
     private final MapCheck mapCheck;
 
     Births(
             GroupContext<HomeRecord> context,
-            Map<String, HomeItem.Name> names,
-            Set<HomeItem.Denied> denied,
+            Names names,
             Shipper shipper,
             MapCheck mapCheck) {
         this.mapCheck = mapCheck;
         this.context = context;
         this.names = names;
-        this.denied = denied;
         this.shipper = shipper;
     }
 
@@ -72,7 +69,7 @@ final class Births {
                 wish.host().isEmpty() ? anyHost() : context.topology().host(wish.host());
         ServerAnswer.Refused refusal = refusal(wish, host);
         HomeItem.Denied denial = new HomeItem.Denied(wish.name(), wish.creator(), token);
-        if (denied.contains(denial)) {
+        if (names.isDenied(denial)) {
             refused.accept(
                     refusal != null
                             ? refusal

@@ -33,8 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** A home's replicated state: each of its names' latest reported location, and the new agents on their way to depots. */
 public final class Home implements Service<HomeRecord> {
     private final GroupContext<HomeRecord> context;
-    private final Map<String, HomeItem.Name> names = new HashMap<>();
-    private final Set<HomeItem.Denied> denied = new HashSet<>();
+    private final Names names;
     private final Map<Integer, LogPosition> heard = new TreeMap<>();
     private final MapCheck mapCheck;
     private Outbound outbound = new Outbound();
@@ -45,6 +44,7 @@ public final class Home implements Service<HomeRecord> {
 
     public Home(GroupContext<HomeRecord> context) {
         this.context = context;
+        this.names = new Names(context.env().spill());
         this.mapCheck = new MapCheck(context);
     }
 
@@ -73,18 +73,18 @@ public final class Home implements Service<HomeRecord> {
             case HomeRecord.RaiseFloor raise -> floor = Math.max(floor, raise.floor());
             case HomeRecord.Heard news -> LogPosition.raise(heard, news.positions());
             case HomeRecord.Restore _ -> {}
-            case HomeRecord.Deny deny -> denied.add(deny.denied());
+            case HomeRecord.Deny deny -> names.deny(deny.denied());
         }
     }
 
     private void create(HomeRecord.Create create) {
         Newborn newborn = create.newborn();
-        if (names.containsKey(newborn.name())
-                || denied.contains(new HomeItem.Denied(newborn.name(), newborn.creator(), create.token()))) {
+        if (names.isTaken(newborn.name())
+                || names.isDenied(new HomeItem.Denied(newborn.name(), newborn.creator(), create.token()))) {
             return;
         }
         Location location = new Location(newborn.host(), create.depot(), 1);
-        names.put(newborn.name(), new HomeItem.Name(newborn.name(), location, newborn.creator(), create.token(), null));
+        names.put(new HomeItem.Name(newborn.name(), location, newborn.creator(), create.token(), null));
         Parcel parcel = outbound.put(create.depot(), newborn.withFloor(floor));
         if (leader != null) {
             leader.created(parcel);
@@ -92,7 +92,11 @@ public final class Home implements Service<HomeRecord> {
     }
 
     private void update(int reporter, String agent, Function<HomeItem.Name, HomeItem.Name> change) {
-        HomeItem.Name name = names.computeIfPresent(agent, (_, old) -> old.retired() ? old : change.apply(old));
+        HomeItem.Name name = names.get(agent);
+        if (name != null && !name.retired()) {
+            name = change.apply(name);
+            names.put(name);
+        }
         if (leader != null && name != null) {
             leader.recorded(reporter, name);
         }
@@ -100,19 +104,17 @@ public final class Home implements Service<HomeRecord> {
 
     @Override
     public Iterator<byte[]> snapshot(int stepBytes) {
-        List<HomeItem> items = new ArrayList<>(names.values());
-        items.addAll(denied);
+        List<HomeItem> items = new ArrayList<>();
         items.add(new HomeItem.Floor(floor));
         items.add(new HomeItem.Heard(new TreeMap<>(heard)));
         items.add(new HomeItem.Issued(outbound.issued()));
         outbound.parcels().forEach(parcel -> items.add(new HomeItem.Shipping(parcel)));
-        return new Chunks<>(HomeItem.class, stepBytes, items.iterator());
+        return new Chunks<>(HomeItem.class, stepBytes, names.snapshot(items));
     }
 
     @Override
     public void clear() {
         names.clear();
-        denied.clear();
         heard.clear();
         floor = 0;
         outbound = new Outbound();
@@ -122,9 +124,9 @@ public final class Home implements Service<HomeRecord> {
     public void restore(byte[] chunk) {
         Chunks.unpack(HomeItem.class, chunk, item -> {
             switch (item) {
-                case HomeItem.Name name -> names.put(name.agent(), name);
+                case HomeItem.Name name -> names.put(name);
                 case HomeItem.Floor raised -> floor = raised.floor();
-                case HomeItem.Denied refusal -> denied.add(refusal);
+                case HomeItem.Denied refusal -> names.deny(refusal);
                 case HomeItem.Heard kept -> heard.putAll(kept.positions());
                 case HomeItem.Restore _ -> {}
                 case HomeItem.Issued issued -> outbound.restore(issued.numbers());
@@ -135,7 +137,7 @@ public final class Home implements Service<HomeRecord> {
 
     @Override
     public void lead() {
-        leader = new HomeLeader(context, names, denied, outbound, () -> floor, mapCheck);
+        leader = new HomeLeader(context, names, outbound, () -> floor, mapCheck);
     }
 
     @Override
@@ -171,6 +173,7 @@ public final class Home implements Service<HomeRecord> {
 
     @Override
     public void tick() {
+        names.tidy();
         if (leader != null) {
             leader.tick();
             mapCheck.tick();
@@ -189,7 +192,7 @@ public final class Home implements Service<HomeRecord> {
 
     @Override
     public long footprint() {
-        return (long) Footprint.NAME * (names.size() + denied.size()) + outbound.footprint();
+        return names.footprint() + outbound.footprint();
     }
 
     @Override

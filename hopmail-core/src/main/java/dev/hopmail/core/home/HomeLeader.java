@@ -42,8 +42,7 @@ final class HomeLeader {
     private static final int ASK_AGAIN_GAP_TICKS = 20;
 
     private final GroupContext<HomeRecord> context;
-    private final Map<String, HomeItem.Name> names;
-    private final Set<HomeItem.Denied> denied;
+    private final Names names;
     private final Outbound outbound;
     private final LongSupplier floor;
     private final Desk desk;
@@ -59,20 +58,18 @@ final class HomeLeader {
 
     HomeLeader(
             GroupContext<HomeRecord> context,
-            Map<String, HomeItem.Name> names,
-            Set<HomeItem.Denied> denied,
+            Names names,
             Outbound outbound,
             LongSupplier floor,
             MapCheck mapCheck) {
         this.context = context;
         this.names = names;
-        this.denied = denied;
         this.outbound = outbound;
         this.floor = floor;
         this.desk = new Desk(context);
         this.forwarding = new Forwarding(context, _ -> {});
         this.shipper = new Shipper(context, outbound, id -> context.proposeLazily(new HomeRecord.Landed(id)));
-        this.births = new Births(context, names, denied, shipper, mapCheck);
+        this.births = new Births(context, names, shipper, mapCheck);
     }
 
     void call(Link link, long id, Identity caller, Request request) {
@@ -153,7 +150,7 @@ final class HomeLeader {
 
     private void ifStillUnborn(Envelope envelope, Runnable answer) {
         context.confirm(() -> {
-            if (names.containsKey(envelope.to())) {
+            if (names.isTaken(envelope.to())) {
                 route(envelope);
             } else {
                 answer.run();
@@ -165,7 +162,7 @@ final class HomeLeader {
     private void barUnborn(Envelope envelope, Body.Bar bar) {
         List<HomeItem.Denied> creations = bar.creations().stream()
                 .map(seq -> new HomeItem.Denied(envelope.to(), bar.sender(), seq))
-                .filter(creation -> !denied.contains(creation))
+                .filter(creation -> !names.isDenied(creation))
                 .toList();
         if (creations.isEmpty() && floor.getAsLong() >= bar.through()) {
             ifStillUnborn(envelope, () -> barredWhole(envelope, bar));
