@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Client extends AutoCloseable {
     /**
-     * Creates an agent. A name is used once, ever.
+     * Creates an agent. A name is used once, ever. While the servers have no room for it, the call fails at once with
+     * {@link Problem#OVERLOADED}, and the name stays free.
      *
      * @param host where it starts, or null for any
      * @param firstMessage handled before any other, or null for none

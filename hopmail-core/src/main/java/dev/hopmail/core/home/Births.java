@@ -1,10 +1,10 @@
 package dev.hopmail.core.home;
 
-import dev.hopmail.core.call.AgentAnswer;
-import dev.hopmail.core.call.Answer;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.AgentAnswer;
+import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.group.GroupContext;
@@ -12,9 +12,7 @@ import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.parcel.Shipper;
 import dev.hopmail.core.roster.MapCheck;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +25,7 @@ final class Births {
     private final Shipper shipper;
     private final MapCheck mapCheck;
 
-    Births(
-            GroupContext<HomeRecord> context,
-            Names names,
-            Shipper shipper,
-            MapCheck mapCheck) {
+    Births(GroupContext<HomeRecord> context, Names names, Shipper shipper, MapCheck mapCheck) {
         this.mapCheck = mapCheck;
         this.context = context;
         this.names = names;
@@ -44,11 +38,7 @@ final class Births {
     }
 
     private void create(
-            Newborn wish,
-            long token,
-            Consumer<HomeItem.Name> created,
-            Consumer<Answer> refused,
-            boolean mapIsCurrent) {
+            Newborn wish, long token, Consumer<HomeItem.Name> created, Consumer<Answer> refused, boolean mapIsCurrent) {
         HomeItem.Name name = names.get(wish.name());
         if (name != null) {
             if (name.creator().equals(wish.creator()) && name.token() == token) {

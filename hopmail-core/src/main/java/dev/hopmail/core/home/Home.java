@@ -17,15 +17,11 @@ import dev.hopmail.core.roster.MapCheck;
 import dev.hopmail.core.route.Desk;
 import dev.hopmail.core.route.LastLane;
 import dev.hopmail.core.route.RouteFrame;
-import dev.hopmail.core.store.Footprint;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -193,6 +189,11 @@ public final class Home implements Service<HomeRecord> {
     @Override
     public long footprint() {
         return names.footprint() + outbound.footprint();
+    }
+
+    @Override
+    public long spilledBytes() {
+        return names.spilledBytes();
     }
 
     @Override

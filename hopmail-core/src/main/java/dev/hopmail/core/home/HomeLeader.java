@@ -1,9 +1,9 @@
 package dev.hopmail.core.home;
 
-import dev.hopmail.core.call.Answer;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentRequest;
+import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.Request;
@@ -32,8 +32,6 @@ import dev.hopmail.core.route.Place;
 import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.route.Ticket;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.LongSupplier;
 
 /** A home's leader: forwards envelopes without a log write, takes reports, and creates agents. */
@@ -57,11 +55,7 @@ final class HomeLeader {
     private int ticksSinceAskAgain;
 
     HomeLeader(
-            GroupContext<HomeRecord> context,
-            Names names,
-            Outbound outbound,
-            LongSupplier floor,
-            MapCheck mapCheck) {
+            GroupContext<HomeRecord> context, Names names, Outbound outbound, LongSupplier floor, MapCheck mapCheck) {
         this.context = context;
         this.names = names;
         this.outbound = outbound;

@@ -1,10 +1,9 @@
 package dev.hopmail.core.home;
 
-import java.util.NoSuchElementException;
-import java.util.ArrayDeque;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.node.SpillDisk;
 import dev.hopmail.core.store.Footprint;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import org.jspecify.annotations.Nullable;
 
 /** Every name that a home has given out, and every creation that it has refused. Only living agents' names are in the heap. */
@@ -74,7 +74,10 @@ final class Names {
     private void count(HomeItem.@Nullable Name name, int sign) {
         if (name != null) {
             livingCount += sign;
-            livingFootprint += (long) sign * (Footprint.HOME_NAME + name.agent().length() + name.creator().length());
+            livingFootprint += (long) sign
+                    * (Footprint.HOME_NAME
+                            + name.agent().length()
+                            + name.creator().length());
         }
     }
 

@@ -58,7 +58,8 @@ final class Tombstones {
 
     HomeItem.@Nullable Name retired(String agent) {
         return (HomeItem.Name) find(
-                hash(agent, 0), item -> item instanceof HomeItem.Name name && name.agent().equals(agent));
+                hash(agent, 0),
+                item -> item instanceof HomeItem.Name name && name.agent().equals(agent));
     }
 
     boolean has(HomeItem.Denied creation) {
@@ -112,7 +113,8 @@ final class Tombstones {
     }
 
     private void split(long from, List<HomeItem> items) {
-        long[] hashes = items.stream().mapToLong(Tombstones::hash).sorted().distinct().toArray();
+        long[] hashes =
+                items.stream().mapToLong(Tombstones::hash).sorted().distinct().toArray();
         long middle = hashes.length == 1 ? from : hashes[hashes.length / 2];
         if (middle > from) {
             put(from, write(items.stream().filter(item -> hash(item) < middle).toList()));
@@ -135,7 +137,8 @@ final class Tombstones {
 
     private void put(long from, Bucket bucket) {
         arrayBytes += bucket.arrayBytes()
-                - Objects.requireNonNullElse(buckets.put(from, bucket), Bucket.EMPTY).arrayBytes();
+                - Objects.requireNonNullElse(buckets.put(from, bucket), Bucket.EMPTY)
+                        .arrayBytes();
     }
 
     private byte[] read(Bucket bucket) {
@@ -153,7 +156,10 @@ final class Tombstones {
         int number = ++snapshots;
         unwritten.forEach(this::free);
         unwritten = new ArrayDeque<>(buckets.values());
-        unwritten.stream().mapToInt(Bucket::run).filter(run -> run != SpillFile.NONE).forEach(file::pin);
+        unwritten.stream()
+                .mapToInt(Bucket::run)
+                .filter(run -> run != SpillFile.NONE)
+                .forEach(file::pin);
         return new Iterator<>() {
             private Iterator<HomeItem> items = Collections.emptyIterator();
 

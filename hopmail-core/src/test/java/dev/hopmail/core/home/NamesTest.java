@@ -39,7 +39,8 @@ class NamesTest {
     }
 
     private void expectRetired(int count) {
-        IntStream.range(0, count).forEach(n -> assertThat(names.get("incident-" + n)).isEqualTo(name(n, true)));
+        IntStream.range(0, count)
+                .forEach(n -> assertThat(names.get("incident-" + n)).isEqualTo(name(n, true)));
         assertThat(names.size()).isEqualTo(count);
     }
 

@@ -1,13 +1,12 @@
 package dev.hopmail.sim.scenario;
 
-import dev.hopmail.client.HopmailException;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.client.AgentState;
+import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.core.call.CallFrame;
@@ -17,6 +16,7 @@ import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.sim.cluster.SimServer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;

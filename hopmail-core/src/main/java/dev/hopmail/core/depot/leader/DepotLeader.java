@@ -1,7 +1,5 @@
 package dev.hopmail.core.depot.leader;
 
-import dev.hopmail.core.depot.leader.query.Survey;
-import dev.hopmail.core.depot.leader.query.Page;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
@@ -49,9 +47,11 @@ import dev.hopmail.core.depot.leader.query.Census;
 import dev.hopmail.core.depot.leader.query.Distributions;
 import dev.hopmail.core.depot.leader.query.Inquiries;
 import dev.hopmail.core.depot.leader.query.Notices;
+import dev.hopmail.core.depot.leader.query.Page;
 import dev.hopmail.core.depot.leader.query.ReachAlerts;
 import dev.hopmail.core.depot.leader.query.RevokedLanes;
 import dev.hopmail.core.depot.leader.query.StateCopies;
+import dev.hopmail.core.depot.leader.query.Survey;
 import dev.hopmail.core.depot.state.DepotEvents;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;

@@ -1,11 +1,10 @@
 package dev.hopmail.core.depot.state;
 
-import java.util.Collections;
-import java.util.Iterator;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.store.Arena;
-import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Iterator;
 
 /**
  * Gives the heap back once much of an arena is free, by moving the few blocks that keep sparse pages alive. Otherwise a

@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.state;
 
-import java.util.SequencedMap;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.log.LogPosition;
@@ -23,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;

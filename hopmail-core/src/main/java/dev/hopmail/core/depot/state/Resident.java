@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.state;
 
-import java.util.Collections;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Outcome;
@@ -24,6 +23,7 @@ import dev.hopmail.core.uplink.Input;
 import dev.hopmail.core.uplink.Memory;
 import dev.hopmail.core.uplink.WorkingCopy;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -57,7 +57,9 @@ class DepotStateTest {
             add("newcomer-" + step).mailbox().add(letter(0, 1));
             state.checkTotals();
         }
-        assertThat(state.footprint()).isEqualTo(state.agents().stream().mapToLong(Resident::footprint).sum());
+        assertThat(state.footprint())
+                .isEqualTo(
+                        state.agents().stream().mapToLong(Resident::footprint).sum());
         for (int number = 0; number < agents.size(); number++) {
             assertThat(agents.get(number).mailbox().image(true).entries()).containsExactly(letter(number, 20));
         }

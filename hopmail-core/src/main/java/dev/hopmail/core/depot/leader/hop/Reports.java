@@ -1,7 +1,5 @@
 package dev.hopmail.core.depot.leader.hop;
 
-import java.util.function.Predicate;
-import java.util.Iterator;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.depot.leader.host.AgentSession;
@@ -16,10 +14,12 @@ import dev.hopmail.core.route.RouteFrame;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -4,6 +4,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.state.Traits;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.depot.state.Traits;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.FrameDraft;

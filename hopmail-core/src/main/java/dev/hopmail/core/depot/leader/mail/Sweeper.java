@@ -1,14 +1,14 @@
 package dev.hopmail.core.depot.leader.mail;
 
-import java.util.Collections;
-import java.util.Iterator;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.store.Name;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -43,7 +43,11 @@ public final class Sweeper {
 
     /** {@code onSweptClean} hears, once a round, of each ended agent that has no lanes left, and {@code onVisit} of every agent. */
     public Sweeper(
-            GroupContext<DepotRecord> context, DepotState state, Mailroom mailroom, Consumer<Resident> onSweptClean, Consumer<Resident> onVisit) {
+            GroupContext<DepotRecord> context,
+            DepotState state,
+            Mailroom mailroom,
+            Consumer<Resident> onSweptClean,
+            Consumer<Resident> onVisit) {
         this.onVisit = onVisit;
         this.context = context;
         this.state = state;
@@ -103,7 +107,8 @@ public final class Sweeper {
 
     private void visitSoon(Resident agent, int visits) {
         if (visits > 0) {
-            endings.add(new Ending(agent, context.env().nanos() + context.tuning().laneIdleMillis() * 50_000L, visits));
+            endings.add(
+                    new Ending(agent, context.env().nanos() + context.tuning().laneIdleMillis() * 50_000L, visits));
         }
     }
 

@@ -62,7 +62,8 @@ public final class AgentScan {
         private final Census.Alerts alerts = new Census.Alerts(survey);
         private final Set<Resident> first = heldUp.get();
         private final Iterator<Resident> firstLeft = first.iterator();
-        private final Iterator<Resident> unusual = state.totals.directory.unusual().iterator();
+        private final Iterator<Resident> unusual =
+                state.totals.directory.unusual().iterator();
         private final long expected = (long) first.size() + state.totals.unusualCount();
         private final long startNanos = env.nanos();
         private long visited;

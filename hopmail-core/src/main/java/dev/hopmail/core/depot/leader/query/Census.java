@@ -2,10 +2,7 @@ package dev.hopmail.core.depot.leader.query;
 
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Location;
-import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.DepotStatus;
-import dev.hopmail.core.call.ServerAnswer;
-import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.HostSession;
@@ -14,7 +11,6 @@ import dev.hopmail.core.depot.leader.host.Parking;
 import dev.hopmail.core.depot.leader.host.Stall;
 import dev.hopmail.core.depot.leader.mail.Transmission;
 import dev.hopmail.core.depot.state.Binding;
-import dev.hopmail.core.depot.state.DepotItem;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Effects;

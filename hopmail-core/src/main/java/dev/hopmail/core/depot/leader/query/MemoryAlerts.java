@@ -9,8 +9,6 @@ import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.KeptReplies;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +29,8 @@ final class MemoryAlerts {
         return agent.memory().footprint() > half ? ", mostly its state" : "";
     }
 
-    static void addForDepot(GroupContext<?> context, DepotState state, List<Resident> largest, List<DepotStatus.Alert> alerts) {
+    static void addForDepot(
+            GroupContext<?> context, DepotState state, List<Resident> largest, List<DepotStatus.Alert> alerts) {
         if (context.headroom().spare() < 0) {
             String holders = largest.stream()
                     .map(agent -> "; " + agent.name + " has " + size(agent.footprint()) + mostly(agent))

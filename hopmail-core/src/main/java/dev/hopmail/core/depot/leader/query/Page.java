@@ -47,7 +47,10 @@ public final class Page {
                 .filter(query::covers)
                 .toList();
         return new ServerAnswer.Agents(
-                found.stream().map(agent -> Census.describe(agent, depot, false)).toList(), departed);
+                found.stream()
+                        .map(agent -> Census.describe(agent, depot, false))
+                        .toList(),
+                departed);
     }
 
     /** One that is paused or retiring too shows that, but holds up its host's removal like any that is parked. */

@@ -1,16 +1,16 @@
 package dev.hopmail.core.depot.leader.query;
 
-import java.util.Collections;
-import java.util.Iterator;
-import dev.hopmail.core.depot.state.Directory;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.Directory;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.route.Ticket;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 
 /** Closes the lanes of revoked senders, which would otherwise keep their replies and their share of an agent's lanes. */
