@@ -88,6 +88,19 @@ groups:
         annotations:
           summary: "Full mailboxes are refusing mail. Nothing is lost, but their senders wait."
 
+      - alert: HopmailBacklogOld
+        expr: hopmail_backlog_age_seconds > 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "Mail in depot {{ $labels.group }} has waited for {{ $value | humanizeDuration }}. 'hopmail status' names the agents with most."
+
+      - alert: HopmailBacklogFillsDisk
+        expr: hopmail_backlog_time_left_seconds < 86400
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "At this rate depot {{ $labels.group }} holds back its producers in {{ $value | humanizeDuration }}. Bring its receivers back, or add disk."
+
       - alert: HopmailBackupOld
         expr: hopmail_backup_age_seconds >= hopmail_backup_alert_age_seconds and hopmail_backup_alert_age_seconds > 0
         labels: {severity: warning}

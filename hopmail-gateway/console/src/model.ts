@@ -17,6 +17,7 @@ export interface Status {
   totals: Record<"agents" | "mailbox" | "outbox" | "effects" | "pointers" | "parcels", number | null>;
   rates: Rates | null;
   alerts: Alert[];
+  backlogs: Backlog[];
   servers: Server[];
   groups: Group[];
   hosts: Host[];
@@ -32,6 +33,17 @@ export interface Flow {
   from: string;
   to: string;
   perSecond: number;
+}
+
+export interface Backlog {
+  depot: number;
+  messages: number;
+  bytes: number;
+  ageSeconds: number;
+  bytesPerSecond: number;
+  /** Negative unless it grows. */
+  secondsLeft: number;
+  largest: { agent: string; host: string; messages: number; bytes: number; ageSeconds: number }[];
 }
 
 export interface Alert {

@@ -1,3 +1,4 @@
+import { backlogTable } from "../backlogs";
 import { badge, card, el, fill, table } from "../dom";
 import { drainButton, drainProgress } from "../drain";
 import { count } from "../format";
@@ -7,7 +8,9 @@ import { regionsOf } from "../regions";
 
 export const clusterPage: Page = ({ caller, feed, signal }) => {
   const [title, regions, servers, groups] = [el("div", "title"), el("div"), el("div"), el("div")];
+  const backlogs = el("div");
   feed.watch((status) => {
+    fill(backlogs, backlogTable(status.backlogs));
     const code = status.bundle ? `bundle ${status.bundle}` : "no bundle";
     fill(title, el("h1", "", "Cluster"), el("span", "muted", `${code} · types: ${status.agentTypes.join(", ")}`));
     const regionRows = regionsOf(status.hosts).map(({ name, hosts, down, agents, heard }) => [
@@ -34,7 +37,15 @@ export const clusterPage: Page = ({ caller, feed, signal }) => {
     const headings = ["Group", "Health", "Members", "#Agents", "Waiting for"];
     fill(groups, table(headings, status.groups.map(groupRow), "There is no group."));
   }, signal);
-  return el("div", "stack", title, card("Regions", regions), card("Groups", groups), card("Servers", servers));
+  return el(
+    "div",
+    "stack",
+    title,
+    card("Regions", regions),
+    card("Backlogs", backlogs),
+    card("Groups", groups),
+    card("Servers", servers),
+  );
 };
 
 function groupRow({ id, kind, health, leader, members, agents, waitingFor }: Group) {

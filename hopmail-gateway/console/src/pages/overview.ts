@@ -1,3 +1,4 @@
+import { backlogLines } from "../backlogs";
 import { badge, card, el, empty, fill } from "../dom";
 import { drainProgress } from "../drain";
 import { count, counted } from "../format";
@@ -21,6 +22,7 @@ const CLUSTER_ALERTS = [
   "weak-server",
   "senders-held",
   "memory",
+  "disk-quota",
 ];
 
 export const overviewPage: Page = (visit) => {
@@ -28,14 +30,18 @@ export const overviewPage: Page = (visit) => {
   const groups = el("div", "group-rows");
   const drains = el("div");
   const drainCard = card("Drains", drains);
+  const backlogs = el("div");
+  const backlogCard = card("Backlogs", backlogs);
   const mostToMove = new Map<string, number>();
   visit.feed.watch((status) => {
     fill(alerts, ...alertList(status));
     fill(groups, ...groupRows(status.groups));
     fill(drains, ...drainBars(status.hosts, visit.feed.trouble !== "", mostToMove));
     drainCard.hidden = !drains.hasChildNodes();
+    fill(backlogs, ...backlogLines(status.backlogs));
+    backlogCard.hidden = !backlogs.hasChildNodes();
   }, visit.signal);
-  const side = el("div", "side", card("Groups", groups), drainCard, card("Alerts", alerts));
+  const side = el("div", "side", card("Groups", groups), drainCard, backlogCard, card("Alerts", alerts));
   return el("div", "overview", tiles(visit), liveMap(visit), side);
 };
 

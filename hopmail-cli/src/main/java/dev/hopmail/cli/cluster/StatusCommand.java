@@ -26,6 +26,7 @@ public final class StatusCommand extends OperatorCommand {
             servers(status);
             groups(status);
             hosts(status);
+            backlogs(status);
             alerts(status);
             ExposureText.print(status.cannotSurvive(), output);
         });
@@ -120,6 +121,11 @@ public final class StatusCommand extends OperatorCommand {
                 + (!host.draining() ? "" : host.drained() ? ", drained" : ", draining")
                 + (host.movingFrom() == 0 ? "" : ", moving from depot " + host.movingFrom())
                 + (host.parked() == 0 ? "" : ", " + host.parked() + " parked");
+    }
+
+    private void backlogs(ClusterStatus status) {
+        Table table = new Table("BACKLOG", "MESSAGES", "SIZE", "AGE", "TREND", "TIME LEFT", "LARGEST");
+        list(status.backlogs(), _ -> true, "backlogs", table, BacklogRows::row);
     }
 
     private void alerts(ClusterStatus status) {

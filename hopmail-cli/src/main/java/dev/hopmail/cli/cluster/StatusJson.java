@@ -1,5 +1,6 @@
 package dev.hopmail.cli.cluster;
 
+import dev.hopmail.core.call.BacklogStatus;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.runtime.operate.ClusterStatus;
 import java.util.List;
@@ -16,6 +17,7 @@ record StatusJson(
         List<ClusterStatus.Server> servers,
         List<Group> groups,
         List<Host> hosts,
+        List<BacklogStatus> backlogs,
         List<DepotStatus.Alert> alerts,
         List<String> cannotSurvive) {
     record Group(
@@ -74,6 +76,7 @@ record StatusJson(
                 status.servers(),
                 status.groups().stream().map(Group::of).toList(),
                 status.hosts().stream().map(Host::of).toList(),
+                status.backlogs(),
                 status.alerts(),
                 status.cannotSurvive());
     }

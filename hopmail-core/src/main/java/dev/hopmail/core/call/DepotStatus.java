@@ -16,6 +16,7 @@ public record DepotStatus(
         List<HostStatus> hosts,
         long mailbox,
         long outbox,
+        BacklogStatus backlog,
         long effects,
         long lanes,
         long pointers,

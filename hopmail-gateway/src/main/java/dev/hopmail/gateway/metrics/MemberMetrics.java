@@ -1,5 +1,6 @@
 package dev.hopmail.gateway.metrics;
 
+import dev.hopmail.core.call.BacklogStatus;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer;
@@ -135,6 +136,17 @@ final class MemberMetrics {
     private void addDepots(OwnMembers own) {
         gauge("mailbox_messages", "Messages saved and not yet handled", depots, d -> (double) d.mailbox());
         gauge("outbox_messages", "Messages sent and not yet known to be saved", depots, d -> (double) d.outbox());
+        gauge("backlog_bytes", "The size of all mailboxes and outboxes", depots, d ->
+                (double) d.backlog().bytes());
+        gauge("backlog_age_seconds", "The age of the oldest waiting message", depots, d ->
+                (double) d.backlog().ageSeconds());
+        gauge(
+                "backlog_time_left_seconds",
+                "At this rate, until the disk's quota makes producers wait, or +Inf",
+                depots,
+                d -> d.backlog().secondsLeft() == BacklogStatus.NEVER
+                        ? INFINITY
+                        : (double) d.backlog().secondsLeft());
         gauge("unfinished_effects", "Effects without an outcome", depots, d -> (double) d.effects());
         gauge("lanes", "Senders that mailboxes remember", depots, d -> (double) d.lanes());
         gauge("pointers", "Forwarding pointers", depots, d -> (double) d.pointers());

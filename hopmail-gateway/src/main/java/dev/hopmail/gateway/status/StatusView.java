@@ -1,5 +1,6 @@
 package dev.hopmail.gateway.status;
 
+import dev.hopmail.core.call.BacklogStatus;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.DepotStatus.Alert;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -23,6 +24,7 @@ record StatusView(
         Totals totals,
         @Nullable Rates rates,
         List<Alert> alerts,
+        List<BacklogStatus> backlogs,
         List<Server> servers,
         List<Group> groups,
         List<Host> hosts) {
@@ -97,6 +99,7 @@ record StatusView(
                 totals(sample, groups),
                 rates,
                 alerts(status),
+                status.backlogs(),
                 servers,
                 groups,
                 hosts);

@@ -1,5 +1,6 @@
 package dev.hopmail.gateway.status;
 
+import dev.hopmail.core.call.BacklogStatus;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer.MemberStatus;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -91,6 +92,7 @@ public final class SyntheticFleet {
         byte[] latency = Arrays.copyOf(buffer.array(), length);
         Map<String, Long> flows =
                 REGIONS.stream().collect(Collectors.toMap(region -> region, _ -> (long) (66 * seconds)));
-        return new DepotStatus(hosts, 100, 200, 0, 0, 40_000, 3, 0, List.of(5L, 9L), latency, flows, List.of());
+        return new DepotStatus(
+                hosts, 100, 200, BacklogStatus.none(0), 0, 0, 40_000, 3, 0, List.of(5L, 9L), latency, flows, List.of());
     }
 }

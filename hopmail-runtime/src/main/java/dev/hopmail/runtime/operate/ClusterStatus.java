@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.operate;
 
+import dev.hopmail.core.call.BacklogStatus;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer.MemberStatus;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param version of the map
  * @param trial whether it is all on one machine, and so cannot survive losing that
  * @param healthy whether it is {@link #whole}, every server answers, no group is stalled and there is no alert
+ * @param backlogs those that last, with the least time left first, and then the largest
  * @param cannotSurvive the failures that would stall a group, even with all its members well
  */
 public record ClusterStatus(
@@ -38,10 +40,15 @@ public record ClusterStatus(
         List<Server> servers,
         List<Group> groups,
         List<Host> hosts,
+        List<BacklogStatus> backlogs,
         List<DepotStatus.Alert> alerts,
         List<String> cannotSurvive) {
     /** A member counts as caught up while it is no further than this behind its leader, in log entries. */
     private static final long LAG_ENTRIES = 5_000;
+
+    private static final Comparator<BacklogStatus> MOST_URGENT_FIRST = Comparator.comparing(
+                    BacklogStatus::secondsLeft, Long::compareUnsigned)
+            .thenComparing(BacklogStatus::bytes, Comparator.reverseOrder());
 
     /** One server, with how many groups it is a member of, and how many of them it leads. */
     public record Server(
@@ -142,6 +149,7 @@ public record ClusterStatus(
         Map<Integer, List<MemberStatus>> byGroup =
                 accounts.stream().collect(Collectors.groupingBy(MemberStatus::group));
         List<Group> groups = new ArrayList<>();
+        List<BacklogStatus> backlogs = new ArrayList<>();
         Map<Seat, DepotStatus.HostStatus> seen = new HashMap<>();
         Set<Integer> confirmed = new HashSet<>();
         Map<String, DepotStatus.Alert> membersOut = new TreeMap<>();
@@ -186,9 +194,13 @@ public record ClusterStatus(
             if (depot != null) {
                 depot.hosts().forEach(host -> seen.put(new Seat(host.name(), group.id()), host));
                 alerts.addAll(depot.alerts());
+                if (depot.backlog().lasts()) {
+                    backlogs.add(depot.backlog());
+                }
             }
         }
         alerts.addAll(membersOut.values());
+        backlogs.sort(MOST_URGENT_FIRST);
         List<Host> hosts = map.hosts().stream()
                 .map(host -> host(host, seen, confirmed.contains(host.depot())))
                 .toList();
@@ -222,6 +234,7 @@ public record ClusterStatus(
                 servers,
                 groups,
                 hosts,
+                backlogs,
                 alerts,
                 Exposure.of(map));
     }

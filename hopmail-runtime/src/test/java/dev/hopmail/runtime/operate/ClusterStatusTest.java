@@ -2,6 +2,7 @@ package dev.hopmail.runtime.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.core.call.BacklogStatus;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer.MemberStatus;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -26,7 +27,8 @@ class ClusterStatusTest {
 
     private static MemberStatus leader(boolean knowsOfDrain, String... unheard) {
         List<DepotStatus.HostStatus> hosts = List.of(new DepotStatus.HostStatus("host", true, knowsOfDrain, 0, 0, 0));
-        DepotStatus depot = new DepotStatus(hosts, 0, 0, 0, 0, 0, 0, 0, List.of(), new byte[0], Map.of(), List.of());
+        DepotStatus depot = new DepotStatus(
+                hosts, 0, 0, BacklogStatus.none(0), 0, 0, 0, 0, 0, List.of(), new byte[0], Map.of(), List.of());
         return new MemberStatus(1, "a", true, log(1, "a", "", unheard), Map.of(), 0, depot);
     }
 

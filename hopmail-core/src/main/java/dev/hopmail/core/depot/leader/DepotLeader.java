@@ -135,7 +135,7 @@ public final class DepotLeader implements DepotEvents {
     private final Reviews reviews;
 
     private final AgentScan rounds;
-    private final Survey survey = new Survey();
+    private final Survey survey;
     private final RevokedLanes revokedLanes;
     private final AlertEvents alertEvents;
     private final Notices notices;
@@ -181,6 +181,7 @@ public final class DepotLeader implements DepotEvents {
         effects = new EffectDispatcher(context, departures::goBack, openAttempts, uplinks, this::wake);
         recalls = new Recalls(context, router, this::wake);
         inquiries = new Inquiries(context, router, desk, departures, memory, copies, mapCheck, recalls);
+        survey = new Survey(context, state);
         sweeper = new Sweeper(context, state, mailroom, reports::retired, survey::see);
         alertEvents = new AlertEvents(context);
         notices = new Notices(context);
@@ -535,6 +536,7 @@ public final class DepotLeader implements DepotEvents {
             reports.reviewPointers(POINTERS_PER_REVIEW);
         }
         revokedLanes.tick();
+        survey.tick();
         if (ticks % TRIM_TICKS == 0) {
             pool.trim();
         }
@@ -553,7 +555,7 @@ public final class DepotLeader implements DepotEvents {
         Set<Resident> watched = heldUp();
         state.totals.directory.unusual().forEach(watched::add);
         // Its own survey, so that checking changes nothing.
-        Census.Alerts alerts = new Census.Alerts(new Survey());
+        Census.Alerts alerts = new Census.Alerts(survey.blank());
         for (Resident agent : state.agents()) {
             Invariant.check(watched.contains(agent) || !Census.hasAlerts(agent), "an agent with an alert is watched");
             alerts.add(agent);

@@ -272,7 +272,7 @@ public final class DepotState {
         streams.add(backlog, asItem);
     }
 
-    /** Copies only references now. Each agent is encoded when its turn comes, or just before it first changes. */
+    /** Each agent is encoded when its turn comes, or just before it first changes. */
     public Iterator<byte[]> snapshot(int stepBytes) {
         int number = ++snapshots;
         streams.abandon();
@@ -291,12 +291,13 @@ public final class DepotState {
         outbound.copyBacklogs((id, backlog) -> stream(backlog, piece -> new DepotItem.ShippingMail(id, piece)));
         inbound.copyBacklogs((backlog, kept) -> stream(backlog, kept.andThen(DepotItem.LandingMail::new)));
         Iterator<DepotItem> first = fixed.iterator();
-        ArrayDeque<Resident> left = new ArrayDeque<>(agents);
+        Iterator<Resident> unread = totals.directory.iterator();
+        ArrayDeque<Resident> left = new ArrayDeque<>();
         snapshot = new Chunks<>(DepotItem.class, stepBytes, new Iterator<DepotItem>() {
             @Override
             public boolean hasNext() {
-                while (!left.isEmpty() && !awaitsSnapshot(left.getFirst())) {
-                    pass();
+                while (readAhead() && !awaitsSnapshot(left.getFirst())) {
+                    left.remove();
                 }
                 boolean more = first.hasNext() || !left.isEmpty() || streams.hasNext();
                 if (!more && number == snapshots) {
@@ -312,7 +313,7 @@ public final class DepotState {
                     return streams.next(stepBytes);
                 }
                 if (!first.hasNext()) {
-                    return capture(pass());
+                    return capture(left.remove());
                 }
                 DepotItem item = first.next();
                 return item instanceof DepotItem.Shipping(Parcel parcel)
@@ -320,11 +321,15 @@ public final class DepotState {
                         : item;
             }
 
-            private Resident pass() {
-                if (left.size() % Lookahead.WIDTH == 0) {
+            // Says whether any agent is left.
+            private boolean readAhead() {
+                if (left.isEmpty()) {
+                    while (left.size() < Lookahead.WIDTH && unread.hasNext()) {
+                        left.add(unread.next());
+                    }
                     sink += Lookahead.readForSnapshot(DepotState.this, left);
                 }
-                return left.remove();
+                return !left.isEmpty();
             }
         });
         return snapshot;

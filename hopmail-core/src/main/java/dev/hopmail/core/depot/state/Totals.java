@@ -1,11 +1,8 @@
 package dev.hopmail.core.depot.state;
 
 import dev.hopmail.core.mail.MailStore;
-import dev.hopmail.core.node.SpillDisk;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
 import dev.hopmail.core.node.Invariant;
+import dev.hopmail.core.node.SpillDisk;
 
 /** Running sums over a depot's residents, so that neither status nor the memory budget has to walk them. Not replicated. */
 public final class Totals {

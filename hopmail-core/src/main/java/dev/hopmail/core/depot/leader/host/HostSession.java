@@ -1,7 +1,6 @@
 package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.depot.state.Traits;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.depot.state.Traits;

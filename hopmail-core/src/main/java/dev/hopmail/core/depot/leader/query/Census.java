@@ -186,8 +186,8 @@ public final class Census {
             Alerts ofAgents,
             List<DepotStatus.Alert> heldBack) {
         List<DepotStatus.Alert> alerts = new ArrayList<>(heldBack);
-        ofAgents.survey.seeAllIfFew(state);
-        MemoryAlerts.addForDepot(context, state, ofAgents.survey.largest.top(), alerts);
+        ofAgents.survey.seeAllIfFew();
+        MemoryAlerts.addForDepot(context, state, ofAgents.survey.largest(), alerts);
         List<DepotStatus.HostStatus> described = new ArrayList<>();
         for (ClusterMap.Host host : context.topology().districtAndLeavers(context.group())) {
             HostSession session = hosts.session(host.name());
@@ -238,6 +238,7 @@ public final class Census {
                 described,
                 state.totals.mail.inMailboxes(),
                 state.totals.mail.inOutboxes(),
+                ofAgents.survey.backlog(),
                 state.totals.effects(),
                 state.totals.mail.lanes(),
                 state.pointers.size(),

@@ -8,35 +8,49 @@ import java.util.function.ToLongFunction;
 
 /** The few residents with the highest scores over 0, of those that it has been shown. */
 final class Ranking {
+    private record Scored(Resident agent, long score) {}
+
+    private static final Comparator<Scored> HIGHEST_FIRST =
+            Comparator.comparingLong(Scored::score).reversed();
+
     private final int places;
-    private final ToLongFunction<Resident> score;
-    private final List<Resident> ranked = new ArrayList<>();
+    private final ToLongFunction<Resident> scoring;
+    private final List<Scored> ranked = new ArrayList<>();
     private long toBeat;
 
-    Ranking(int places, ToLongFunction<Resident> score) {
+    Ranking(int places, ToLongFunction<Resident> scoring) {
         this.places = places;
-        this.score = score;
+        this.scoring = scoring;
     }
 
     void offer(Resident agent) {
-        if (score.applyAsLong(agent) > toBeat && !ranked.contains(agent)) {
-            ranked.add(agent);
+        long score = scoring.applyAsLong(agent);
+        if (score > toBeat) {
+            ranked.removeIf(each -> each.agent().equals(agent));
+            ranked.add(new Scored(agent, score));
             rank();
         }
     }
 
+    /** Scores its agents again, so that one which has shrunk or left keeps no other out. */
+    void review() {
+        ranked.removeIf(each -> each.agent().session == null);
+        ranked.replaceAll(each -> new Scored(each.agent(), scoring.applyAsLong(each.agent())));
+        ranked.removeIf(each -> each.score() <= 0);
+        rank();
+    }
+
     /** Highest first, by their scores now. */
     List<Resident> top() {
-        rank();
-        return List.copyOf(ranked);
+        review();
+        return ranked.stream().map(Scored::agent).toList();
     }
 
     private void rank() {
-        ranked.removeIf(agent -> agent.session == null || score.applyAsLong(agent) <= 0);
-        ranked.sort(Comparator.comparingLong(score).reversed());
+        ranked.sort(HIGHEST_FIRST);
         if (ranked.size() > places) {
             ranked.removeLast();
         }
-        toBeat = ranked.size() < places ? 0 : score.applyAsLong(ranked.getLast());
+        toBeat = ranked.size() < places ? 0 : ranked.getLast().score();
     }
 }
