@@ -9,6 +9,7 @@ export interface Caller {
 }
 
 export interface Status {
+  balancingOff: boolean;
   cluster: string;
   time: string;
   bundle: number;

@@ -36,6 +36,8 @@ export const hostsPage: Page = ({ caller, feed, signal }) => {
     fill(
       list,
       table(["Host", "State", "Region", "#Depot", "#Agents", "Drain", ""], rows, "No host matches."),
+      feed.latest?.balancingOff === true &&
+        empty("Balancing is off, so hosts change district only when you move them."),
       hosts.length > SHOWN && empty(`and ${count(hosts.length - SHOWN)} more`),
     );
   };

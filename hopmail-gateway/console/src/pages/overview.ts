@@ -10,7 +10,7 @@ import { regionsOf } from "../regions";
 import { tiles } from "./tiles";
 
 const ALERTS_SHOWN = 50;
-const HOST_ALERTS = ["host-down", "clock-skew", "code-late", "duplicate-host", "unseated", "parked"];
+const HOST_ALERTS = ["host-down", "clock-skew", "code-late", "duplicate-host", "move-waits", "unseated", "parked"];
 const CLUSTER_ALERTS = [
   "halted",
   "group-stalled",

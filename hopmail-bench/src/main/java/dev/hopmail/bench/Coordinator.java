@@ -306,7 +306,10 @@ final class Coordinator {
             }
         }));
         Groups.Counts atZero = countsAt(0, stage.groups());
+        Groups.Counts late = countsAt(workload.duration() / 5 * 4, stage.groups());
         Groups.Counts atEnd = countsAt(workload.duration(), stage.groups());
+        progress.accept("Turns that each server led in the last fifth: "
+                + atEnd.since(late).turnsByServer());
         for (List<Thread> threads : List.of(load, playing)) {
             for (Thread thread : threads) {
                 thread.join();

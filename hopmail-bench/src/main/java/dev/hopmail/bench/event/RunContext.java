@@ -9,6 +9,7 @@ import dev.hopmail.bench.watch.AgentPositions;
 import dev.hopmail.bench.watch.Groups;
 import dev.hopmail.bench.workload.Workload;
 import dev.hopmail.core.client.ClientNode;
+import java.util.Objects;
 
 /** What events act through. {@code admin} is a client whose calls are retried for as long as the run lasts. */
 public record RunContext(
@@ -28,6 +29,8 @@ public record RunContext(
     }
 
     int depotOf(int host) {
-        return deployment.map().hosts().get(host).depot();
+        return Objects.requireNonNull(groups.topology()
+                        .host(deployment.map().hosts().get(host).name()))
+                .depot();
     }
 }

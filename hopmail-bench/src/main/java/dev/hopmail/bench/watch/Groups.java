@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class Groups {
     private static final long ANSWER_MILLIS = 900;
     private static final String LEGS = "legs ";
+    private static final String TURNS_ON = "turns on ";
     private static final String ELECTIONS = "elections";
 
     /** The members that lead, as of one round of questions. */
@@ -144,6 +145,7 @@ public final class Groups {
             List<Long> legs =
                     status.depot() == null ? List.of() : status.depot().legs();
             IntStream.range(0, legs.size()).forEach(i -> now.put(LEGS + i, legs.get(i)));
+            now.put(TURNS_ON + member.server(), now.getOrDefault(Counter.TURNS.name(), 0L));
             Map<String, Long> last = lastCounts.computeIfAbsent(member, _ -> new HashMap<>());
             String entries = Counter.LOG_ENTRIES.name();
             if (now.getOrDefault(entries, 0L) < last.getOrDefault(entries, 0L)) {
@@ -167,6 +169,17 @@ public final class Groups {
         /** New terms in all groups, so a handover and a failed election count too. */
         public long elections() {
             return byName.getOrDefault(ELECTIONS, 0L);
+        }
+
+        /** By server, the turns that its leaders committed. */
+        public Map<String, Long> turnsByServer() {
+            Map<String, Long> turns = new TreeMap<>();
+            byName.forEach((name, count) -> {
+                if (name.startsWith(TURNS_ON)) {
+                    turns.put(name.substring(TURNS_ON.length()), count);
+                }
+            });
+            return turns;
         }
 
         /** How many messages landed after 0, 1, 2, … legs. */

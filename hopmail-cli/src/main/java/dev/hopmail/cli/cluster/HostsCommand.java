@@ -16,7 +16,12 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "hosts",
         description = "Add, move or remove hosts, and add districts.",
-        subcommands = {HostsCommand.Add.class, HostsCommand.Move.class, HostsCommand.Remove.class})
+        subcommands = {
+            HostsCommand.Add.class,
+            HostsCommand.Move.class,
+            HostsCommand.Balance.class,
+            HostsCommand.Remove.class
+        })
 public final class HostsCommand {
     private HostsCommand() {}
 
@@ -103,6 +108,31 @@ public final class HostsCommand {
             output.print(
                     Map.of("hosts", names, "depot", target, "moved", !wait.isZero()),
                     (wait.isZero() ? "Moving " : "Moved ") + Names.summary(names) + " to depot " + target + ".");
+            return 0;
+        }
+    }
+
+    @Command(
+            name = "balance",
+            description = "Let hosts move by themselves, to added servers and off busy leaders, or stop that.")
+    static final class Balance extends OperatorCommand {
+        private enum Setting {
+            ON,
+            OFF
+        }
+
+        @Parameters(paramLabel = "on|off", description = "It is on unless you switch it off.")
+        private Setting setting = Setting.ON;
+
+        @Override
+        int run(Operator operator) {
+            boolean on = setting == Setting.ON;
+            operator.balanceHosts(on);
+            output.print(
+                    Map.of("balancing", on),
+                    on
+                            ? "Hosts now change district by themselves."
+                            : "Hosts now change district only when you move them.");
             return 0;
         }
     }

@@ -45,6 +45,9 @@ public final class StatusCommand extends OperatorCommand {
                 + status.servers().stream().filter(ClusterStatus.Server::up).count() + " of "
                 + status.servers().size() + " servers" + hostsAndAgents(status.hosts())
                 + (status.bundle() == 0 ? "." : ", code version " + status.bundle() + "."));
+        if (status.balancingOff()) {
+            output.line("Balancing is off, so hosts change district only when you move them.");
+        }
         if (status.trial()) {
             output.line("It is a trial, all on one machine.");
         }

@@ -18,6 +18,7 @@ record StatusJson(
         List<Group> groups,
         List<Host> hosts,
         List<BacklogStatus> backlogs,
+        boolean balancingOff,
         List<DepotStatus.Alert> alerts,
         List<String> cannotSurvive) {
     record Group(
@@ -77,6 +78,7 @@ record StatusJson(
                 status.groups().stream().map(Group::of).toList(),
                 status.hosts().stream().map(Host::of).toList(),
                 status.backlogs(),
+                status.balancingOff(),
                 status.alerts(),
                 status.cannotSurvive());
     }

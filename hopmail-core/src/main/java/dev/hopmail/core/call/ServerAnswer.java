@@ -70,12 +70,14 @@ public sealed interface ServerAnswer extends Answer {
      *
      * @param unreportedHosts those that have yet to say what they sent after the backup
      * @param backup null if none was ever taken
+     * @param balancing whether it moves hosts by itself
      */
     record RosterStatus(
             int locks,
             int unreportedHosts,
             List<DepotStatus.Alert> alerts,
-            @Nullable BackupAge backup) {}
+            @Nullable BackupAge backup,
+            boolean balancing) {}
 
     /** That of the newest cut of any backup. {@code alertAfterSeconds} is 0 for never. */
     record BackupAge(long seconds, long alertAfterSeconds) {}

@@ -40,13 +40,21 @@ public final class Spreader {
             throw new IllegalArgumentException(
                     "a group of " + size + " needs " + size + " servers, and has " + pool.size() + " to choose from");
         }
-        List<Server> chosen = new ArrayList<>();
-        chosen.add(Collections.min(
+        return chooseLedBy(
+                Collections.min(
+                        pool,
+                        Comparator.<Server, Boolean>comparing(
+                                        server -> !server.region().equals(region))
+                                .thenComparing(server -> hostMachines.contains(server.machine()))
+                                .thenComparingInt(server -> leaders.getOrDefault(server.name(), 0))
+                                .thenComparingInt(this::load)),
                 pool,
-                Comparator.<Server, Boolean>comparing(server -> !server.region().equals(region))
-                        .thenComparing(server -> hostMachines.contains(server.machine()))
-                        .thenComparingInt(server -> leaders.getOrDefault(server.name(), 0))
-                        .thenComparingInt(this::load)));
+                size);
+    }
+
+    /** The members of a new group, with that one first. The pool must have enough. */
+    public List<String> chooseLedBy(Server first, List<Server> pool, int size) {
+        List<Server> chosen = new ArrayList<>(List.of(first));
         while (chosen.size() < size) {
             chosen.add(ranked(pool, chosen).getFirst());
         }

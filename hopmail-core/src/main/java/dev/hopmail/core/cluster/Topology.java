@@ -77,6 +77,11 @@ public final class Topology {
         return districts.getOrDefault(depot, List.of());
     }
 
+    /** The region of a group's preferred leader. */
+    public String regionOf(int group) {
+        return Objects.requireNonNull(servers.get(members(group).getFirst())).region();
+    }
+
     /** The hosts that are changing district. */
     public List<ClusterMap.Host> movingHosts() {
         return moving;

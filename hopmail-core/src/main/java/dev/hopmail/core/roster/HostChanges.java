@@ -23,7 +23,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Decides the adding, draining and removing of hosts. */
+/** Decides the adding, moving, draining and removing of hosts. */
 final class HostChanges {
     private final Decision decision;
     private final ClusterMap map;
@@ -115,7 +115,7 @@ final class HostChanges {
                     Problem.CONFLICT,
                     "a new district needs " + size + " running depot servers, and there are " + depotServers.size());
         }
-        int id = groups.stream().mapToInt(Group::id).max().orElseThrow() + 1;
+        int id = nextId(groups);
         added.add(new Group(id, Kind.DEPOT, new Spreader(groups, map.hosts()).choose(depotServers, size, region)));
         return id;
     }
@@ -142,22 +142,62 @@ final class HostChanges {
         }
         if (!movers.isEmpty()) {
             List<Group> added = new ArrayList<>();
-            begin(movers, depot != 0 ? depot : addDepot(added, movers.getFirst().region()), added, "");
+            int target = depot != 0 ? depot : addDepot(added, movers.getFirst().region());
+            Map<Host, Integer> moves = new LinkedHashMap<>();
+            movers.forEach(host -> moves.put(host, target));
+            begin(moves, added, "");
         }
     }
 
-    private void begin(List<Host> movers, int depot, List<Group> added, String why) {
-        List<Host> moving = movers.stream()
-                .map(host -> host.movingTo(depot, map.version() + 1))
-                .toList();
+    /** Starts moving each host to its depot, which may be among those to be added. None is owed back to another any longer. */
+    void begin(Map<Host, Integer> moves, List<Group> added, String why) {
+        if (moves.isEmpty()) {
+            return;
+        }
+        List<Host> moving = new ArrayList<>();
+        Map<String, List<String>> byRoute = new LinkedHashMap<>();
+        moves.forEach((host, depot) -> {
+            moving.add(host.movingTo(depot, map.version() + 1));
+            byRoute.computeIfAbsent("depot " + host.depot() + " to depot " + depot, _ -> new ArrayList<>())
+                    .add(host.name());
+            if (decision.state.balance.lent.containsKey(host.name())) {
+                decision.records.add(new RosterRecord.Lent(host.name(), 0));
+            }
+        });
         decision.edit(new RosterRecord.Edited(List.of(), added, moving, List.of(), List.of()));
         auditDistricts(added);
-        String from = Names.summary(
-                movers.stream().map(host -> "depot " + host.depot()).distinct().toList());
-        decision.audit(
-                "move hosts",
-                Names.summary(movers.stream().map(Host::name).toList()),
-                from + " to depot " + depot + why);
+        byRoute.forEach((route, names) -> decision.audit("move hosts", Names.summary(names), route + why));
+    }
+
+    /** Founds a depot for an added server to lead, unless it could take no host or no placement is safe. Says whether it did. */
+    boolean foundDepotOn(Server leader, Set<String> up) {
+        List<Host> near = HostShares.within(topology, leader.region());
+        List<Server> pool = map.servers().stream()
+                .filter(server -> depotServers.contains(server)
+                        || (decision.state.owed.contains(server.name()) && up.contains(server.name())))
+                .filter(server -> !map.retiring().contains(server.name()))
+                .toList();
+        if (near.size() == near.stream().map(Host::depot).distinct().count()
+                || pool.size() < groupSize()
+                || !pool.contains(leader)) {
+            return false;
+        }
+        Group depot = new Group(
+                nextId(map.groups()),
+                Kind.DEPOT,
+                new Spreader(map.groups(), map.hosts()).chooseLedBy(leader, pool, groupSize()));
+        try {
+            decision.edit(new RosterRecord.Edited(List.of(), List.of(depot), List.of(), List.of(), List.of()));
+        } catch (IllegalArgumentException unsafe) {
+            return false;
+        }
+        decision.records.add(new RosterRecord.Filling(depot.id(), true));
+        auditDistricts(List.of(depot));
+        return true;
+    }
+
+    private static int nextId(List<Group> groups) {
+        return groups.stream().mapToInt(Group::id).max().orElseThrow() + 1;
     }
 
     private void auditDistricts(List<Group> added) {

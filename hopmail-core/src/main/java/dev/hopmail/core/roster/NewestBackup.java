@@ -39,7 +39,8 @@ final class NewestBackup {
                 status.locks(),
                 status.unreportedHosts(),
                 alerts,
-                new ServerAnswer.BackupAge(age, last.alertAfterSeconds()));
+                new ServerAnswer.BackupAge(age, last.alertAfterSeconds()),
+                status.balancing());
     }
 
     private static String words(long seconds) {

@@ -56,6 +56,7 @@ public final class Roster implements Service<RosterRecord> {
     private RosterState state = new RosterState();
     private final WeakServers weak;
     private Watchers watchers;
+    private Balancer balancer;
     private HostReports reports = new HostReports(0);
     private @Nullable Rollout rollout;
     /** By host, the versions of the moves that may end. They share a change of the map. */
@@ -86,6 +87,7 @@ public final class Roster implements Service<RosterRecord> {
         this.firstDevices = firstDevices;
         this.context = context;
         this.watchers = new Watchers(context.env());
+        this.balancer = new Balancer(context.env());
         this.weak = new WeakServers(context.env());
     }
 
@@ -122,6 +124,7 @@ public final class Roster implements Service<RosterRecord> {
     @Override
     public void lead() {
         watchers = new Watchers(context.env());
+        balancer = new Balancer(context.env());
         reports = new HostReports(context.env().random().nextLong() | 1);
         long own = context.env().eras().own().number();
         if (!state.founded()) {
@@ -253,6 +256,7 @@ public final class Roster implements Service<RosterRecord> {
             case RosterRequest.RemoveHosts remove -> new HostChanges(decision, watchers.up()).remove(remove.hosts());
             case RosterRequest.MoveHosts move ->
                 new HostChanges(decision, watchers.up()).move(move.hosts(), move.depot());
+            case RosterRequest.SetBalancing set -> Balancer.set(decision, set.on());
             case RosterRequest.Drain drain ->
                 new HostChanges(decision, watchers.up()).drain(drain.hosts(), drain.draining());
             case RosterRequest.AssignDevices assign -> new DeviceChanges(decision).assign(assign);
@@ -383,6 +387,10 @@ public final class Roster implements Service<RosterRecord> {
             weak.heard(link.peer().name(), link.peerGroup(), why);
         } else if (frame instanceof DistrictFrame.Moved(String host, long version) && context.leading()) {
             moved.merge(host, version, Math::max);
+        } else if (frame instanceof DistrictFrame.Work report && context.leading()) {
+            balancer.heard(link.peerGroup(), report);
+        } else if (frame instanceof DistrictFrame.Stuck stuck && context.leading() && state.founded()) {
+            decideAlone(decision -> balancer.callOff(decision, watchers.up(), stuck));
         } else if (frame instanceof RosterFrame.Relay relay && context.leading()) {
             relayed(
                     relay.caller().name(),
@@ -522,6 +530,14 @@ public final class Roster implements Service<RosterRecord> {
         if (reshaping.due(map, watchers.up(), reviewedNanos)) {
             decideAlone(decision -> Reshaping.startMoves(decision, watchers.up(), weak.unfit(decision)));
         }
+        enqueue(new Task(
+                SELF,
+                decision -> {
+                    balancer.review(decision, watchers.up());
+                    return () -> DONE;
+                },
+                _ -> {},
+                false));
         if (!state.owed.isEmpty()) {
             decideAlone(decision -> new Shares(decision).moveOne(watchers.up()));
         }

@@ -86,6 +86,18 @@ public sealed interface RosterRecord {
     @Tag(70)
     record QuorumsChosen(Quorums quorums) implements RosterRecord {}
 
+    /** Whether hosts change district by themselves. */
+    @Tag(90)
+    record Balancing(boolean on) implements RosterRecord {}
+
+    /** Whether that depot, which was founded for an added server, is still to be given its share of the hosts. */
+    @Tag(91)
+    record Filling(int depot, boolean filling) implements RosterRecord {}
+
+    /** The depot that shed that host under load and is to have it back, or 0 for none. */
+    @Tag(92)
+    record Lent(String host, int by) implements RosterRecord {}
+
     /** What a host did to itself. */
     @Tag(11)
     record HostAudited(AuditEntry entry) implements RosterRecord {}

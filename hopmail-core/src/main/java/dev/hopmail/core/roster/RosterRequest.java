@@ -102,6 +102,10 @@ public sealed interface RosterRequest extends Request {
     @Tag(190)
     record MoveHosts(List<String> hosts, int depot) implements Change {}
 
+    /** Lets the roster move hosts by itself, or stops that. */
+    @Tag(191)
+    record SetBalancing(boolean on) implements Change {}
+
     /** Starts or ends the draining of hosts. */
     @Tag(54)
     record Drain(List<String> hosts, boolean draining) implements Change {}

@@ -25,6 +25,7 @@ final class RosterState {
     final Map<String, RosterRecord.Token> tokens = new LinkedHashMap<>();
     final Set<String> stopping = new TreeSet<>();
     final Set<String> owed = new TreeSet<>();
+    final Balance balance = new Balance();
     final DeviceRegister register = new DeviceRegister();
     final HostDirectory directory = new HostDirectory(register);
     final AuditTrail audit = new AuditTrail();
@@ -86,6 +87,9 @@ final class RosterState {
             case RosterRecord.RegisterOpened _ -> register.open();
             case RosterRecord.Stopping hosts ->
                 hosts.hosts().forEach(hosts.stopping() ? stopping::add : stopping::remove);
+            case RosterRecord.Balancing balancing -> balance.on = balancing.on();
+            case RosterRecord.Filling filling -> balance.apply(filling);
+            case RosterRecord.Lent lent -> balance.apply(lent);
             case RosterRecord.Owed share -> {
                 owed.remove(share.server());
                 if (share.owed()) {
@@ -195,6 +199,7 @@ final class RosterState {
         List<RosterRecord> records = new ArrayList<>(shelf.asRecords());
         records.add(new RosterRecord.Stopping(List.copyOf(stopping), true));
         owed.forEach(server -> records.add(new RosterRecord.Owed(server, true)));
+        records.addAll(balance.asRecords());
         directory.asRecords().forEach(records::add);
         register.asRecords().forEach(records::add);
         audit.asRecords().forEach(records::add);

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Decides which members move to servers that were added to take a share of the work. */
+/** Decides which members move to servers that were added to take a share of the work, and founds depots for them to lead. */
 final class Shares {
     private record Move(Group group, Server from, Server to) {}
 
@@ -34,20 +34,56 @@ final class Shares {
     /** Starts the next move, unless one is under way or a member is down, when a group may have no vote to spare. */
     void moveOne(Set<String> up) {
         if (!up.containsAll(held.keySet())
-                || map.groups().stream().anyMatch(group -> !group.leaving().isEmpty())) {
+                || decision.state.owed.stream()
+                        .anyMatch(name -> up.contains(name) && !anyLeadsTwoDepots() && foundDepotOn(name, up))
+                || map.groups().stream().anyMatch(Group::moving)) {
             return;
         }
         for (String name : decision.state.owed) {
             if (map.revokedServers().contains(name)) {
                 decision.records.add(new RosterRecord.Owed(name, false));
             } else if (up.contains(name)) {
-                if (movesTo(servers.server(name)).stream().noneMatch(this::start)) {
+                if (movesTo(servers.server(name)).stream().anyMatch(this::start) || foundDepotOn(name, up)) {
+                    return;
+                }
+                if (!awaitsHosts(name)) {
                     decision.records.add(new RosterRecord.Owed(name, false));
                     decision.audit("share taken", name, groupsOf(name).size() + " groups");
                 }
-                return;
             }
         }
+    }
+
+    private boolean foundDepotOn(String name, Set<String> up) {
+        return decision.state.balance.on
+                && !map.revokedServers().contains(name)
+                && depotsLed(name).isEmpty()
+                && new HostChanges(decision, up).foundDepotOn(servers.server(name), up);
+    }
+
+    /** If so, an added server may get one of those, and need no new one. */
+    private boolean anyLeadsTwoDepots() {
+        return held.keySet().stream().anyMatch(server -> depotsLed(server).size() > 1);
+    }
+
+    private boolean awaitsHosts(String server) {
+        return decision.state.balance.on
+                && depotsLed(server).stream().anyMatch(decision.state.balance.filling::contains);
+    }
+
+    private List<Integer> depotsLed(String server) {
+        return groupsOf(server).stream()
+                .filter(group ->
+                        group.kind() == Kind.DEPOT && group.members().getFirst().equals(server))
+                .map(Group::id)
+                .toList();
+    }
+
+    /** A depot's leader is most of a server's work, so one moves only to a server that leads fewer. */
+    private boolean keepsLeadersEven(Move move) {
+        List<Integer> led = depotsLed(move.from().name());
+        int others = depotsLed(move.to().name()).size();
+        return !led.contains(move.group().id()) || others == 0 || led.size() > others + 1;
     }
 
     /** Those that even out the members, best first: from the fullest server, and evening out kinds and leaders too. */
@@ -58,7 +94,7 @@ final class Shares {
         return map.groups().stream()
                 .filter(group -> !group.runsOn(to.name()) && !(homesApart && group.kind() == Kind.HOME))
                 .flatMap(group -> group.members().stream().map(from -> new Move(group, servers.server(from), to)))
-                .filter(move -> surplus(move) > 1)
+                .filter(move -> surplus(move) > 1 && keepsLeadersEven(move))
                 .sorted(Comparator.comparingInt(this::surplus)
                         .thenComparingLong(this::surplusOfKind)
                         .thenComparing(this::suitsLeaders)

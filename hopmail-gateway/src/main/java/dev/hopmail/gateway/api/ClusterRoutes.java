@@ -50,6 +50,7 @@ final class ClusterRoutes {
                 Route.get("/v1/drain", ClusterRoutes::drainProgress),
                 Route.order("/v1/hosts", ClusterRoutes::addHosts),
                 Route.order("/v1/host-moves", ClusterRoutes::moveHosts),
+                Route.order("/v1/balancing", ClusterRoutes::balanceHosts),
                 Route.delete("/v1/hosts/{host}", ClusterRoutes::removeHost).needingTag(),
                 Route.order("/v1/servers", ClusterRoutes::addServer),
                 Route.get("/v1/servers/{server}", ClusterRoutes::inspectServer),
@@ -140,6 +141,12 @@ final class ClusterRoutes {
         body.require(newDistrict || (depot > 0 && depot <= Integer.MAX_VALUE), "depot", "the id of a depot");
         call.operator(hosts, depot).moveHosts(hosts, (int) depot);
         call.context().status(202);
+    }
+
+    private static void balanceHosts(Call call) {
+        boolean on = call.body("on").bool("on");
+        call.operator(on).balanceHosts(on);
+        call.context().status(204);
     }
 
     private static void removeHost(Call call) {

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param trial whether it is all on one machine, and so cannot survive losing that
  * @param healthy whether it is {@link #whole}, every server answers, no group is stalled and there is no alert
  * @param backlogs those that last, with the least time left first, and then the largest
+ * @param balancingOff an operator has stopped the roster from moving hosts by itself
  * @param cannotSurvive the failures that would stall a group, even with all its members well
  */
 public record ClusterStatus(
@@ -41,6 +42,7 @@ public record ClusterStatus(
         List<Group> groups,
         List<Host> hosts,
         List<BacklogStatus> backlogs,
+        boolean balancingOff,
         List<DepotStatus.Alert> alerts,
         List<String> cannotSurvive) {
     /** A member counts as caught up while it is no further than this behind its leader, in log entries. */
@@ -235,6 +237,9 @@ public record ClusterStatus(
                 groups,
                 hosts,
                 backlogs,
+                accounts.stream()
+                        .anyMatch(account ->
+                                account.roster() != null && !account.roster().balancing()),
                 alerts,
                 Exposure.of(map));
     }

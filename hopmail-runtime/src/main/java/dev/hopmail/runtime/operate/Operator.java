@@ -279,6 +279,11 @@ public final class Operator {
         ask(new RosterRequest.MoveHosts(hosts, depot));
     }
 
+    /** Lets the roster move hosts by itself, or stops that. */
+    public void balanceHosts(boolean on) {
+        ask(new RosterRequest.SetBalancing(on));
+    }
+
     /** Waits until none of those hosts is changing district. */
     public ClusterMap awaitMoved(List<String> hosts, Duration timeout) {
         Function<ClusterMap, List<String>> left = map -> new Topology(map)

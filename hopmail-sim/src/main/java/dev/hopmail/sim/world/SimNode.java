@@ -32,6 +32,7 @@ public final class SimNode implements LinkOwner {
     private final Set<SimLink> links = new LinkedHashSet<>();
     private final List<SimLink> unflushed = new ArrayList<>();
     private final Processor processor;
+    private long busyNanos;
     private final Circuits circuits;
     private @Nullable Node node;
     private SpillDisk spill = SpillDisk.NONE;
@@ -220,11 +221,17 @@ public final class SimNode implements LinkOwner {
             node().flush();
         }
         long spent = processor.takeSpentNanos();
+        busyNanos += spent;
         if (spent == 0) {
             endBurst();
         } else {
             world.after(spent, this::endBurst);
         }
+    }
+
+    @Override
+    public long busyNanos() {
+        return busyNanos;
     }
 
     private void endBurst() {

@@ -38,9 +38,14 @@ final class Fleet {
     }
 
     Fleet(int servers, int hostCount, Capacity capacity) {
+        this(servers, hostCount, 2, capacity);
+    }
+
+    Fleet(int servers, int hostCount, int districtSize, Capacity capacity) {
         hosts = Shape.numberedHosts(hostCount);
         world.limit(capacity);
-        Shape shape = new Shape(servers, 3, 1, hosts, 2, World.MILLI, 16 << 20, Tuning.DEFAULT, LogTuning.DEFAULT);
+        Shape shape =
+                new Shape(servers, 3, 1, hosts, districtSize, World.MILLI, 16 << 20, Tuning.DEFAULT, LogTuning.DEFAULT);
         cluster = new SimCluster(world, shape, new Software(Map.of(Talker.TYPE, _ -> new Talker(this)), _ -> Map.of()));
         cluster.observe(traffic);
         cluster.start();

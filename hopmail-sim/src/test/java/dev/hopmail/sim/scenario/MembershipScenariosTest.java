@@ -54,7 +54,7 @@ class MembershipScenariosTest {
 
         assertThat(rig.cluster.servers())
                 .hasSize(6)
-                .allSatisfy(server -> assertThat(server.members()).hasSizeBetween(2, 3));
+                .allSatisfy(server -> assertThat(server.members()).hasSize(4));
         agents.forEach(agent -> assertThat(rig.diary(agent)).isEqualTo(mail));
         assertThat(rig.count(Counter.HOSTS_FAILED)).isZero();
         assertThat(longest.get()).as("the longest wait for a reply").isLessThan(World.SECOND);

@@ -35,6 +35,7 @@ import dev.hopmail.core.depot.leader.host.MemoryGuard;
 import dev.hopmail.core.depot.leader.host.PooledEnvelope;
 import dev.hopmail.core.depot.leader.host.Uplinks;
 import dev.hopmail.core.depot.leader.host.WindDown;
+import dev.hopmail.core.depot.leader.host.WorkReports;
 import dev.hopmail.core.depot.leader.mail.Mailroom;
 import dev.hopmail.core.depot.leader.mail.OutboxSender;
 import dev.hopmail.core.depot.leader.mail.Recalls;
@@ -127,6 +128,7 @@ public final class DepotLeader implements DepotEvents {
     private final Rescue rescue;
     private final JoiningHosts joiningHosts;
     private final LeavingHosts leavingHosts;
+    private final WorkReports workReports;
     private final OpenAttempts openAttempts;
     private final EffectDispatcher effects;
     private final Inquiries inquiries;
@@ -174,6 +176,7 @@ public final class DepotLeader implements DepotEvents {
         reports = new Reports(context, state);
         deploys = new Deploys(context, uplinks);
         departures = new Departures(context, hosts, deploys, reports, shipper, mapCheck, this::wake);
+        workReports = new WorkReports(context, hosts);
         joiningHosts = new JoiningHosts(context, uplinks, hosts);
         leavingHosts = new LeavingHosts(context, state.outbound, uplinks, hosts, departures, shipper);
         rescue = new Rescue(context, uplinks, hosts, departures, shipper, joiningHosts);
@@ -525,6 +528,7 @@ public final class DepotLeader implements DepotEvents {
         leavingHosts.tick();
         rescue.tick();
         admission.tick();
+        workReports.tick(admission.behind());
         heldTurns.tick();
         largeRoom.review();
         copies.tick();

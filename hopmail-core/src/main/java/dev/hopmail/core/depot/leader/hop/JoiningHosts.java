@@ -21,6 +21,7 @@ public final class JoiningHosts {
     private static final int REPEAT_TICKS = 20;
     // The longest that a host waits before it dials again, and a little.
     private static final int DIAL_TICKS = 150;
+    private static final int STUCK_TICKS = 400;
     private static final int OVERDUE_TICKS = 500;
     private static final int ALERT_TICKS = 1_000;
 
@@ -85,6 +86,9 @@ public final class JoiningHosts {
         Joiner joiner = joiners.get(answer.host());
         if (joiner != null && joiner.version == answer.version()) {
             joiner.waitsFor = answer.why();
+            if (!answer.queued() && ticks - joiner.since > STUCK_TICKS) {
+                context.tellRoster(new DistrictFrame.Stuck(answer.host(), answer.version(), answer.why()));
+            }
         }
     }
 

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class LeavingHosts {
     // A host's agents stand still until they have landed, so hosts take turns.
     private static final int AGENTS_AT_ONCE = 256;
+    private static final String QUEUED = "the agents of other hosts go first";
     private static final int HANG_UP_TICKS = 300;
     /** A grant says no more than this, however much memory there is. */
     private static final long AMPLE_BYTES = 1 << 30;
@@ -93,7 +94,10 @@ public final class LeavingHosts {
         if (leaver.stage == Stage.CEDED) {
             tellCeded(host, leaver);
         } else if (leaver.stage == Stage.SERVED) {
-            context.send(depot, new DistrictFrame.NotYet(host.name(), leaver.version, leaver.waitsFor));
+            context.send(
+                    depot,
+                    new DistrictFrame.NotYet(
+                            host.name(), leaver.version, leaver.waitsFor, leaver.waitsFor.equals(QUEUED)));
         }
     }
 
@@ -164,7 +168,7 @@ public final class LeavingHosts {
         } else if (!claim.heard()) {
             return "it has no link to its new depot's leader";
         } else if (standingStill(host.depot()) >= AGENTS_AT_ONCE) {
-            return "the agents of other hosts go first";
+            return QUEUED;
         }
         return fits(session, host.depot()) ? "" : "its new depot has no memory for its agents";
     }

@@ -1,0 +1,77 @@
+package dev.hopmail.core.depot.leader.host;
+
+import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.roster.DistrictFrame;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Tells the roster how busy this leader is, and for which hosts, so that it can move some of them to another. */
+public final class WorkReports {
+    private static final long INTERVAL_NANOS = 1_000_000_000;
+    private static final int INTERVALS_WHEN_CALM = 5;
+    // A new map may have a new depot, whose share is worked out from everybody's reports.
+    private static final int INTERVALS_AFTER_A_NEW_MAP = 10;
+
+    private record Reading(Uplinks.@Nullable Uplink uplink, long weight) {}
+
+    private final GroupContext<?> context;
+    private final HostSessions hosts;
+    private Map<String, Reading> readings = Map.of();
+    private long readNanos;
+    private long busyNanos;
+    private long mapVersion;
+    private int eager;
+    private int skipped;
+
+    public WorkReports(GroupContext<?> context, HostSessions hosts) {
+        this.context = context;
+        this.hosts = hosts;
+        this.readNanos = context.env().nanos();
+        this.busyNanos = context.env().busyNanos();
+    }
+
+    public void tick(boolean behind) {
+        long elapsed = context.env().nanos() - readNanos;
+        if (elapsed < INTERVAL_NANOS) {
+            return;
+        }
+        long worked = context.env().busyNanos() - busyNanos;
+        readNanos += elapsed;
+        busyNanos += worked;
+        DistrictFrame.Work work =
+                new DistrictFrame.Work(Math.clamp(100 * worked / elapsed, 0, 100), behind, readHosts(elapsed));
+        if (mapVersion != context.topology().map().version()) {
+            mapVersion = context.topology().map().version();
+            eager = INTERVALS_AFTER_A_NEW_MAP;
+        } else if (behind || work.busy() >= DistrictFrame.Work.CALM) {
+            // Also the next, which may say that this has ended.
+            eager = Math.max(eager, 2);
+        }
+        if (eager > 0 || ++skipped >= INTERVALS_WHEN_CALM) {
+            eager = Math.max(0, eager - 1);
+            skipped = 0;
+            context.tellRoster(work);
+        }
+    }
+
+    private Map<String, Long> readHosts(long elapsedNanos) {
+        Map<String, Reading> before = readings;
+        readings = new HashMap<>();
+        Map<String, Long> weights = new LinkedHashMap<>();
+        for (HostSession session : hosts.sessions()) {
+            if (session.inSession() && !session.moving()) {
+                readings.put(session.host, new Reading(session.uplink, session.turnsReceived));
+                Reading last = before.get(session.host);
+                if (last != null && last.uplink() == session.uplink) {
+                    weights.put(
+                            session.host,
+                            Math.round(
+                                    (double) (session.turnsReceived - last.weight()) * INTERVAL_NANOS / elapsedNanos));
+                }
+            }
+        }
+        return weights;
+    }
+}

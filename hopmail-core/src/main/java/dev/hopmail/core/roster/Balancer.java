@@ -1,0 +1,135 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.core.cluster.ClusterMap.Host;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.node.Env;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** The moves that the roster's leader makes by itself: to an added server's depot, off a hot leader, and back again. */
+final class Balancer {
+    private static final long REST_NANOS = TimeUnit.MINUTES.toNanos(1);
+    private static final long SHUNNED_NANOS = TimeUnit.MINUTES.toNanos(10);
+    private static final int RETURNS_AT_ONCE = 4;
+
+    private final Env env;
+    private final DistrictLoads loads;
+    /** By host, until when it is left where it is. */
+    private final Map<String, Long> resting = new HashMap<>();
+    /** By depot, until when it is given no hosts, since one could not move there. */
+    private final Map<Integer, Long> shunned = new HashMap<>();
+    /** By host, the version of the last move that this leader began. */
+    private final Map<String, Long> begun = new HashMap<>();
+
+    Balancer(Env env) {
+        this.env = env;
+        this.loads = new DistrictLoads(env);
+    }
+
+    static void set(Decision decision, boolean on) {
+        if (decision.state.balance.on != on) {
+            decision.records.add(new RosterRecord.Balancing(on));
+            decision.audit("balance hosts", on ? "on" : "off", "");
+        }
+    }
+
+    void heard(int depot, DistrictFrame.Work report) {
+        loads.heard(depot, report);
+    }
+
+    /** Once a second. It makes one change of the map at most. */
+    void review(Decision decision, Set<String> up) {
+        Topology topology = new Topology(decision.state.map());
+        Stream.of(resting, shunned).forEach(times -> times.values().removeIf(until -> env.nanos() - until > 0));
+        topology.movingHosts().forEach(host -> noteMove(host.name(), host.movingFrom(), host.depot()));
+        if (decision.state.balance.on) {
+            HostChanges changes = new HostChanges(decision, up);
+            Shedding shedding = new Shedding(topology, loads, this::movable, this::takesHosts);
+            if (!fill(decision, topology, changes) && !shed(decision, topology, shedding, changes)) {
+                giveBack(decision, topology, shedding, changes);
+            }
+        }
+    }
+
+    private boolean movable(Host host) {
+        // A drained host would cease to be safe to switch off.
+        return host.move() == null
+                && !host.draining()
+                && !resting.containsKey(host.name())
+                && loads.known(host.depot());
+    }
+
+    private boolean takesHosts(int depot) {
+        return loads.known(depot) && !shunned.containsKey(depot);
+    }
+
+    private boolean fill(Decision decision, Topology topology, HostChanges changes) {
+        HostShares shares = new HostShares(topology, loads, this::movable);
+        for (int depot : decision.state.balance.filling) {
+            if (takesHosts(depot) && shares.step(depot)) {
+                decision.records.add(new RosterRecord.Filling(depot, false));
+            }
+        }
+        return begin(decision, changes, shares.moves(), "an added server takes its share");
+    }
+
+    private boolean shed(Decision decision, Topology topology, Shedding shedding, HostChanges changes) {
+        for (int depot : topology.depots()) {
+            Map<Host, Integer> moves = loads.known(depot) && loads.hot(depot) ? shedding.relieve(depot) : Map.of();
+            if (!moves.isEmpty()) {
+                begin(decision, changes, moves, "the leader was " + loads.busy(depot) + "% busy");
+                moves.forEach((host, target) -> {
+                    int lender = decision.state.balance.lent.getOrDefault(host.name(), depot);
+                    decision.records.add(new RosterRecord.Lent(host.name(), lender == target ? 0 : lender));
+                });
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** One host for each lender at a time, so that the next is judged by what this one did. */
+    private void giveBack(Decision decision, Topology topology, Shedding shedding, HostChanges changes) {
+        Map<Host, Integer> moves = new LinkedHashMap<>();
+        decision.state.balance.lent.forEach((name, lender) -> {
+            Host host = topology.host(name);
+            if (host == null) {
+                decision.records.add(new RosterRecord.Lent(name, 0));
+            } else if (moves.size() < RETURNS_AT_ONCE
+                    && !moves.containsValue(lender)
+                    && shedding.canReturn(host, lender)) {
+                moves.put(host, lender);
+            }
+        });
+        begin(decision, changes, moves, "the load has passed");
+    }
+
+    private boolean begin(Decision decision, HostChanges changes, Map<Host, Integer> moves, String why) {
+        changes.begin(moves, List.of(), ", since " + why);
+        moves.forEach((host, target) -> {
+            noteMove(host.name(), host.depot(), target);
+            begun.put(host.name(), decision.state.version() + 1);
+        });
+        return !moves.isEmpty();
+    }
+
+    private void noteMove(String host, int from, int to) {
+        resting.put(host, env.nanos() + REST_NANOS);
+        loads.changing(from);
+        loads.changing(to);
+    }
+
+    /** Calls off a move of its own that cannot begin. An operator's waits for the operator. */
+    void callOff(Decision decision, Set<String> up, DistrictFrame.Stuck stuck) {
+        Host host = new Topology(decision.state.map()).host(stuck.host());
+        if (host != null && host.moveVersion() == stuck.version() && begun.remove(host.name(), stuck.version())) {
+            shunned.put(host.depot(), env.nanos() + SHUNNED_NANOS);
+            new HostChanges(decision, up).begin(Map.of(host, host.movingFrom()), List.of(), ", since " + stuck.why());
+        }
+    }
+}
