@@ -43,6 +43,7 @@ final class Window {
                     .add(call);
         } else {
             bytes += call.weight();
+            limit.begun(call.weight());
             limit.used(bytes);
         }
         return !queued;

@@ -33,6 +33,7 @@ public final class DelayWindow {
     private long mostUsed;
     private long mostUnderWay;
     private final SlowPath path = new SlowPath();
+    private final Throughput throughput;
     private long reviewAt;
     private int lateIntervals;
     // In the first of the late intervals.
@@ -57,6 +58,7 @@ public final class DelayWindow {
         this.restingSize = restingSize;
         this.size = restingSize;
         this.reviewAt = now;
+        this.throughput = new Throughput(now);
     }
 
     public long size() {
@@ -106,6 +108,11 @@ public final class DelayWindow {
         mostUnderWay = Math.max(mostUnderWay, amount);
     }
 
+    /** Notes work that its source has begun, in the window or not. It needs this too to tell a slower path. */
+    public void begun(long amount) {
+        throughput.begun(amount);
+    }
+
     /** Resizes it within those bounds, if an interval has ended. A stall brings no samples, and changes nothing. */
     public void review(long now, long least, long most) {
         size = Math.clamp(size, Math.min(least, most), most);
@@ -119,6 +126,7 @@ public final class DelayWindow {
             // Slowly, or on a jittery path each lucky interval would bring a cut.
             unloadedNanos -= (unloadedNanos - leastNanos) / 16;
         }
+        throughput.review(now, mostUsed >= size || leastNanos > allowedNanos() || shrankWithin(CAUTION_NANOS, now));
         followPath();
         long allowedNanos = allowedNanos();
         lateIntervals = loaded && leastNanos > allowedNanos ? lateIntervals + 1 : 0;
@@ -142,7 +150,7 @@ public final class DelayWindow {
         if (lateIntervals > 3 && size <= least) {
             // Holding back has not helped, so the path itself has become longer.
             baseNanos = leastNanos;
-            if (mostUnderWay > 0 && sizeAtFirst >= 4 * least && withinTwice(leastNanos, delayAtFirstNanos)) {
+            if (throughput.belowUsual() && sizeAtFirst >= 4 * least && withinTwice(leastNanos, delayAtFirstNanos)) {
                 // Its own queue would have shrunk with it. From the least, it would take seconds to grow back.
                 size = sizeAtFirst;
                 shrankAt = null;
@@ -171,7 +179,7 @@ public final class DelayWindow {
             path.near(leastNanos, mostUsed >= size || (loaded && leastNanos > allowedNanos()));
             return;
         }
-        long sizeBefore = path.late(leastNanos, mostUnderWay, size);
+        long sizeBefore = path.late(leastNanos, mostUnderWay, size, throughput.belowUsual());
         if (sizeBefore > 0) {
             size = Math.max(size, sizeBefore);
             shrankAt = null;

@@ -28,6 +28,11 @@ public final class LoadWindow {
         window.used(amount);
     }
 
+    /** Notes work that the source has begun, in the window or not. */
+    public void begun(long amount) {
+        window.begun(amount);
+    }
+
     /**
      * Notes one round trip.
      *

@@ -2,7 +2,8 @@ package dev.hopmail.core.flow;
 
 /**
  * Tells a path that has become slower from a queue. Far past its target every source halves its window in each round trip,
- * so a queue must shorten. A delay that stays although less is under way is the path's own. See journal/slower-paths.md.
+ * so a queue must shorten. A delay that stays although less is under way is the path's own, unless others' work
+ * keeps that queue long. So it is believed only once holding back has cost the source its usual rate. See journal/slower-paths.md.
  */
 final class SlowPath {
     private static final int LEAST_INTERVALS = 3;
@@ -25,7 +26,7 @@ final class SlowPath {
      *
      * @return the window's size before the delay began if that has now proved to be the path's, or else 0
      */
-    long late(long delayNanos, long underWay, long size) {
+    long late(long delayNanos, long underWay, long size, boolean belowUsualRate) {
         if (intervals++ == 0) {
             sizeBefore = size;
             mostUnderWay = -1;
@@ -34,7 +35,8 @@ final class SlowPath {
             mostUnderWay = underWay;
             delayThenNanos = delayNanos;
         }
-        if (intervals < LEAST_INTERVALS || 3 * underWay > 2 * mostUnderWay || 10 * delayNanos < 9 * delayThenNanos) {
+        boolean stays = 3 * underWay <= 2 * mostUnderWay && 10 * delayNanos >= 9 * delayThenNanos;
+        if (intervals < LEAST_INTERVALS || !stays || !belowUsualRate) {
             return 0;
         }
         intervals = 0;

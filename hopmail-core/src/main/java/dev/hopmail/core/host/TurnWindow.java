@@ -107,7 +107,10 @@ final class TurnWindow {
         unpinged += weight;
         if (isHeavy(weight)) {
             heavy.add(sent, weight);
-        } else if (turn.input().kind() == Input.Kind.TIMER) {
+            return;
+        }
+        timerWindow.begun(weight);
+        if (turn.input().kind() == Input.Kind.TIMER) {
             timers.add(sent, weight);
             timersUnpinged += weight;
             timerWindow.used(timers.weight);
