@@ -41,6 +41,7 @@ final class SampleRun {
     final Map<String, String> endings = new HashMap<>(Map.of("a", "", "b", ""));
     final List<Move> moves = new ArrayList<>();
     final List<Span> wrongClocks = new ArrayList<>();
+    final List<Span> blackouts = new ArrayList<>();
     final List<Span> calm = new ArrayList<>(List.of(new Span(0, Long.MAX_VALUE)));
     final List<Goodput> goodput = new ArrayList<>();
     final List<Flow> flows = new ArrayList<>(List.of(new Flow("source", new Totals(100, 7, 0), new Totals(100, 7, 0))));
@@ -178,6 +179,7 @@ final class SampleRun {
                 endings,
                 moves,
                 wrongClocks,
+blackouts,
                 calm,
                 goodput,
                 flows,

@@ -91,7 +91,7 @@ class VerdictTest {
     void anEmptyRecordChecksNothing() {
         Evidence empty = new Evidence(
                 List.of(), List.of(), List.of(), List.of(), Map.of(), Map.of(), List.of(), List.of(), List.of(),
-                List.of(), List.of(), List.of(), null);
+                List.of(), List.of(), List.of(), List.of(), null);
         assertThat(with(Result.UNCHECKED, empty))
                 .containsExactlyElementsOf(EnumSet.complementOf(EnumSet.of(FLOOD, GOODPUT, Promise.RESTORE)));
     }
@@ -377,6 +377,23 @@ class VerdictTest {
         run.attempt(asked, Reaction.BUSY);
         run.attempt(asked, Reaction.BUSY);
         run.end(asked, "REFUSED");
+    }
+
+    @Test
+    void onlyACommandThatWaitedThroughABlackoutMayExpireEarly() {
+        assertThat(brokenByEarlyExpiry(Verb.OPERATE, new Span(1_200, 1_800))).isEmpty();
+        assertThat(brokenByEarlyExpiry(Verb.READ, new Span(1_200, 1_800))).containsExactly(DEADLINES);
+        assertThat(brokenByEarlyExpiry(Verb.OPERATE, new Span(200, 800))).containsExactly(DEADLINES);
+        assertThat(brokenByEarlyExpiry(Verb.OPERATE, new Span(2_200, 2_800))).containsExactly(DEADLINES);
+    }
+
+    private static List<Promise> brokenByEarlyExpiry(Verb verb, Span blackout) {
+        SampleRun run = new SampleRun();
+        run.blackouts.add(blackout);
+        Asked asked = run.ask(verb, "d", 5_000);
+        run.millis = 2_000;
+        run.end(asked, "EXPIRED");
+        return List.copyOf(with(Result.BROKEN, run.evidence()));
     }
 
     @Test

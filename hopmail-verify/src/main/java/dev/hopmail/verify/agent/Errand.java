@@ -29,6 +29,8 @@ public record Errand(String id, List<Task> tasks) {
         COMPARE,
         /** Start a {@link Flood} to the target. */
         FLOOD,
+        /** Drop the steps before the one that the target numbers, which the check has copied. */
+        FORGET,
         RETIRE,
         /** Hop now, and again in each of the next arrivals, among the hosts that the target lists. */
         ROAM,

@@ -233,6 +233,7 @@ public final class Witness implements Agent {
                         : "changed";
             case STORE -> effectId = Stock.compareAndChange(turn, task.millis());
             case FLOOD -> Flood.pour(turn, task.target());
+            case FORGET -> Forgotten.forgetBefore(turn, Integer.parseInt(task.target()));
             case COMPARE -> effectId = Sample.compareAndReplace(turn);
             case READ -> {
                 Instant deadline = turn.now().plusMillis(task.millis());

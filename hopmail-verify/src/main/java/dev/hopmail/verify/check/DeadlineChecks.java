@@ -1,9 +1,11 @@
 package dev.hopmail.verify.check;
 
 import dev.hopmail.api.Outcome.Status;
+import dev.hopmail.verify.agent.Errand.Verb;
 import dev.hopmail.verify.check.Ledger.Output;
 import dev.hopmail.verify.evidence.Evidence.Guard;
 import dev.hopmail.verify.evidence.Evidence.Operation;
+import dev.hopmail.verify.evidence.Evidence.Span;
 import dev.hopmail.verify.evidence.Evidence.Trial;
 import java.util.HashMap;
 import java.util.List;
@@ -77,12 +79,21 @@ final class DeadlineChecks {
             verdict.require(
                     due != 0
                             && (heard >= due - SKEW_MILLIS
-                                    || !clocksWereRight(ledger, effect.act().setAt(), heard)),
+                                    || !clocksWereRight(ledger, effect.act().setAt(), heard) || lostItsAge(ledger, effect, heard)),
                     () -> effect + " had expired at " + heard);
         }
     }
 
     private static boolean clocksWereRight(Ledger ledger, long from, long until) {
-        return ledger.evidence.wrongClocks().stream().noneMatch(span -> span.from() <= until && from <= span.until());
+        return !overlaps(ledger.evidence.wrongClocks(), from, until);
+    }
+
+    /** Nobody times a blackout, so a command that waited through one ends as if its deadline had passed. A read goes on. */
+    private static boolean lostItsAge(Ledger ledger, Output effect, long heard) {
+        return effect.act().verb() != Verb.READ && overlaps(ledger.evidence.blackouts(), effect.act().setAt(), heard);
+    }
+
+    private static boolean overlaps(List<Span> spans, long from, long until) {
+        return spans.stream().anyMatch(span -> span.from() <= until && from <= span.until());
     }
 }

@@ -1,5 +1,7 @@
 package dev.hopmail.verify.evidence;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Flood;
@@ -16,6 +18,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param histories the steps in each lasting agent's state, read after the faults had ended
  * @param endings for each agent, empty if it came to rest, or else what it was still waiting for
  * @param wrongClocks when a fault had clocks jump
+ * @param blackouts when a fault had every server stopped
  * @param calm when every server answered promptly, and no group had an election
  * @param goodput measured only in a run with overload, as are {@code flows}
  * @param faults what was done to the cluster, for people to read
@@ -30,6 +33,7 @@ public record Evidence(
         Map<String, String> endings,
         List<Move> moves,
         List<Span> wrongClocks,
+@JsonSetter(nulls = Nulls.AS_EMPTY) List<Span> blackouts,
         List<Span> calm,
         List<Goodput> goodput,
         List<Flow> flows,
@@ -54,6 +58,7 @@ public record Evidence(
                 endings,
                 moves,
                 wrongClocks,
+blackouts,
                 calm,
                 goodput,
                 flows,

@@ -31,6 +31,8 @@ public final class Recorder {
     /** Any other refusal of a move may come after it was obeyed, when its hop failed. */
     private static final String NEVER_OBEYED = " has asked to hop to ";
 
+    public final Transcripts transcripts = new Transcripts();
+
     private final long startNanos = System.nanoTime();
     private final AtomicLong order = new AtomicLong();
     private final AtomicLong acknowledged = new AtomicLong();
@@ -42,6 +44,7 @@ public final class Recorder {
     private final Map<String, String> stuck = new ConcurrentHashMap<>();
     private final Queue<Move> moves = new ConcurrentLinkedQueue<>();
     private final Queue<Evidence.Span> wrongClocks = new ConcurrentLinkedQueue<>();
+    private final Queue<Evidence.Span> blackouts = new ConcurrentLinkedQueue<>();
     private final Map<Long, Evidence.Span> calm = new ConcurrentSkipListMap<>();
     private final Queue<Evidence.Goodput> goodput = new ConcurrentLinkedQueue<>();
     private final Consumer<String> progress;
@@ -119,6 +122,10 @@ public final class Recorder {
         wrongClocks.add(new Evidence.Span(fromMillis, untilMillis));
     }
 
+    public void allServersWereStopped(long fromMillis, long untilMillis) {
+        blackouts.add(new Evidence.Span(fromMillis, untilMillis));
+    }
+
     /** It replaces a shorter span with the same start. */
     public void wasCalm(long fromMillis, long untilMillis) {
         calm.put(fromMillis, new Evidence.Span(fromMillis, untilMillis));
@@ -165,6 +172,7 @@ public final class Recorder {
                 allEndings,
                 List.copyOf(moves),
                 List.copyOf(wrongClocks),
+List.copyOf(blackouts),
                 List.copyOf(calm.values()),
                 List.copyOf(goodput),
                 flows,

@@ -119,12 +119,20 @@ public final class Nemesis {
                 deploy();
                 yield restart;
             }
-            case KILL_EVERYTHING -> kill(cluster.processes());
-            case POWER_CUT_EVERYTHING -> cutAllPower(first);
+            case KILL_EVERYTHING -> blackout(kill(cluster.processes()));
+            case POWER_CUT_EVERYTHING -> blackout(cutAllPower(first));
         };
         rest(2_000, 3_500);
         healServers.run();
         healHosts.run();
+    }
+
+    private Runnable blackout(Runnable restart) {
+        long from = System.currentTimeMillis();
+        return () -> {
+            recorder.allServersWereStopped(from, System.currentTimeMillis());
+            restart.run();
+        };
     }
 
     private Runnable strikeHosts(List<Puppet> hosts) {

@@ -6,6 +6,7 @@ import dev.hopmail.runtime.bundle.Bundles;
 import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Filler;
 import dev.hopmail.verify.agent.Flood;
+import dev.hopmail.verify.agent.Forgotten;
 import dev.hopmail.verify.agent.Sample;
 import dev.hopmail.verify.agent.Step;
 import dev.hopmail.verify.agent.Stock;
@@ -37,7 +38,7 @@ public final class WitnessJar {
         try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(file))) {
             jar.putNextEntry(new JarEntry("edition-" + edition));
             for (Class<?> outer : List.of(
-                    Witness.class, Errand.class, Step.class, Flood.class, Sample.class, Filler.class, Stock.class)) {
+                    Witness.class, Errand.class, Step.class, Flood.class, Sample.class, Filler.class, Stock.class, Forgotten.class)) {
                 for (Class<?> type : outer.getNestMembers()) {
                     String name = type.getName().replace('.', '/') + ".class";
                     jar.putNextEntry(new JarEntry(name));

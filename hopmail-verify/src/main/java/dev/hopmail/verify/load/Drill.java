@@ -90,10 +90,10 @@ public final class Drill {
             restoreOnto(cluster.folder());
             try (ClientNode client = cluster.connect()) {
                 Watcher watcher = new Watcher(aside);
-                Map<String, List<Step>> atCut = Ending.histories(client, watcher, agents);
+                Map<String, List<Step>> atCut = Ending.histories(client, watcher, recorder.transcripts, agents);
                 cluster.startPaced(cluster.hosts());
                 workOffMail(client, agents);
-                return new Evidence.Restored(began, atCut, Ending.histories(client, watcher, agents));
+                return new Evidence.Restored(began, atCut, Ending.histories(client, watcher, recorder.transcripts, agents));
             }
         }
     }

@@ -1,7 +1,6 @@
 package dev.hopmail.verify.load;
 
 import dev.hopmail.client.AgentInfo;
-import dev.hopmail.client.AgentState;
 import dev.hopmail.client.Client;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
@@ -9,16 +8,15 @@ import dev.hopmail.verify.agent.Step;
 import dev.hopmail.verify.agent.Witness;
 import dev.hopmail.verify.evidence.Evidence.Trial;
 import dev.hopmail.verify.evidence.Evidence.Via;
+import dev.hopmail.verify.evidence.Transcripts;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Brings a run's agents to rest once the load and the faults have stopped, and reads their histories. */
@@ -136,26 +134,16 @@ final class Ending {
 
     /** An agent that cannot be read has none, so all its mail counts as lost. */
     Map<String, List<Step>> histories() {
-        return histories(client, watcher, script.lasting);
+        return histories(client, watcher, watcher.recorder().transcripts, script.lasting);
     }
 
-    static Map<String, List<Step>> histories(Client client, Watcher watcher, Collection<String> agents) {
+    static Map<String, List<Step>> histories(Client client, Watcher watcher, Transcripts transcripts, Collection<String> agents) {
         Map<String, List<Step>> histories = new ConcurrentHashMap<>();
         try (Crew crew = new Crew()) {
             for (String agent : agents) {
-                crew.once(() -> histories.put(agent, history(client, watcher, agent)));
+                crew.once(() -> histories.put(agent, transcripts.history(agent, watcher.state(new JavaDoor(client), agent, false))));
             }
         }
         return new TreeMap<>(histories);
-    }
-
-    private static List<Step> history(Client client, Watcher watcher, String agent) {
-        AgentState state = watcher.state(new JavaDoor(client), agent, false);
-        return IntStream.range(
-                        0,
-                        Math.max(state.values().size(), state.get(Witness.COUNT).orElse(0)))
-                .mapToObj(number -> state.get(Witness.step(number)))
-                .flatMap(Optional::stream)
-                .toList();
     }
 }

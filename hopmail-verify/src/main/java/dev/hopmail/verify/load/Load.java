@@ -142,6 +142,7 @@ public final class Load implements AutoCloseable {
             }
         });
         if (!script.sinks.isEmpty()) {
+            script.agents.forEach(agent -> crew.repeat(millis(5_000), () -> overload.lighten(agent)));
             String full = overload.fullSink();
             Mailer knocker = mailer(hastySender, guards.sender());
             crew.repeat(millis(100), () -> knocker.send(full, script.errand()));

@@ -69,6 +69,15 @@ final class Overload {
                 () -> measure(Stage.USUAL_LOAD_AFTER_FLOOD, script.agents).regains(usual));
     }
 
+    /**
+     * Takes over a witness's steps. Otherwise each hop would carry them all, and the usual load would grow until it crowded
+     * out the floods, with or without a fault.
+     */
+    void lighten(String witness) {
+        int copied = recorder.transcripts.copy(witness, watcher.state(new JavaDoor(client), witness, false));
+        mailer.deliver(witness, script.errand(Task.of(Verb.FORGET, Integer.toString(copied))));
+    }
+
     private void tellSources(Function<String, Task> task) {
         try (Crew crew = new Crew()) {
             script.sources.forEach(source ->

@@ -7,6 +7,7 @@ import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Location;
 import dev.hopmail.client.Problem;
 import dev.hopmail.verify.agent.Errand;
+import dev.hopmail.verify.agent.Forgotten;
 import dev.hopmail.verify.agent.Step;
 import dev.hopmail.verify.agent.Stock;
 import dev.hopmail.verify.agent.Witness;
@@ -54,7 +55,7 @@ record Watcher(Recorder recorder) {
     }
 
     static int stepsIn(AgentState state) {
-        return (int) state.values().keySet().stream()
+        return state.get(Forgotten.KEY).orElse(Forgotten.NOTHING).steps() + (int) state.values().keySet().stream()
                 .filter(key -> key.startsWith(Witness.STEP_KEY))
                 .count();
     }
