@@ -22,7 +22,7 @@ import org.HdrHistogram.Histogram;
 public final class Bounds {
     private Bounds() {}
 
-    /** Each table has two windows: its own, and the time before it, for {@code slowdown}. */
+    /** Each table has three windows: its own, the time before it, for {@code slowdown}, and its second half, for {@code tail}. */
     public static Inquiry inquiry(
             Workload workload, List<Occurrence> occurrences, boolean quiet, long settledBy, long readAt) {
         List<Inquiry.Window> windows = new ArrayList<>();
@@ -41,6 +41,9 @@ public final class Bounds {
             long baselineEnd = expect.bounds().containsKey(Expect.Bound.SLOWDOWN) ? expect.from() : 0;
             windows.add(new Inquiry.Window(expect.from(), expect.to(), stream, group, hit.toByteArray()));
             windows.add(new Inquiry.Window(0, baselineEnd, stream, group, hit.toByteArray()));
+            long middle = (expect.from() + expect.to()) / 2;
+            long end = expect.bounds().containsKey(Expect.Bound.TAIL) ? expect.to() : middle;
+            windows.add(new Inquiry.Window(middle, end, stream, group, hit.toByteArray()));
         }
         return new Inquiry(
                 quiet,
@@ -68,7 +71,7 @@ public final class Bounds {
                         expect,
                         bound.getKey(),
                         bound.getValue().value(),
-                        measure(evidence, expect, 2 * i, bound.getKey()),
+                        measure(evidence, expect, 3 * i, bound.getKey()),
                         bound.getKey() == Expect.Bound.SLOWDOWN ? faultsBefore(evidence, expect) : ""));
             }
         }
@@ -86,7 +89,7 @@ public final class Bounds {
         String unit = switch (bound) {
             case P99, P999, MAX, RECOVER, DRAIN -> "ms";
             case HOST_MEMORY -> "MiB";
-            case SLOWDOWN, HOPS, HOST_CORES, HOST_MBIT -> "";
+            case SLOWDOWN, TAIL, HOPS, HOST_CORES, HOST_MBIT -> "";
         };
         double scale = unit.isEmpty() ? 1 : unit.equals("ms") ? 1e3 : 1 << 20;
         String scope = (expect.of().isEmpty() ? "all" : expect.of()) + (expect.bystanders() ? " bystanders" : "") + ", "
@@ -114,6 +117,9 @@ public final class Bounds {
             case SLOWDOWN ->
                 Histograms.percentile(latency, 99)
                         / Histograms.percentile(tally.histogram(Figure.WINDOW_LATENCY, window + 1), 99);
+            case TAIL ->
+                Histograms.percentile(latency, 99)
+                        / Histograms.percentile(tally.histogram(Figure.WINDOW_LATENCY, window + 2), 50);
             case RECOVER -> worst(evidence, expect, Figure.PROBE_LATENCY);
             case DRAIN -> worst(evidence, expect, Figure.DRAIN_TIME);
             case HOPS ->

@@ -15,6 +15,7 @@ public record Expect(String of, long from, long to, boolean bystanders, Map<Boun
         P999,
         MAX,
         SLOWDOWN,
+        TAIL,
         RECOVER,
         DRAIN,
         HOPS,

@@ -275,7 +275,7 @@ public final class WorkloadFile {
                             case HOST_MEMORY ->
                                 Real.of(table.text(key, "512MiB", Units::size).doubleValue());
                             case HOPS -> table.share(key, 0);
-                            case SLOWDOWN, HOST_CORES, HOST_MBIT -> table.number(key, 0, 0, 1e9);
+                            case SLOWDOWN, TAIL, HOST_CORES, HOST_MBIT -> table.number(key, 0, 0, 1e9);
                         });
             }
         }
