@@ -179,7 +179,7 @@ final class SampleRun {
                 endings,
                 moves,
                 wrongClocks,
-blackouts,
+                blackouts,
                 calm,
                 goodput,
                 flows,

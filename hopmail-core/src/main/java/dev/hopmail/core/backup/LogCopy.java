@@ -19,6 +19,7 @@ final class LogCopy {
     // Several heartbeats, by which a follower would have heard of a commit.
     private static final long LAG_NANOS = 1_000_000_000;
     private static final long LEAST_OVERGROWN_BYTES = 64 << 20;
+    private static final long QUICK_READ_NANOS = 400_000_000;
 
     private final Session session;
     private final Archive archive;
@@ -42,6 +43,9 @@ final class LogCopy {
     private long switchedAt;
     /** Rises to void the step that is under way. */
     private int run;
+
+    /** The size of its reads. */
+    private int steps = 1;
 
     private boolean polling;
     private boolean lost;
@@ -89,7 +93,7 @@ final class LogCopy {
     }
 
     private void readSnapshot(String member, long position) {
-        ask(member, new BackupRequest.ReadSnapshot(base.index(), position), this::lose, answer -> {
+        ask(member, new BackupRequest.ReadSnapshot(base.index(), position, steps), this::lose, answer -> {
             if (answer instanceof BackupAnswer.Chunks piece) {
                 advancedAt = session.env.nanos();
                 later(
@@ -104,7 +108,7 @@ final class LogCopy {
     private void readLog() {
         polling = false;
         String member = source.server();
-        ask(member, new BackupRequest.ReadLog(last), this::readLog, answer -> {
+        ask(member, new BackupRequest.ReadLog(last, steps), this::readLog, answer -> {
             if (answer instanceof BackupAnswer.Entries entries) {
                 take(member, entries);
             } else {
@@ -152,11 +156,13 @@ final class LogCopy {
 
     private void ask(String member, BackupRequest request, Runnable failed, Consumer<Answer> answered) {
         int asked = run;
+        long askedAt = session.env.nanos();
         source.ask(
                 member,
                 request,
                 answer -> {
                     if (run == asked) {
+                        resize(session.env.nanos() - askedAt);
                         answered.accept(answer);
                     }
                 },
@@ -165,6 +171,12 @@ final class LogCopy {
                         failed.run();
                     }
                 });
+    }
+
+    /** One small read in each round trip to a busy or distant member can be slower than its log. */
+    private void resize(long tookNanos) {
+        steps = Math.clamp(
+                !paced && tookNanos < QUICK_READ_NANOS ? 2L * steps : steps / 2L, 1, BackupRequest.MOST_STEPS);
     }
 
     private void later(long nanos, Runnable step) {

@@ -6,6 +6,9 @@ import dev.hopmail.core.node.Identity;
 
 /** What a backup asks of members. It reads all that the cluster holds, so only an admin may. */
 public sealed interface BackupRequest extends Request {
+    /** A read asks for up to this many times what a log sends in one go. */
+    int MOST_STEPS = 16;
+
     @Override
     default Identity.Role needs() {
         return Identity.Role.ADMIN;
@@ -30,11 +33,11 @@ public sealed interface BackupRequest extends Request {
 
     /** Of any member. Answered with {@link BackupAnswer.Chunks} or {@link BackupAnswer.Gone}. The first position is 0. */
     @Tag(102)
-    record ReadSnapshot(long index, long position) implements BackupRequest {}
+    record ReadSnapshot(long index, long position, int steps) implements BackupRequest {}
 
     /** Of any member. Answered with {@link BackupAnswer.Entries} or {@link BackupAnswer.Gone}. */
     @Tag(103)
-    record ReadLog(LogPosition after) implements BackupRequest {}
+    record ReadLog(LogPosition after, int steps) implements BackupRequest {}
 
     /**
      * Of any member, for a salvage: it serves nothing until this link ends, which may read its whole log. Answered with

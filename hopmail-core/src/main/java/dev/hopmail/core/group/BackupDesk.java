@@ -50,22 +50,27 @@ final class BackupDesk {
             case BackupRequest.Freeze _ -> reply.accept(freeze.hold(link));
             case BackupRequest.NoteCut _ -> throw new IllegalArgumentException("that is for the roster's service");
             case BackupRequest.DescribeLog _ -> reply.accept(extent());
-            case BackupRequest.ReadSnapshot(long index, long position) -> {
+            case BackupRequest.ReadSnapshot(long index, long position, int steps) -> {
                 if (isNew(link, id)) {
-                    log.committed().readSnapshot(index, position, piece -> reply.accept(chunks(piece)));
+                    log.committed().readSnapshot(index, position, bounded(steps), piece -> reply.accept(chunks(piece)));
                 }
             }
-            case BackupRequest.ReadLog(LogPosition after) -> {
+            case BackupRequest.ReadLog(LogPosition after, int steps) -> {
                 if (isNew(link, id)) {
                     log.committed()
                             .readAfter(
                                     after,
                                     freeze.readableThrough(link),
+                                    bounded(steps),
                                     found -> reply.accept(
                                             found == null ? new BackupAnswer.Gone() : entries(after, found)));
                 }
             }
         }
+    }
+
+    private static int bounded(int steps) {
+        return Math.clamp(steps, 1, BackupRequest.MOST_STEPS);
     }
 
     /** A client asks after a slow call again, with its id negated. A second large answer would only slow the first. */

@@ -31,11 +31,11 @@ public final class CommittedLog {
     }
 
     /** As {@link Storage#readSnapshot}. */
-    public void readSnapshot(long index, long position, Consumer<Storage.Piece> found) {
+    public void readSnapshot(long index, long position, int steps, Consumer<Storage.Piece> found) {
         if (index == 0 || index != log.snapshot().index()) {
             found.accept(new Storage.Piece(List.of(), Storage.Piece.GONE));
         } else {
-            storage.readSnapshot(index, position, stepBytes, found);
+            storage.readSnapshot(index, position, steps * stepBytes, found);
         }
     }
 
@@ -43,7 +43,7 @@ public final class CommittedLog {
      * Gives some of the entries that follow that one, up to {@code through}, which are valid only during the callback. Gives null if
      * they have gone, or this log has another entry in that place.
      */
-    public void readAfter(LogPosition last, long through, Consumer<@Nullable List<LogEntry>> found) {
+    public void readAfter(LogPosition last, long through, int steps, Consumer<@Nullable List<LogEntry>> found) {
         // An entry that is not committed yet may be replaced while the read is under way.
         long available = through - last.index();
         Consumer<List<LogEntry>> committed = entries ->
@@ -53,9 +53,9 @@ public final class CommittedLog {
         } else if (available <= 0) {
             found.accept(List.of());
         } else if (log.cached(last.index() + 1)) {
-            committed.accept(log.cachedEntries(last.index() + 1, stepBytes));
+            committed.accept(log.cachedEntries(last.index() + 1, steps * stepBytes));
         } else {
-            log.read(last.index() + 1, stepBytes, committed);
+            log.read(last.index() + 1, steps * stepBytes, committed);
         }
     }
 }

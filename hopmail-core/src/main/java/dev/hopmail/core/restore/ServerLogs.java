@@ -135,7 +135,7 @@ public final class ServerLogs {
 
         private boolean readSnapshot(long index, GroupState state) {
             for (long position = 0; index > 0 && position != Storage.Piece.END; ) {
-                if (!(ask(new BackupRequest.ReadSnapshot(index, position)) instanceof BackupAnswer.Chunks piece)) {
+                if (!(ask(new BackupRequest.ReadSnapshot(index, position, 1)) instanceof BackupAnswer.Chunks piece)) {
                     return false;
                 }
                 piece.chunks().forEach(state::restore);
@@ -146,7 +146,7 @@ public final class ServerLogs {
 
         private boolean readEntries(LogPosition snapshot, GroupState state) {
             for (LogPosition last = snapshot; last.index() < frozen.end().index(); ) {
-                if (!(ask(new BackupRequest.ReadLog(last)) instanceof BackupAnswer.Entries read)
+                if (!(ask(new BackupRequest.ReadLog(last, 1)) instanceof BackupAnswer.Entries read)
                         || read.entries().isEmpty()) {
                     return false;
                 }

@@ -249,7 +249,7 @@ final class BackupTest {
         rig.runSeconds(0.1);
 
         BackupAnswer.Entries read = (BackupAnswer.Entries) rig.await(
-                rig.client.callMember(leader.machine().name(), depot, new BackupRequest.ReadLog(LogPosition.START)));
+                rig.client.callMember(leader.machine().name(), depot, new BackupRequest.ReadLog(LogPosition.START, 1)));
 
         assertThat(read.last().index())
                 .isEqualTo(read.extent().commitIndex())

@@ -79,7 +79,8 @@ final class DeadlineChecks {
             verdict.require(
                     due != 0
                             && (heard >= due - SKEW_MILLIS
-                                    || !clocksWereRight(ledger, effect.act().setAt(), heard) || lostItsAge(ledger, effect, heard)),
+                                    || !clocksWereRight(ledger, effect.act().setAt(), heard)
+                                    || lostItsAge(ledger, effect, heard)),
                     () -> effect + " had expired at " + heard);
         }
     }
@@ -90,7 +91,8 @@ final class DeadlineChecks {
 
     /** Nobody times a blackout, so a command that waited through one ends as if its deadline had passed. A read goes on. */
     private static boolean lostItsAge(Ledger ledger, Output effect, long heard) {
-        return effect.act().verb() != Verb.READ && overlaps(ledger.evidence.blackouts(), effect.act().setAt(), heard);
+        return effect.act().verb() != Verb.READ
+                && overlaps(ledger.evidence.blackouts(), effect.act().setAt(), heard);
     }
 
     private static boolean overlaps(List<Span> spans, long from, long until) {

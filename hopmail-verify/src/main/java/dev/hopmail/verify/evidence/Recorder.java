@@ -172,7 +172,7 @@ public final class Recorder {
                 allEndings,
                 List.copyOf(moves),
                 List.copyOf(wrongClocks),
-List.copyOf(blackouts),
+                List.copyOf(blackouts),
                 List.copyOf(calm.values()),
                 List.copyOf(goodput),
                 flows,

@@ -38,7 +38,9 @@ public final class Transcripts {
 
     private static Stream<Step> stepsFrom(int number, AgentState state) {
         // A step beyond the count would be part of a turn, and must show.
-        return IntStream.range(number, state.get(Witness.COUNT).orElse(0) + state.values().size())
+        return IntStream.range(
+                        number,
+                        state.get(Witness.COUNT).orElse(0) + state.values().size())
                 .mapToObj(each -> state.get(Witness.step(each)))
                 .flatMap(Optional::stream);
     }

@@ -38,7 +38,14 @@ public final class WitnessJar {
         try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(file))) {
             jar.putNextEntry(new JarEntry("edition-" + edition));
             for (Class<?> outer : List.of(
-                    Witness.class, Errand.class, Step.class, Flood.class, Sample.class, Filler.class, Stock.class, Forgotten.class)) {
+                    Witness.class,
+                    Errand.class,
+                    Step.class,
+                    Flood.class,
+                    Sample.class,
+                    Filler.class,
+                    Stock.class,
+                    Forgotten.class)) {
                 for (Class<?> type : outer.getNestMembers()) {
                     String name = type.getName().replace('.', '/') + ".class";
                     jar.putNextEntry(new JarEntry(name));

@@ -93,7 +93,8 @@ public final class Drill {
                 Map<String, List<Step>> atCut = Ending.histories(client, watcher, recorder.transcripts, agents);
                 cluster.startPaced(cluster.hosts());
                 workOffMail(client, agents);
-                return new Evidence.Restored(began, atCut, Ending.histories(client, watcher, recorder.transcripts, agents));
+                return new Evidence.Restored(
+                        began, atCut, Ending.histories(client, watcher, recorder.transcripts, agents));
             }
         }
     }

@@ -137,11 +137,13 @@ final class Ending {
         return histories(client, watcher, watcher.recorder().transcripts, script.lasting);
     }
 
-    static Map<String, List<Step>> histories(Client client, Watcher watcher, Transcripts transcripts, Collection<String> agents) {
+    static Map<String, List<Step>> histories(
+            Client client, Watcher watcher, Transcripts transcripts, Collection<String> agents) {
         Map<String, List<Step>> histories = new ConcurrentHashMap<>();
         try (Crew crew = new Crew()) {
             for (String agent : agents) {
-                crew.once(() -> histories.put(agent, transcripts.history(agent, watcher.state(new JavaDoor(client), agent, false))));
+                crew.once(() -> histories.put(
+                        agent, transcripts.history(agent, watcher.state(new JavaDoor(client), agent, false))));
             }
         }
         return new TreeMap<>(histories);

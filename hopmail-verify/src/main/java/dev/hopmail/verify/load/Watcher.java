@@ -55,9 +55,10 @@ record Watcher(Recorder recorder) {
     }
 
     static int stepsIn(AgentState state) {
-        return state.get(Forgotten.KEY).orElse(Forgotten.NOTHING).steps() + (int) state.values().keySet().stream()
-                .filter(key -> key.startsWith(Witness.STEP_KEY))
-                .count();
+        return state.get(Forgotten.KEY).orElse(Forgotten.NOTHING).steps()
+                + (int) state.values().keySet().stream()
+                        .filter(key -> key.startsWith(Witness.STEP_KEY))
+                        .count();
     }
 
     private <T> T look(Via via, Look look, String agent, Supplier<T> call, Function<T, Location> where) {
