@@ -68,7 +68,7 @@ public final class ReceiverQueue extends Spillable {
             spawns = spawns == null ? new HashMap<>() : spawns;
             spawns.put(highestSeq, spawn);
         }
-        if (footprint >= spiller().longBytes) {
+        if (isLong()) {
             spiller().grew(this, letter.footprint());
         }
     }
@@ -77,7 +77,13 @@ public final class ReceiverQueue extends Spillable {
         return sender.store.spiller;
     }
 
-    private int spilledSize() {
+    /** A sender may have a few letters for each of very many receivers, so in a long outbox less will do. */
+private boolean isLong() {
+    int longBytes = spiller().longBytes;
+    return footprint > longBytes / 4 && (footprint >= longBytes || sender.outboxFootprint >= 16L * longBytes);
+}
+
+private int spilledSize() {
         return spilled == null ? 0 : spilled.size();
     }
 
@@ -118,7 +124,7 @@ public final class ReceiverQueue extends Spillable {
 
     @Override
     boolean maySpill() {
-        return spilled == null ? footprint >= spiller().longBytes : end > head || spilled.heldBytes() > 0;
+        return spilled == null ? isLong() : end > head || spilled.heldBytes() > 0;
     }
 
     @Override

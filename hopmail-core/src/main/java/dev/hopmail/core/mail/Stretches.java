@@ -58,14 +58,16 @@ final class Stretches {
 
     private void count(Stretch stretch, int sign) {
         long held = stretch.held == null ? 0 : (long) sign * stretch.held.bytes.length;
-        size += sign * stretch.size();
+        // It takes about as much itself, while it has any.
+spiller.indexBytes -= size > 0 ? Stretch.FOOTPRINT : 0;
+size += sign * stretch.size();
         runs += stretch.held == null ? sign : 0;
         bytes += (long) sign * stretch.bytes;
         footprint += (long) sign * stretch.footprint;
         returnedFootprint += (long) sign * stretch.returnedFootprint;
         heldBytes += held;
         spiller.heldBytes += held;
-        spiller.indexBytes += (long) sign * Stretch.FOOTPRINT;
+        spiller.indexBytes += (long) sign * Stretch.FOOTPRINT + (size > 0 ? Stretch.FOOTPRINT : 0);
         spiller.lettersOut += ofAgent ? (long) sign * stretch.footprint : 0;
     }
 
@@ -139,8 +141,7 @@ final class Stretches {
     /** Each time that an entry is written again, its run grows by half or more. */
     private boolean joins(Stretch last, long moreBytes) {
         return last.held == null
-                && spiller.file.length(last.run) <= Math.min(2 * moreBytes, spiller.runBytes / 4)
-                && moreBytes < spiller.runBytes / 2;
+                && spiller.file.length(last.run) <= Math.min(2 * moreBytes, spiller.runBytes - moreBytes);
     }
 
     /** Tries to spill one run that is held. Says whether there was one. */

@@ -61,6 +61,9 @@ public final class SpillFile {
     private int firstFree = NONE + 1;
 
     private int nextToTidy;
+/** Written since the last {@link #tidy}, which must keep up with any rate. */
+private long untidiedBytes;
+
     private long liveBytes;
     private long segmentBytes;
 
@@ -85,7 +88,9 @@ public final class SpillFile {
         set(run, CHECKSUM, checksum(bytes, from, length));
         set(run, HOLDERS, 1);
         placeAtEnd(run, segment);
-        return run;
+untidiedBytes += length;
+if (untidiedBytes >= TIDIED_BYTES) { tidy(); }
+return run;
     }
 
     private @Nullable Segment append(byte[] bytes, int from, int length) {
@@ -181,6 +186,7 @@ public final class SpillFile {
 
     /** Moves a few runs out of sparse segments, while over a third of the file is unused. Otherwise one old run could keep each. */
     public void tidy() {
+untidiedBytes = 0;
         if (segmentBytes - liveBytes <= liveBytes / 2 + disk.sizes().segmentBytes()) {
             return;
         }

@@ -71,7 +71,8 @@ public final class DepotState {
     // Stored, so that the compiler keeps what is read ahead.
     long sink;
 
-    private int snapshots;
+    private boolean dropped;
+private int snapshots;
     private @Nullable Chunks<DepotItem> snapshot;
     /** The agent of a parcel whose parts are being restored. */
     private @Nullable Resident packing;
@@ -199,6 +200,7 @@ public final class DepotState {
     /** For a replay that has no more use for them, but may have for its parcels. */
     public void dropAgents() {
         List.copyOf(agents).forEach(this::remove);
+dropped = true;
     }
 
     /** Deletes that file, when it is given up. */
@@ -274,7 +276,8 @@ public final class DepotState {
 
     /** Each agent is encoded when its turn comes, or just before it first changes. */
     public Iterator<byte[]> snapshot(int stepBytes) {
-        int number = ++snapshots;
+        Invariant.check(!dropped, "a state whose agents were dropped is never written");
+int number = ++snapshots;
         streams.abandon();
         List<DepotItem> fixed = new ArrayList<>(pointers.values());
         fixed.add(
