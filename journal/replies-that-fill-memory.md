@@ -1,6 +1,6 @@
 # Replies that lanes remember can fill a small server
 
-**Open.** In `faults/memory/read-replies-fill-small-server`, 164 clients each keep a lane and read one reply of 750 KB, on servers of 512 MiB. Their agent stops, and so does a neighbour that grows. Nothing is lost.
+**Fixed** by [spilling replies to disk](bugs/read-replies-fill-small-server.md). In `faults/memory/read-replies-fill-small-server`, 164 clients each keep a lane and read one reply of 750 KB, on servers of 512 MiB. Their agent stops, and so does a neighbour that grows. Nothing is lost.
 A model found it, as tester of the fixes to memory.
 
 Lanes [keep their last replies](bugs/only-reply-is-forgotten.md) up to 192 MiB for an agent, which is past where memory is short there. Only a later reply frees one, and none can commit.

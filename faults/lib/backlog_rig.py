@@ -132,6 +132,7 @@ class BacklogRig(Rig):
             return groups and all(
                 group.get("leader") and all(member["state"].lower() == "ok" for member in group["members"]) for group in groups)
 
+        time.sleep(3)  # A gateway keeps its last status for a moment.
         if not until(caught_up, seconds, 1):
             raise Wrong(f"the servers have not caught up after {seconds} s: {self.alerts()}")
 

@@ -20,7 +20,10 @@ public final class ReceiverQueue extends Spillable {
     static final int BACKLOG_MESSAGES = 1_000;
     public static final int BACKLOG_BYTES = 4 << 20;
 
-    private final MailHeader sender;
+    private static final int RETURNED_LETTERS = 4_096;
+private static final long RETURNED_BYTES = 16 << 20;
+
+private final MailHeader sender;
     private final String receiver;
     /** Its oldest letters, unless all are in the arena. */
     private @Nullable Stretches spilled;
@@ -254,7 +257,13 @@ private int spilledSize() {
         return end > head ? StoredEntry.hasPeer(arena(), addresses[head], name) : receiver.equals(name.toString());
     }
 
-    public String receiver() {
+    /** The last number that one record may return with the letter at that position. All of a long queue would stall every member. */
+public long lastReturnedWith(int index) {
+    int letters = Math.clamp(RETURNED_BYTES / (bytes / size() + 1), 1, RETURNED_LETTERS);
+    return seq(Math.min(index + letters, size()) - 1);
+}
+
+public String receiver() {
         return receiver;
     }
 

@@ -19,11 +19,14 @@ import java.util.stream.Stream;
 public final class Recalls implements Reviewer {
     private static final int REQUESTS_PER_TICK = 256;
     private static final long REPEAT_NANOS = 2_000_000_000L;
+private static final long NEXT_PART_NANOS = 100_000_000;
 
     /** One sender's queues that have yet to be asked about, this time round. */
     private static final class Round {
         final ArrayDeque<ReceiverQueue> left = new ArrayDeque<>();
         long nextAt;
+/** It has asked about only a part of some queue. */
+boolean partly;
 
         /** How many orders its agent had judged, since a new one is acted on at once. */
         long orders = -1;
@@ -74,8 +77,8 @@ public final class Recalls implements Reviewer {
         int budget = REQUESTS_PER_TICK;
         for (Map.Entry<Resident, Round> each : List.copyOf(rounds.entrySet())) {
             for (Round round = each.getValue(); budget > 0 && !round.left.isEmpty(); budget--) {
-                ask(each.getKey(), round.left.remove());
-                round.nextAt = now + REPEAT_NANOS;
+                round.partly |= ask(each.getKey(), round.left.remove());
+round.nextAt = now + (round.partly ? NEXT_PART_NANOS : REPEAT_NANOS);
             }
         }
     }
@@ -85,7 +88,8 @@ public final class Recalls implements Reviewer {
         if (sender.session == null || !round.left.isEmpty() || now - round.nextAt < 0) {
             return sender.session != null;
         }
-        recalled(sender).forEach(round.left::add);
+        round.partly = false;
+recalled(sender).forEach(round.left::add);
         return !round.left.isEmpty();
     }
 
@@ -93,15 +97,16 @@ public final class Recalls implements Reviewer {
         return sender.outbox().queues().stream().filter(queue -> sender.outbox().recallOf(queue, queue.seq(0)) != null);
     }
 
-    private void ask(Resident sender, ReceiverQueue queue) {
+    /** Says whether it has left a part of the queue for later. */
+private boolean ask(Resident sender, ReceiverQueue queue) {
         Recall order = queue.size() == 0 ? null : sender.outbox().recallOf(queue, queue.seq(0));
-        if (order == null) {
-            return;
-        }
-        long through = queue.seq(queue.indexAfter(order.through()) - 1);
+        if (order == null) { return false; }
+        long last = queue.seq(queue.indexAfter(order.through()) - 1);
+long through = order.discard() ? last : Math.min(last, queue.lastReturnedWith(0));
         List<Long> creations = queue.creations().filter(seq -> seq <= through).toList();
         router.route(Envelope.of(
                 queue.receiver(), 0, new Body.Bar(sender.name, router.placeOf(sender), through, creations)));
+return through < last;
     }
 
     /** The receiver's end: its bar has committed. */

@@ -68,7 +68,9 @@ public enum OldRule {
     /** A creation behind a backlog of its creator's mail came back at once. */
     NO_CREATION_BEHIND_BACKLOG(3, 4),
 
-    /** A creation counted against its queue's cap. */
+    /** One answer returned all the mail for a retired agent, however much that was. */
+RETURNS_UNBOUNDED(1, 4),
+/** A creation counted against its queue's cap. */
     CREATIONS_CAPPED(1, 4),
 
     /** A new agent could not be told from one of {@link UntrackedFirsts}. */
