@@ -21,9 +21,9 @@ public final class ReceiverQueue extends Spillable {
     public static final int BACKLOG_BYTES = 4 << 20;
 
     private static final int RETURNED_LETTERS = 4_096;
-private static final long RETURNED_BYTES = 16 << 20;
+    private static final long RETURNED_BYTES = 16 << 20;
 
-private final MailHeader sender;
+    private final MailHeader sender;
     private final String receiver;
     /** Its oldest letters, unless all are in the arena. */
     private @Nullable Stretches spilled;
@@ -81,12 +81,12 @@ private final MailHeader sender;
     }
 
     /** A sender may have a few letters for each of very many receivers, so in a long outbox less will do. */
-private boolean isLong() {
-    int longBytes = spiller().longBytes;
-    return footprint > longBytes / 4 && (footprint >= longBytes || sender.outboxFootprint >= 16L * longBytes);
-}
+    private boolean isLong() {
+        int longBytes = spiller().longBytes;
+        return footprint > longBytes / 4 && (footprint >= longBytes || sender.outboxFootprint >= 16L * longBytes);
+    }
 
-private int spilledSize() {
+    private int spilledSize() {
         return spilled == null ? 0 : spilled.size();
     }
 
@@ -258,12 +258,12 @@ private int spilledSize() {
     }
 
     /** The last number that one record may return with the letter at that position. All of a long queue would stall every member. */
-public long lastReturnedWith(int index) {
-    int letters = Math.clamp(RETURNED_BYTES / (bytes / size() + 1), 1, RETURNED_LETTERS);
-    return seq(Math.min(index + letters, size()) - 1);
-}
+    public long lastReturnedWith(int index) {
+        int letters = Math.clamp(RETURNED_BYTES / (bytes / size() + 1), 1, RETURNED_LETTERS);
+        return seq(Math.min(index + letters, size()) - 1);
+    }
 
-public String receiver() {
+    public String receiver() {
         return receiver;
     }
 

@@ -59,8 +59,8 @@ final class Stretches {
     private void count(Stretch stretch, int sign) {
         long held = stretch.held == null ? 0 : (long) sign * stretch.held.bytes.length;
         // It takes about as much itself, while it has any.
-spiller.indexBytes -= size > 0 ? Stretch.FOOTPRINT : 0;
-size += sign * stretch.size();
+        spiller.indexBytes -= size > 0 ? Stretch.FOOTPRINT : 0;
+        size += sign * stretch.size();
         runs += stretch.held == null ? sign : 0;
         bytes += (long) sign * stretch.bytes;
         footprint += (long) sign * stretch.footprint;

@@ -61,8 +61,8 @@ public final class SpillFile {
     private int firstFree = NONE + 1;
 
     private int nextToTidy;
-/** Written since the last {@link #tidy}, which must keep up with any rate. */
-private long untidiedBytes;
+    /** Written since the last {@link #tidy}, which must keep up with any rate. */
+    private long untidiedBytes;
 
     private long liveBytes;
     private long segmentBytes;
@@ -88,9 +88,11 @@ private long untidiedBytes;
         set(run, CHECKSUM, checksum(bytes, from, length));
         set(run, HOLDERS, 1);
         placeAtEnd(run, segment);
-untidiedBytes += length;
-if (untidiedBytes >= TIDIED_BYTES) { tidy(); }
-return run;
+        untidiedBytes += length;
+        if (untidiedBytes >= TIDIED_BYTES) {
+            tidy();
+        }
+        return run;
     }
 
     private @Nullable Segment append(byte[] bytes, int from, int length) {
@@ -186,7 +188,7 @@ return run;
 
     /** Moves a few runs out of sparse segments, while over a third of the file is unused. Otherwise one old run could keep each. */
     public void tidy() {
-untidiedBytes = 0;
+        untidiedBytes = 0;
         if (segmentBytes - liveBytes <= liveBytes / 2 + disk.sizes().segmentBytes()) {
             return;
         }

@@ -19,7 +19,8 @@ class LongReturnsTest {
         rig.create("s", "host-1");
         rig.on("send", (turn, _) -> Rig.numbered("m", LETTERS).forEach(text -> turn.send("r", text)));
         int depot = rig.depotOf("host-1");
-        Resident sender = rig.leaderOf(depot).members().get(depot).agents().findAny().orElseThrow();
+        Resident sender =
+                rig.leaderOf(depot).members().get(depot).agents().findAny().orElseThrow();
         rig.network.tap((_, _, _, _) -> {
             outboxSizes.add(sender.outbox().size());
             return true;
@@ -29,8 +30,11 @@ class LongReturnsTest {
 
     @AfterEach
     void allHasComeBackInParts() {
-        rig.until(() -> outboxSizes.size() > 1 && rig.inspect("s").outbox() + rig.inspect("s").mailbox() == 0);
-        List<String> returned = rig.diary("s").stream().filter(line -> line.startsWith("returned")).toList();
+        rig.until(() -> outboxSizes.size() > 1
+                && rig.inspect("s").outbox() + rig.inspect("s").mailbox() == 0);
+        List<String> returned = rig.diary("s").stream()
+                .filter(line -> line.startsWith("returned"))
+                .toList();
         assertThat(returned).isEqualTo(Rig.numbered("returned m", LETTERS));
         assertThat(outboxSizes).contains(LETTERS - 4_096, LETTERS - 8_192);
     }

@@ -72,7 +72,7 @@ public final class DepotState {
     long sink;
 
     private boolean dropped;
-private int snapshots;
+    private int snapshots;
     private @Nullable Chunks<DepotItem> snapshot;
     /** The agent of a parcel whose parts are being restored. */
     private @Nullable Resident packing;
@@ -200,7 +200,7 @@ private int snapshots;
     /** For a replay that has no more use for them, but may have for its parcels. */
     public void dropAgents() {
         List.copyOf(agents).forEach(this::remove);
-dropped = true;
+        dropped = true;
     }
 
     /** Deletes that file, when it is given up. */
@@ -277,7 +277,7 @@ dropped = true;
     /** Each agent is encoded when its turn comes, or just before it first changes. */
     public Iterator<byte[]> snapshot(int stepBytes) {
         Invariant.check(!dropped, "a state whose agents were dropped is never written");
-int number = ++snapshots;
+        int number = ++snapshots;
         streams.abandon();
         List<DepotItem> fixed = new ArrayList<>(pointers.values());
         fixed.add(

@@ -103,7 +103,8 @@ final class MailRules {
         }
         switch (response.verdict()) {
             case SAVED -> sender.outbox().settle(queue, response.seq());
-            case RETIRED -> giveBack(sender, queue, response.seq(), lastForRetired(queue, response.seq()), "it has retired");
+            case RETIRED ->
+                giveBack(sender, queue, response.seq(), lastForRetired(queue, response.seq()), "it has retired");
             case NAME_TAKEN -> failCreation(sender, queue, response.seq(), response.seq(), "that name has been used");
             case OVERTAKES ->
                 failCreation(
@@ -135,12 +136,12 @@ final class MailRules {
     }
 
     /** The rest is sent again, and gets the same answer. */
-private long lastForRetired(ReceiverQueue queue, long seq) {
-    int index = queue.indexOf(seq);
-    return index < 0 || rules.follows(OldRule.RETURNS_UNBOUNDED) ? Long.MAX_VALUE : queue.lastReturnedWith(index);
-}
+    private long lastForRetired(ReceiverQueue queue, long seq) {
+        int index = queue.indexOf(seq);
+        return index < 0 || rules.follows(OldRule.RETURNS_UNBOUNDED) ? Long.MAX_VALUE : queue.lastReturnedWith(index);
+    }
 
-/** The mail after {@code through} is for whoever has the name, or will.  */
+    /** The mail after {@code through} is for whoever has the name, or will.  */
     private void failCreation(Resident sender, ReceiverQueue queue, long seq, long through, String reason) {
         giveBack(
                 sender,

@@ -39,7 +39,8 @@ class SpilledStateTest {
         state.agents().forEach(state::recount);
         state.checkTotals();
         state.dropAgents();
-        assertThat(List.of(disk.usedBytes(), state.totals.mail.footprintBeyondArena())).containsOnly(0L);
+        assertThat(List.of(disk.usedBytes(), state.totals.mail.footprintBeyondArena()))
+                .containsOnly(0L);
     }
 
     private Resident add(String name) {

@@ -19,14 +19,14 @@ import java.util.stream.Stream;
 public final class Recalls implements Reviewer {
     private static final int REQUESTS_PER_TICK = 256;
     private static final long REPEAT_NANOS = 2_000_000_000L;
-private static final long NEXT_PART_NANOS = 100_000_000;
+    private static final long NEXT_PART_NANOS = 100_000_000;
 
     /** One sender's queues that have yet to be asked about, this time round. */
     private static final class Round {
         final ArrayDeque<ReceiverQueue> left = new ArrayDeque<>();
         long nextAt;
-/** It has asked about only a part of some queue. */
-boolean partly;
+        /** It has asked about only a part of some queue. */
+        boolean partly;
 
         /** How many orders its agent had judged, since a new one is acted on at once. */
         long orders = -1;
@@ -78,7 +78,7 @@ boolean partly;
         for (Map.Entry<Resident, Round> each : List.copyOf(rounds.entrySet())) {
             for (Round round = each.getValue(); budget > 0 && !round.left.isEmpty(); budget--) {
                 round.partly |= ask(each.getKey(), round.left.remove());
-round.nextAt = now + (round.partly ? NEXT_PART_NANOS : REPEAT_NANOS);
+                round.nextAt = now + (round.partly ? NEXT_PART_NANOS : REPEAT_NANOS);
             }
         }
     }
@@ -89,7 +89,7 @@ round.nextAt = now + (round.partly ? NEXT_PART_NANOS : REPEAT_NANOS);
             return sender.session != null;
         }
         round.partly = false;
-recalled(sender).forEach(round.left::add);
+        recalled(sender).forEach(round.left::add);
         return !round.left.isEmpty();
     }
 
@@ -98,15 +98,17 @@ recalled(sender).forEach(round.left::add);
     }
 
     /** Says whether it has left a part of the queue for later. */
-private boolean ask(Resident sender, ReceiverQueue queue) {
+    private boolean ask(Resident sender, ReceiverQueue queue) {
         Recall order = queue.size() == 0 ? null : sender.outbox().recallOf(queue, queue.seq(0));
-        if (order == null) { return false; }
+        if (order == null) {
+            return false;
+        }
         long last = queue.seq(queue.indexAfter(order.through()) - 1);
-long through = order.discard() ? last : Math.min(last, queue.lastReturnedWith(0));
+        long through = order.discard() ? last : Math.min(last, queue.lastReturnedWith(0));
         List<Long> creations = queue.creations().filter(seq -> seq <= through).toList();
         router.route(Envelope.of(
                 queue.receiver(), 0, new Body.Bar(sender.name, router.placeOf(sender), through, creations)));
-return through < last;
+        return through < last;
     }
 
     /** The receiver's end: its bar has committed. */

@@ -69,8 +69,8 @@ public enum OldRule {
     NO_CREATION_BEHIND_BACKLOG(3, 4),
 
     /** One answer returned all the mail for a retired agent, however much that was. */
-RETURNS_UNBOUNDED(1, 4),
-/** A creation counted against its queue's cap. */
+    RETURNS_UNBOUNDED(1, 4),
+    /** A creation counted against its queue's cap. */
     CREATIONS_CAPPED(1, 4),
 
     /** A new agent could not be told from one of {@link UntrackedFirsts}. */

@@ -1,0 +1,29 @@
+# Backlog goes to a file that is only a cache
+
+**Problem.** All waiting mail lay in servers' heaps. With heaps of 512 MiB, 123,000 messages of 1 KiB for a dark region stopped creations and timers in healthy ones.
+
+## Options
+
+| Option | Why, or why not |
+|---|---|
+| Leave payloads in the log | A server's groups share segments, so one letter would pin them all. A small message is mostly its header |
+| RocksDB | Native code that the simulator cannot drive, for queues that need no index |
+| Durable runs that snapshots refer to | Snapshots would not rewrite a backlog, and a restart would not read it. But runs would need syncs, a format, repair, and a place in transfers and backups |
+| **A cache, rebuilt from the snapshot and the log** | None of that. The price is disk: about five times the backlog, and a restart that reads all of it |
+
+## Choices
+
+- **No head or tail stays in the heap.** The first sketch kept both for each queue, with runs of 16 KiB. Ten senders and 2,000 receivers would then keep 640 MiB. A queue now spills whole, and is read in place through a small cache of runs.
+- **A depot spills only past its cache**, and only between log entries. So overload on a large heap never touches the disk, and no rule sees a block move.
+- **Short runs are joined.** With many queues each spills a letter or two at a time, and the index would be a tenth of the backlog. A run is written again with the next while that makes it half as large again.
+- **Segments are only appended to**, so a run needs no padding and no page is read in order to be written. Sparse segments are emptied as new runs are written.
+- **Reads and writes block**, through the page cache. A refusal is then known at once, and timing changes no result. A disk that stalls its page cache stalls the member.
+- **Damage restarts all of a server's members**, inside its process. A read may fail in the middle of a record, and a restart was the one recovery that was already tested from any point.
+- **Snapshots keep their schedule.** One is taken when the log has grown to twice the last, or more, so writing them stays proportional to new mail.
+
+## Wrong guesses
+
+- A threshold of 4 KiB for each queue seemed small. But a sender with three letters for each of many receivers fills the heap while nothing is long. In a long outbox a queue now spills from 1 KiB.
+- Each depot could bring 2 MiB back for its hosts, whatever its cache. That was a quarter of a simulated server's budget, and is now 256 KiB or the cache.
+- A full disk was tried on every tick, which copied a large entry a hundred times a second.
+- The simulator compared members' snapshots byte for byte, and 12 of 13 seeds failed: a snapshot's items show what had spilled. Its meaning does not, so the check now restores it first.
