@@ -31,6 +31,7 @@ For the power cut, let C lose power too. It then knows no more than before, so t
 ## What does
 
 - A restart of the process alone keeps [evidence in memory](restart-evidence.md), and does not wait.
+- [Four or six members](even-groups.md) go on in both cases.
 - With `group_size = 5`, one member down and one rebooted leave three verified, which is a majority.
 - Five members also wait after a power cut of all with one dead. Two of the four disks may be old, and those two and the dead
   one may have been the majority that committed.

@@ -1,5 +1,6 @@
 package dev.hopmail.core.cluster;
 
+import java.util.function.IntFunction;
 import dev.hopmail.core.cluster.ClusterMap.Group;
 import dev.hopmail.core.cluster.ClusterMap.Host;
 import dev.hopmail.core.cluster.ClusterMap.Kind;
@@ -144,6 +145,23 @@ public final class Planner {
         new Placement(map).checkSize(layout.groupSize());
         Placement.check(map, map.groups());
         return map;
+    }
+
+    /**
+     * The plan with groups of four, which outlast a power cut, if the servers allow that and no region's loss would stall more
+     * than with three. Otherwise that with three. Six cost too much to be a default: see journal/even-groups.md.
+     */
+    public static ClusterMap safest(IntFunction<ClusterMap> planOfSize) {
+        ClusterMap ofThree = planOfSize.apply(3);
+        long regions = ofThree.servers().stream().map(Server::region).distinct().count();
+        if (ofThree.trial() || regions == 2 || regions == 3) {
+            return ofThree;
+        }
+        try {
+            return planOfSize.apply(4);
+        } catch (IllegalArgumentException tooFewMachines) {
+            return ofThree;
+        }
     }
 
     /** That plan, with a near quorum in every region that has the sites for one. */

@@ -89,6 +89,12 @@ class ReshaperTest {
         assertThat(Exposure.of(reshaped(near, Quorums.AS_PLACED))).isEqualTo(Exposure.of(spread));
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 3, 3", "1, 4, 4", "2, 3, 3", "3, 2, 3", "4, 1, 4", "5, 2, 4"})
+    void theDefaultIsFourWhereThatGivesUpNoRegion(int regions, int serversEach, int chosen) {
+        assertThat(Planner.safest(size -> plan(regions, serversEach, serversEach, size)).groupSize()).isEqualTo(chosen);
+    }
+
     @Test
     void aRegionWithOneSiteGetsNoNearQuorum() {
         assertThatThrownBy(() -> Planner.near(plan(3, 2, 1, 3))).hasMessageContaining("at most 1 to a site");
