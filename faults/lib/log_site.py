@@ -59,7 +59,7 @@ class Site:
         self.servers = [f"server-{i}" for i in range(servers)]
         self.hosts = [f"host-{i}" for i in range(hosts)]
         trial.env["HOPMAIL_JAVA_OPTS"] = os.environ.get("HOPMAIL_JAVA_OPTS", "-Xmx768m -XX:TieredStopAtLevel=1")
-        text = f"port = {self.port}\n{settings}\n"
+        text = f"group_size = 3\nport = {self.port}\n{settings}\n"
         for i in range(servers):
             text += f'[[machine]]\nname = "core-{i}"\nregion = "north"\n' + f'address = "{self.net}.{i + 1}"\n' * (not named)
         for i in range(hosts):

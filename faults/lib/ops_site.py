@@ -80,7 +80,7 @@ class Site:
     def init(self):
         """Runs `hopmail init`, and copies each machine's folder to that machine."""
         region = lambda i: self.regions[i % len(self.regions)]
-        text = f"port = {self.port}\n{self.settings}\n"
+        text = f"group_size = 3\nport = {self.port}\n{self.settings}\n"
         for i, name in enumerate(self.servers):
             text += f'[[machine]]\nname = "m-{name}"\naddress = "{self.address(i)}"\nregion = "{region(i)}"\n'
         for i, name in enumerate(self.hosts):

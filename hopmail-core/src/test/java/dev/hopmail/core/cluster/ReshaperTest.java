@@ -92,7 +92,9 @@ class ReshaperTest {
     @ParameterizedTest
     @CsvSource({"1, 3, 3", "1, 4, 4", "2, 3, 3", "3, 2, 3", "4, 1, 4", "5, 2, 4"})
     void theDefaultIsFourWhereThatGivesUpNoRegion(int regions, int serversEach, int chosen) {
-        assertThat(Planner.safest(size -> plan(regions, serversEach, serversEach, size)).groupSize()).isEqualTo(chosen);
+        assertThat(Planner.safest(size -> plan(regions, serversEach, serversEach, size))
+                        .groupSize())
+                .isEqualTo(chosen);
     }
 
     @Test
