@@ -83,7 +83,8 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Getters of transient fields](transient-getters.md) |
 | | [The order of hash tables](order-of-hash-tables.md) |
 | | [Past the memory limits](past-the-memory-limits.md) |
-| | [Waiting creations fill a client's heap](waiting-creations-end-client.md) |
+| | [One pool of bytes for each process](byte-pool.md) |
+| | [Parcels that stream](streamed-parcels.md) |
 | | [A second upgrade after an older backup](second-upgrade-after-older-backup.md) |
 | | [Replies that fill a small server](replies-that-fill-memory.md) |
 | | [Two seeds that read an agent too soon](recalled-creations.md) |

@@ -1,6 +1,6 @@
 # Five ways past the limits on memory
 
-Each was a lead from reading the code, or was seen once. A model tried them, on two cores. Four showed, and three of those are open. Their fixes would change flow control, where earlier fixes bred jams.
+Each was a lead from reading the code, or was seen once. A model tried them, on two cores. Four showed.
 
 ## Long keys were not paced
 
@@ -11,7 +11,7 @@ It is [fixed](bugs/long-keys-are-not-paced.md).
 `faults/memory/rewrite-ends-tiny-host`. An agent of 14 MiB, in values of about 1 MiB, rewrote them all. Its host ran out of heap in 3 runs of 3. With values of 32 KiB, or one of 14 MiB, it was refused with a `no-room` alert.
 Agents of 8 and 10 MiB did not end it.
 
-By reading, turns leave a sixteenth of the heap, which here is 4 MiB, while loads allow 8 MiB for the host itself. No heap dump was taken, and no fix was tried.
+Turns left only a sixteenth of the heap, here 4 MiB, for the host itself. It is fixed: [a host's pool](byte-pool.md) leaves out 8 MiB for that.
 
 ## Depots that grow at once
 

@@ -8,6 +8,6 @@
 
 **Fix.** Once those take a sixteenth of the heap, only as many large ones are read on as would fill another sixteenth. The rest wait in their sockets, in order. Failing them was rejected, since each round would throw most of the work away.
 
-**Test.** The script of this name, which failed without the fix. `AnswerRoomTest` was written with its class.
+**Test.** The script of this name, which failed without the fix. [A pool](../byte-pool.md#answers-that-stall) has since replaced this fix.
 
 **Cost.** Past that budget an answer of over 64 KiB waits, and may run into its timeout and be asked for again.

@@ -6,11 +6,9 @@
 
 **Cause.** All endpoints shared the places of those that are read on past the budget.
 
-**Fix.** Each endpoint always has one place, and all go on once the answers are within the budget again.
+**A first fix** gave each endpoint a place of its own. Then 40 endpoints ended a host (`faults/memory/many-gateways-end-host`), and a healthy device still waited behind stalled ones of its
+own gateway (`faults/memory/slow-devices-starve-their-gateways-reads`).
 
-**Test.** The script of this name, which failed without the fix, and `AnswerRoomTest.anotherEndpointsAnswerDoesNotWaitBehindThem`.
+**Fix.** No answer waits for another. Past a budget they [go to temporary files](../byte-pool.md#answers-that-stall).
 
-**Cost.** Up to 4 MiB more for each endpoint. One endpoint's answers can still wait behind its own stalled ones.
-
-**Still open.** A tester showed both costs: `faults/memory/slow-devices-starve-their-gateways-reads`, and `faults/memory/many-gateways-end-host`. The first is new with the bound on answers, which was kept since a read that expires
-does less harm than a host that ends. Giving a stalled answer's place to the next would let stalled ones fill the heap, and a cap on all endpoints' places would bring this bug back.
+**Test.** Those two scripts, the one of this name, and `SpoolTest`.

@@ -6,10 +6,11 @@ package dev.hopmail.core.flow;
  * @param mailBytes of unanswered mail
  * @param hops the parcels on the way at which a hop must wait. New, rescued and drained agents have nowhere to wait.
  * @param largestParcel the footprint of the largest agent that it has memory for
+ * @param largestBacklog how much more it has disk for, if that is mail
  * @param held roughly what a depot holds, and so takes from the other groups on each of its servers
  */
-public record Grant(int mailBytes, int hops, long largestParcel, long held) {
-    public static final Grant NONE = new Grant(0, 0, Long.MAX_VALUE, 0);
+public record Grant(int mailBytes, int hops, long largestParcel, long largestBacklog, long held) {
+    public static final Grant NONE = new Grant(0, 0, Long.MAX_VALUE, Long.MAX_VALUE, 0);
 
     /** The most parcels of any kind. */
     public static final int PARCELS = 512;
@@ -18,19 +19,19 @@ public record Grant(int mailBytes, int hops, long largestParcel, long held) {
 
     /** What a group that is keeping up grants, in a cluster of that many. */
     public static Grant among(int groups) {
-        return new Grant(Math.clamp(MAIL_BYTES_IN_ALL / groups, 1 << 20, 8 << 20), PARCELS, Long.MAX_VALUE, 0);
+        return new Grant(Math.clamp(MAIL_BYTES_IN_ALL / groups, 1 << 20, 8 << 20), PARCELS, Long.MAX_VALUE, Long.MAX_VALUE, 0);
     }
 
     /** Slows hops, to a trickle at most. With none at all, busy depots would each wait for the others to take an agent. */
     public Grant withHops(int most) {
-        return new Grant(mailBytes, Math.clamp(most, 1, hops), largestParcel, held);
+        return new Grant(mailBytes, Math.clamp(most, 1, hops), largestParcel, largestBacklog, held);
     }
 
-    public Grant withLargestParcel(long footprint) {
-        return new Grant(mailBytes, hops, footprint, held);
+    public Grant withLargestParcel(long footprint, long backlog) {
+        return new Grant(mailBytes, hops, footprint, backlog, held);
     }
 
     public Grant withHeld(long footprint) {
-        return new Grant(mailBytes, hops, largestParcel, footprint);
+        return new Grant(mailBytes, hops, largestParcel, largestBacklog, footprint);
     }
 }

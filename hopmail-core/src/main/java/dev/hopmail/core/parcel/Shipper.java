@@ -1,5 +1,6 @@
 package dev.hopmail.core.parcel;
 
+import dev.hopmail.core.node.SpillDisk;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
@@ -124,6 +125,19 @@ public final class Shipper {
         return debt == null
                 || debt.parcels < Math.max(1, granted)
                 || context.grantFrom(context.group()).hops() <= granted;
+    }
+
+    /** As {@link Grant#largestBacklog}, for that group. In steps, since each change is announced. */
+    public static long largestBacklog(GroupContext<?> context) {
+        SpillDisk disk = context.env().spill();
+        long room = Math.max(0, disk.quotaBytes() / 8 * 7 - disk.usedBytes());
+        return room & -(Long.highestOneBit(room) / 4);
+    }
+
+    /** Whether that depot has disk for so much mail, if the large parcels that are on their way there have as much each. */
+    public boolean hasDiskFor(int target, long backlog) {
+        Debt debt = debts.get(target);
+        return backlog * (1 + (debt == null ? 0 : debt.bulky)) <= context.grantFrom(target).largestBacklog();
     }
 
     /** How many parcels are on their way to that depot. */

@@ -271,6 +271,21 @@ class StreamedParcelTest {
     }
 
     @Test
+    void itStaysWhereItIsUntilItsTargetHasDiskForIt() {
+        createLaden(10);
+        rig.cluster.servers().forEach(server -> server.quota(server.spill().usedBytes() + 16 * MIB));
+        rig.runSeconds(3);
+
+        beginMove();
+        rig.runSeconds(5);
+        assertThat(isIn(source)).isTrue();
+
+        rig.cluster.servers().forEach(server -> server.quota(1L << 40));
+        rig.until(() -> isIn(target));
+        assertAllIsThereOnceAndInOrder();
+    }
+
+    @Test
     void aRestoreLandsOneThatWasHalfWay() {
         createLaden(3);
         Runnable goOn = stopAt(Step.INSIDE_A_LETTER);

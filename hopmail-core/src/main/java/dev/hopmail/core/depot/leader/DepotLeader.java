@@ -496,7 +496,7 @@ public final class DepotLeader implements DepotEvents {
     }
 
     public Grant grant(Grant usual) {
-        return admission.grant(usual).withLargestParcel(memory.largestParcel());
+        return admission.grant(usual).withLargestParcel(memory.largestParcel(), Shipper.largestBacklog(context));
     }
 
     public Admission admission() {

@@ -276,7 +276,7 @@ public final class Departures implements Reviewer {
 
     private boolean fitsInMemory(Resident agent, ClusterMap.Host host) {
         return host.depot() == context.group()
-                || agent.parcelFootprint() <= context.grantFrom(host.depot()).largestParcel();
+                || (agent.parcelFootprint() <= context.grantFrom(host.depot()).largestParcel() && shipper.hasDiskFor(host.depot(), agent.footprint() - agent.parcelFootprint()));
     }
 
     void depart(Resident agent, ClusterMap.Host host, Arrival.Cause cause) {

@@ -1,6 +1,6 @@
-# Waiting creations fill a client's heap
+# Waiting creations filled a client's heap
 
-Open. **Found by** a model, while it tested [the fix for callbacks that send again](bugs/send-from-refusal-overflows.md).
+**Found by** a model, while it tested [the fix for callbacks that send again](send-from-refusal-overflows.md).
 
 **How it showed.** `faults/memory/waiting-creations-end-client`. Servers were frozen for 3 s, and a client of 160 MiB created 600 agents, each with a first message of 100 KB. It repeated those that were refused.
 The client ran out of heap and closed itself, and nearly all calls ended with `TIMEOUT` or `INVALID`. The same messages passed as sends and as questions to one agent.
@@ -12,9 +12,10 @@ Also, a creation that is asked after carries its whole message again, outside an
 
 | Held back | This script | `faults/mail/burst-of-creations-crawls`, which has no fault |
 |---|---|---|
-| Nothing, as now | Fails | Passes |
+| Nothing | Fails | Passes |
 | Every copy | Passed once, and failed twice on a busy machine | Failed twice: up to 334 of 2,000 timed out |
 | Only repeats | Passed its one run | Passed once, and failed once on a busy machine: 30 timed out |
 
-Timeouts in plain use are worse than the bug, which needs a small heap and servers that do not read. A fix would have to send a held creation as soon as its link drains.
-`SenderTest.creationsThatWaitForSlowLinksAreNotAllCopiedIntoThem` has the expected failure. By reading, large posts to many depots that do not answer also take a window of 16 MiB for each.
+**Fix.** Copies in links lease from [the client's pool](../byte-pool.md). A call that finds no room is not treated as lost. It waits in its window, oldest first, and goes as soon as there is room.
+
+**Test.** Both scripts, and three cases in `SenderTest`.

@@ -1,0 +1,33 @@
+# Parcels that stream
+
+## The problem
+
+A parcel was in its source's heap twice, frozen and encoded, and in its target's three times: joined, decoded and resident. Caps on queues kept that possible. With backlog on disk an agent can have
+more mail than a server has heap, and it could then neither hop nor be rescued.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Leave the mail behind, and forward it | No. A sender's order would span two depots, and each later hop would add one |
+| Keep the frozen agent as a resident of the arena | No. Compaction moves its blocks under a reader, and a leader relies on a departed agent's queues being empty |
+| Number the pieces of one stream of bytes, as before | No. A new leader would encode gigabytes only to find its place |
+| Name a place by an item and an offset in it | Chosen |
+
+An item is a part of the state, as a snapshot cuts it, or one message or reply. Members can find any item without reading those before it. The size of a piece no longer has to be the same on all of them.
+Every parcel goes this way, a creation too, so every seed of the simulator tests it. Old logs still replay their numbered pieces (`parcel/OldPieces`), and a parcel that was half-way at an upgrade begins again.
+
+## Room
+
+A parcel is admitted by its state and at most 8 MiB of its backlog, and the rest by its target's disk quota. If a member of the target cannot spill, the leader takes no more pieces once seven eighths of the budget are used.
+An agent stands still while its parcel travels, so a rescue keeps one with a long backlog in its own district if a host there is up.
+
+On real servers of 512 MiB, an outbox of 600 MiB moved in 40 s, while one server and then all three were killed. All 38,400 letters then came in order. That is one run of `faults/memory/long-backlog-hops`, on three cores of a busy machine.
+
+## A second at each hop
+
+In `workloads/large-hoppers.toml`, mail for an agent of 16 MiB waited about a second at each hop. Two fixed limits explain most of it. The parcel's 128 pieces went eight to a commit, which is 16 round trips through two
+logs. The copy for the host then went at one piece in 3 ms, which is 384 ms.
+
+Larger fixed limits would queue megabytes in front of other mail on a thin line. So both now have a window that doubles in each round trip, up to 32 pieces, while answers come within 10 ms of the quickest (`parcel/PieceWindow`).
+It never falls below the old limit. In the simulator (`LargeHopTest`) such a hop takes 131 ms, and took 630.
