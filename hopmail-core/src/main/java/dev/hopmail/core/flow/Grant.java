@@ -19,7 +19,8 @@ public record Grant(int mailBytes, int hops, long largestParcel, long largestBac
 
     /** What a group that is keeping up grants, in a cluster of that many. */
     public static Grant among(int groups) {
-        return new Grant(Math.clamp(MAIL_BYTES_IN_ALL / groups, 1 << 20, 8 << 20), PARCELS, Long.MAX_VALUE, Long.MAX_VALUE, 0);
+        return new Grant(
+                Math.clamp(MAIL_BYTES_IN_ALL / groups, 1 << 20, 8 << 20), PARCELS, Long.MAX_VALUE, Long.MAX_VALUE, 0);
     }
 
     /** Slows hops, to a trickle at most. With none at all, busy depots would each wait for the others to take an agent. */

@@ -1,12 +1,12 @@
 package dev.hopmail.core.parcel;
 
-import dev.hopmail.core.node.SpillDisk;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Observer;
+import dev.hopmail.core.node.SpillDisk;
 import dev.hopmail.core.store.Footprint;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -137,7 +137,8 @@ public final class Shipper {
     /** Whether that depot has disk for so much mail, if the large parcels that are on their way there have as much each. */
     public boolean hasDiskFor(int target, long backlog) {
         Debt debt = debts.get(target);
-        return backlog * (1 + (debt == null ? 0 : debt.bulky)) <= context.grantFrom(target).largestBacklog();
+        return backlog * (1 + (debt == null ? 0 : debt.bulky))
+                <= context.grantFrom(target).largestBacklog();
     }
 
     /** How many parcels are on their way to that depot. */

@@ -307,9 +307,7 @@ public final class DepotLeader implements DepotEvents {
             context.send(source, new ParcelFrame.Have(piece.number(), have));
             return;
         }
-        if (context.headroom().left() < context.headroom().budget() / 8
-                && state.inbound.backlogOf(id) > Parcel.BACKLOG_IN_HEAP_BYTES) {
-            // A member cannot spill it. Its source will ask, and send the piece again.
+        if (lacksHeapFor(id, context.headroom().budget() / 8)) {
             return;
         }
         if (piece.hop() != null) {
@@ -318,9 +316,17 @@ public final class DepotLeader implements DepotEvents {
         context.propose(new DepotRecord.Receive(source, piece));
     }
 
+    /** Whether a long backlog has left less than that of the budget, as it does if a member cannot spill it. */
+    private boolean lacksHeapFor(Parcel.Id id, long reserveBytes) {
+        return context.headroom().left() < reserveBytes && state.inbound.backlogOf(id) > Parcel.BACKLOG_IN_HEAP_BYTES;
+    }
+
     private void answerProbe(int source, ParcelFrame.Probe probe) {
-        Position have = state.inbound.have(new Parcel.Id(source, probe.number()));
-        boolean lost = have.before(probe.sent());
+        Parcel.Id id = new Parcel.Id(source, probe.number());
+        Position have = state.inbound.have(id);
+        // Pieces are asked for again only once more than a few would be taken.
+        boolean lost = have.before(probe.sent())
+                && !lacksHeapFor(id, context.headroom().budget() / 6);
         context.send(
                 source,
                 lost ? new ParcelFrame.Missing(probe.number(), have) : new ParcelFrame.Have(probe.number(), have));

@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides each hop that was asked for: go now, wait for unfinished work, credit or the home, or fail. */
 public final class Departures implements Reviewer {
-    private static final String NO_MEMORY = "its depot has no memory for an agent of this size";
+    private static final String NO_MEMORY =
+            "its depot has no memory for an agent of this size, or no disk for its mail";
 
     private final GroupContext<DepotRecord> context;
     private final HostSessions hosts;
@@ -276,7 +277,8 @@ public final class Departures implements Reviewer {
 
     private boolean fitsInMemory(Resident agent, ClusterMap.Host host) {
         return host.depot() == context.group()
-                || (agent.parcelFootprint() <= context.grantFrom(host.depot()).largestParcel() && shipper.hasDiskFor(host.depot(), agent.footprint() - agent.parcelFootprint()));
+                || (agent.parcelFootprint() <= context.grantFrom(host.depot()).largestParcel()
+                        && shipper.hasDiskFor(host.depot(), agent.footprint() - agent.parcelFootprint()));
     }
 
     void depart(Resident agent, ClusterMap.Host host, Arrival.Cause cause) {
@@ -350,7 +352,7 @@ public final class Departures implements Reviewer {
         return switch (reason.kind()) {
             case OWN_WORK -> null;
             case CREDIT, BULKY_CREDIT -> "that host's depot to take more agents";
-            case MEMORY -> "memory: that host's depot has none for an agent of this size";
+            case MEMORY -> "memory: that host's depot has none for an agent of this size, or no disk for its mail";
             case HOME -> "its home to record where it is";
             case CODE -> "that host to fetch the deployed code";
             case MAP -> "a map that has that host";

@@ -191,7 +191,7 @@ public final class LeavingHosts {
     private boolean fits(HostSession session, int target) {
         long room = context.grantFrom(target).largestParcel();
         return room >= AMPLE_BYTES
-                || session.agents.stream().mapToLong(Resident::footprint).sum() <= room;
+                || session.agents.stream().mapToLong(Resident::parcelFootprint).sum() <= room;
     }
 
     private boolean allLanded(HostSession session, int target, Leaver leaver) {
