@@ -159,15 +159,21 @@ final class Disk {
 
     /** Reads what is on the device, whatever the page cache holds, through a channel from {@link #open}. */
     ByteBuffer readBlocks(Path file, FileChannel channel, long position, int bytes) throws IOException {
-        int skipped = (int) (position % BLOCK_BYTES);
         // For a buffer on the heap the JDK would take a native one from its cache, and it leaks unaligned ones.
         try (Arena arena = Arena.ofConfined()) {
-            MemorySegment blocks = arena.allocate(wholeBlocks((long) skipped + bytes), BLOCK_BYTES);
-            if (read(file, channel, blocks, position - skipped) < skipped + bytes) {
-                throw new EOFException("the file ends early");
-            }
-            return ByteBuffer.wrap(blocks.asSlice(skipped, bytes).toArray(ValueLayout.JAVA_BYTE));
+            return ByteBuffer.wrap(readBlocks(file, channel, position, bytes, arena).toArray(ValueLayout.JAVA_BYTE));
         }
+    }
+
+    /** The same, into native memory. */
+    MemorySegment readBlocks(Path file, FileChannel channel, long position, int bytes, SegmentAllocator memory)
+            throws IOException {
+        int skipped = (int) (position % BLOCK_BYTES);
+        MemorySegment blocks = memory.allocate(wholeBlocks((long) skipped + bytes), BLOCK_BYTES);
+        if (read(file, channel, blocks, position - skipped) < skipped + bytes) {
+            throw new EOFException("the file ends early");
+        }
+        return blocks.asSlice(skipped, bytes);
     }
 
     /** A file's bytes, with zeros for the blocks that could not be read. */

@@ -7,6 +7,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.lang.foreign.Arena;
+import java.lang.foreign.SegmentAllocator;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -15,13 +20,15 @@ import java.util.concurrent.ConcurrentHashMap;
  * gigabytes that are read once takes cores and disk time from the mail. See journal/takeover.md.
  */
 final class WalReader {
-    private static final int STEP_BYTES = 512 << 10;
+    private static final int STEP_BYTES = 2 << 20;
     /** A request takes about as long as reading this much more would. */
     private static final int REQUEST_BYTES = 128 << 10;
     /** How many times the wanted bytes may be read, to save requests. */
     private static final int MOST_EXCESS = 4;
 
     private final Set<Long> readAlready = ConcurrentHashMap.newKeySet();
+    // Used again, since fresh memory takes longer to touch than to fill.
+    private final Queue<SegmentAllocator> idleMemory = new ConcurrentLinkedQueue<>();
     private final Disk disk;
     private final Segments segments;
 
@@ -82,12 +89,22 @@ final class WalReader {
 
     private List<LogEntry> readUncached(Segment segment, List<Run> runs) throws IOException {
         List<LogEntry> entries = new ArrayList<>();
+        SegmentAllocator memory = Objects.requireNonNullElseGet(idleMemory.poll(), WalReader::memoryForAStep);
         try (FileChannel channel = disk.open(segment.file(), StandardOpenOption.READ)) {
             for (Run run : runs) {
-                decode(segment, run, disk.readBlocks(segment.file(), channel, run.offset(), run.bytes()), entries);
+                ByteBuffer bytes = run.bytes() > STEP_BYTES
+                        ? disk.readBlocks(segment.file(), channel, run.offset(), run.bytes())
+                        : disk.readBlocks(segment.file(), channel, run.offset(), run.bytes(), memory).asByteBuffer();
+                decode(segment, run, bytes, entries);
             }
+        } finally {
+            idleMemory.add(memory);
         }
         return entries;
+    }
+
+    private static SegmentAllocator memoryForAStep() {
+        return SegmentAllocator.prefixAllocator(Arena.ofAuto().allocate(STEP_BYTES + Disk.BLOCK_BYTES, Disk.BLOCK_BYTES));
     }
 
     private List<LogEntry> readCached(Segment segment, List<Run> runs) throws IOException {
@@ -109,7 +126,7 @@ final class WalReader {
         if (segment.number() < segments.newest() && readAlready.add(segment.number())) {
             readAlready.removeIf(number -> segments.find(number) == null);
             FileStorage.attempt("read ahead in " + segment.file(), () -> {
-                ByteBuffer scrap = ByteBuffer.allocate(STEP_BYTES);
+                ByteBuffer scrap = ByteBuffer.allocate(REQUEST_BYTES);
                 for (int read = 0; read >= 0; ) {
                     read = channel.read(scrap.clear());
                 }
