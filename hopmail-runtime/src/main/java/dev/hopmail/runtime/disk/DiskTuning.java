@@ -21,10 +21,11 @@ record DiskTuning(long segmentBytes, long memberLogBytes, long sharedLogBytes, i
 
     /**
      * The sizes for a member whose last snapshot is that old, on a server with that much state. Large ones spare a busy
-     * disk. Once another round of snapshots is within {@link #SNAPSHOT_BYTES_PER_SECOND}, they would only slow a restart.
+     * disk. Once another round of snapshots is within {@link #SNAPSHOT_BYTES_PER_SECOND}, they would only slow a restart,
+     * unless the log alone keeps the disk busy.
      */
-    DiskTuning after(Duration age, long stateBytes) {
-        return age.compareTo(patience) < 0 || age.toNanos() / 1e9 * SNAPSHOT_BYTES_PER_SECOND < stateBytes
+    DiskTuning after(Duration age, long stateBytes, boolean busyLog) {
+        return busyLog || age.compareTo(patience) < 0 || age.toNanos() / 1e9 * SNAPSHOT_BYTES_PER_SECOND < stateBytes
                 ? this
                 : new DiskTuning(segmentBytes, memberLogBytes / 96, sharedLogBytes / 12, logToState / 4, patience);
     }

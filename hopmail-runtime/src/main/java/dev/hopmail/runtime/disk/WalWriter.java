@@ -38,6 +38,8 @@ final class WalWriter {
     private static final Duration RETRY = Duration.ofMillis(100);
 
     private static final double QUIET_BYTES_PER_SECOND = 50e6;
+    private static final double BUSY_BYTES_PER_SECOND = 85e6;
+    private static final long BUSY_NANOS = 2_000_000_000;
 
     private final Disk disk;
     private final Segments segments;
@@ -53,6 +55,7 @@ final class WalWriter {
     private volatile String prepareFailure = "";
     private volatile String fault = "";
     private final AtomicLong snapshotAllowance = new AtomicLong();
+    private volatile long busyUntilNanos = System.nanoTime();
     private volatile boolean closing;
 
     // The rest is the thread's own.
@@ -100,6 +103,11 @@ final class WalWriter {
     void sync(Runnable durable, Env member) {
         queue.add(new Sync(durable));
         member.afterBursts(wake);
+    }
+
+    /** Whether the log has lately grown so fast that the disk may have little to spare. */
+    boolean busy() {
+        return System.nanoTime() - busyUntilNanos < 0;
     }
 
     String fault() {
@@ -270,9 +278,14 @@ final class WalWriter {
     }
 
     private void activate(Segments.Writable next) {
+        boolean filled = active != null;
         close(active);
         active = next;
-        openedAtNanos = System.nanoTime();
+        long now = System.nanoTime();
+        if (filled && segmentBytes > BUSY_BYTES_PER_SECOND * (now - openedAtNanos) / 1e9) {
+            busyUntilNanos = now + BUSY_NANOS;
+        }
+        openedAtNanos = now;
         segments.add(next.segment());
         prepared = null;
         preparing.set(false);
