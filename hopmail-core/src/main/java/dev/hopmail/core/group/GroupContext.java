@@ -127,4 +127,7 @@ public interface GroupContext<R> {
 
     /** Sends to each of that group's members, at best effort. */
     default void tellMembers(int group, Frame frame) {}
+
+    /** For each item of a pass that may take long, so that the leader is not given up meanwhile. */
+    default void progressed() {}
 }

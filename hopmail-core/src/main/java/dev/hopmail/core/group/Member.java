@@ -54,6 +54,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final StandbyLinks standbyLinks;
     private final SteadyClock steadyClock;
     private final Tenure tenure;
+    private final LongSteps longSteps;
     private final long[] counters = new long[Counter.values().length];
     private final Service<R> service;
     private final GroupState state;
@@ -107,6 +108,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         this.backups = new BackupDesk(this, log, state, cut, freeze);
         this.witnesses = new Witnesses(this, service, log);
         this.crossCheck = new CrossCheck(this, leaders, log);
+        this.longSteps = new LongSteps(env::nanos, this::beatNow);
         this.tenure = new Tenure(this, service, log, peers, standbyLinks);
     }
 
@@ -163,6 +165,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     }
 
     private void tick() {
+        longSteps.tick();
         freeze.tick();
         peers.tick(this::closed);
         batches.tick();
@@ -176,6 +179,21 @@ public final class Member<R> implements Node, GroupContext<R> {
         } else if (!haltNoted && !log.halted().isEmpty()) {
             haltNoted = true;
             event("halted", label(), log.halted());
+        }
+    }
+
+    @Override
+    public void progressed() {
+        longSteps.progressed();
+    }
+
+    private void beatNow() {
+        for (String member : topology.members(group)) {
+            Link link = member.equals(server) || !log.elected() ? null : peers.linkTo(peers.peer(member, group));
+            if (link != null) {
+                // Round 0 confirms no read.
+                link.sendNow(new LogFrame.Heartbeat(log.term(), 0));
+            }
         }
     }
 

@@ -26,6 +26,11 @@ public interface Link {
         send(frame);
     }
 
+    /** The same, but it does not wait for the end of this burst. */
+    default void sendNow(Frame frame) {
+        send(frame);
+    }
+
     /** Bytes that were sent and still wait for the network. The link never refuses more, so senders must bound it. */
     long backlogBytes();
 

@@ -144,6 +144,12 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
         }
     }
 
+    @Override
+    public void sendNow(Frame frame) {
+        send(frame);
+        write();
+    }
+
     /** Hands the socket as much as it will take. */
     void write() {
         dirty = false;

@@ -96,6 +96,22 @@ final class NetworkTest {
     }
 
     @Test
+    void aFrameCanLeaveInTheMiddleOfALongStep() throws Exception {
+        openLink();
+        Link accepted = member.next().link();
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        member.loop().execute(() -> {
+            accepted.sendNow(new CallFrame.NotLeader(2, "", 0));
+            release.join();
+        });
+        try {
+            host.expect(2);
+        } finally {
+            release.complete(null);
+        }
+    }
+
+    @Test
     void aLoopKeepsItsLinksAndMakesNewOnesWhileItsThreadIsCaughtInATask() throws Exception {
         Link link = openLink();
         CompletableFuture<Thread> caught = new CompletableFuture<>();

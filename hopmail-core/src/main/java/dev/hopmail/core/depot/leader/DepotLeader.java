@@ -214,6 +214,7 @@ public final class DepotLeader implements DepotEvents {
         Set<Resident> busy = new LinkedHashSet<>();
         state.totals.directory.unusual().forEach(busy::add);
         for (Resident agent : state.agents()) {
+            context.progressed();
             landed(agent);
             if (!agent.outbox().isEmpty()) {
                 busy.add(agent);
@@ -224,6 +225,7 @@ public final class DepotLeader implements DepotEvents {
             }
         }
         for (Resident agent : busy) {
+            context.progressed();
             outboxes.adopt(agent);
             wake(agent);
         }

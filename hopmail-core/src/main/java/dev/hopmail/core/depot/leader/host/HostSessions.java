@@ -172,10 +172,14 @@ public final class HostSessions {
         session.ready = true;
         session.down = false;
         session.missing = false;
-        session.agents.forEach(this::unload);
+        for (Resident agent : session.agents) {
+            context.progressed();
+            unload(agent);
+        }
         BitSet bits = new BitSet(offer.copies());
         List<Resident> kept = new ArrayList<>(offer.copies());
         for (int copy = 0; copy < offer.copies(); copy++) {
+            context.progressed();
             Resident agent = seatedAt(session, offer.attachment(copy));
             if (agent != null && offer.turns(copy) == agent.turns) {
                 bits.set(copy);
@@ -183,8 +187,12 @@ public final class HostSessions {
             }
         }
         session.send(new DepotFrame.Keep(bits.toByteArray(), context.appliedCut()));
-        kept.forEach(this::loaded);
+        for (Resident agent : kept) {
+            context.progressed();
+            loaded(agent);
+        }
         for (Resident agent : session.agents) {
+            context.progressed();
             AgentSession stay = AgentSession.of(agent);
             if (!stay.loaded && !agent.health.isPaused()) {
                 boolean ranThere = lost && !stay.parked && !stay.withheld;
