@@ -44,6 +44,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One server's member of one group: a replicated log, the service that it drives, and the links around them. */
 public final class Member<R> implements Node, GroupContext<R> {
+    /** A depot's new leader passes over all its agents in one step, and takes about a microsecond for each. */
+    private static final int MOST_AGENTS_TO_SHARE = 50_000;
+
     private final Env env;
     private final int group;
     private final String server;
@@ -413,6 +416,11 @@ public final class Member<R> implements Node, GroupContext<R> {
     @Override
     public long paceNanos() {
         return leading ? batches.readPaceNanos() : 0;
+    }
+
+    @Override
+    public boolean mayShareThread() {
+        return service.agents() <= MOST_AGENTS_TO_SHARE || !topology.depots().contains(group);
     }
 
     @Override

@@ -36,6 +36,11 @@ public interface Node {
     /** Follows each burst of frames, timers and tasks, just before what was sent goes out. The place to batch. */
     default void flush() {}
 
+    /** False if one of its steps may take so long that nodes on the same thread would be given up for dead. */
+    default boolean mayShareThread() {
+        return true;
+    }
+
     /** The least time that it would like between bursts while it is busy, so that more frames share each packet. */
     default long paceNanos() {
         return 250_000;

@@ -161,7 +161,8 @@ final class Disk {
     ByteBuffer readBlocks(Path file, FileChannel channel, long position, int bytes) throws IOException {
         // For a buffer on the heap the JDK would take a native one from its cache, and it leaks unaligned ones.
         try (Arena arena = Arena.ofConfined()) {
-            return ByteBuffer.wrap(readBlocks(file, channel, position, bytes, arena).toArray(ValueLayout.JAVA_BYTE));
+            return ByteBuffer.wrap(
+                    readBlocks(file, channel, position, bytes, arena).toArray(ValueLayout.JAVA_BYTE));
         }
     }
 

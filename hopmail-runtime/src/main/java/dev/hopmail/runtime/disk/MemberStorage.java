@@ -225,7 +225,9 @@ final class MemberStorage implements Storage {
         }
         long stateBytes = files.stateBytes();
         DiskTuning sizes = files.tuning.after(
-                Duration.ofNanos((long) ((System.nanoTime() - snapshotAtNanos) / stagger)), stateBytes, files.writer.busy());
+                Duration.ofNanos((long) ((System.nanoTime() - snapshotAtNanos) / stagger)),
+                stateBytes,
+                files.writer.busy());
         long ownLimit = Math.max(sizes.memberLogBytes(), sizes.logToState() * snapshotBytes);
         long sharedLimit = Math.max(sizes.sharedLogBytes(), sizes.logToState() * stateBytes);
         long oldest = index.oldestNeeded();

@@ -2,18 +2,18 @@ package dev.hopmail.runtime.disk;
 
 import dev.hopmail.core.log.LogEntry;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.SegmentAllocator;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.lang.foreign.Arena;
-import java.lang.foreign.SegmentAllocator;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * Reads entries back from the write-ahead log, on any thread. Most reads go past the page cache, since filling it with
@@ -94,7 +94,8 @@ final class WalReader {
             for (Run run : runs) {
                 ByteBuffer bytes = run.bytes() > STEP_BYTES
                         ? disk.readBlocks(segment.file(), channel, run.offset(), run.bytes())
-                        : disk.readBlocks(segment.file(), channel, run.offset(), run.bytes(), memory).asByteBuffer();
+                        : disk.readBlocks(segment.file(), channel, run.offset(), run.bytes(), memory)
+                                .asByteBuffer();
                 decode(segment, run, bytes, entries);
             }
         } finally {
@@ -104,7 +105,8 @@ final class WalReader {
     }
 
     private static SegmentAllocator memoryForAStep() {
-        return SegmentAllocator.prefixAllocator(Arena.ofAuto().allocate(STEP_BYTES + Disk.BLOCK_BYTES, Disk.BLOCK_BYTES));
+        return SegmentAllocator.prefixAllocator(
+                Arena.ofAuto().allocate(STEP_BYTES + Disk.BLOCK_BYTES, Disk.BLOCK_BYTES));
     }
 
     private List<LogEntry> readCached(Segment segment, List<Run> runs) throws IOException {

@@ -133,7 +133,9 @@ final class LoopThread {
         long busyNanos = loads.stream().mapToLong(NodeLoad::busySinceReview).sum();
         double counted = ThreadSharing.counted(busyNanos, times.since(timesAtReview));
         timesAtReview = times;
-        loads.forEach(load -> load.review(now, counted));
+        for (NodeLoop loop : present) {
+            loop.load.review(now, counted, loop.node().mayShareThread());
+        }
         if (present.length > 1) {
             for (NodeLoad leaver : ThreadSharing.leavers(loads.getFirst(), loads.subList(1, loads.size()))) {
                 NodeLoop guest = present[loads.indexOf(leaver)];

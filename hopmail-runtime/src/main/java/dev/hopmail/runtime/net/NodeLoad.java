@@ -38,13 +38,14 @@ final class NodeLoad {
      * Ends a period, of which {@link #share} and {@link #stalls} then speak.
      *
      * @param counted the part of its bursts' time that was not a wait for a core
+     * @param mayShare as {@code Node.mayShareThread}
      */
-    void review(long now, double counted) {
+    void review(long now, double counted, boolean mayShare) {
         long period = Math.max(1, now - reviewedAt);
         share = counted * busySinceReview() / period;
         double before = usualShare;
         usualShare = before + (share - before) * Math.min(1, period / SMOOTHING_NANOS);
-        stalls = counted * secondLongestBurst > LONG_BURST_NANOS;
+        stalls = !mayShare || counted * secondLongestBurst > LONG_BURST_NANOS;
         busyAtReview = busyNanos;
         reviewedAt = now;
         longestBurst = 0;
@@ -76,7 +77,7 @@ final class NodeLoad {
         return usualShare;
     }
 
-    /** Whether it takes long steps, as in a replay or with a large parcel. */
+    /** Whether it takes long steps, as in a replay or with a large parcel, or says that it may. */
     boolean stalls() {
         return stalls;
     }

@@ -17,6 +17,7 @@ class DiskTuningTest {
 
     @Test
     void aBusyLogIsLeftLong() {
-        assertThat(DiskTuning.DEFAULT.after(Duration.ofHours(1), 1_000_000, true)).isEqualTo(DiskTuning.DEFAULT);
+        assertThat(DiskTuning.DEFAULT.after(Duration.ofHours(1), 1_000_000, true))
+                .isEqualTo(DiskTuning.DEFAULT);
     }
 }

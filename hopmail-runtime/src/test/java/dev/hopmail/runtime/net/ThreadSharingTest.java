@@ -19,7 +19,7 @@ class ThreadSharingTest {
             for (long millis = 0; millis < ThreadSharing.REVIEW_NANOS / MILLI; millis++) {
                 load.burstTook(percent * MILLI / 100);
             }
-            load.review(review * ThreadSharing.REVIEW_NANOS, 1);
+            load.review(review * ThreadSharing.REVIEW_NANOS, 1, true);
         }
         return load;
     }
@@ -29,7 +29,7 @@ class ThreadSharingTest {
         for (int i = 0; i < count; i++) {
             load.burstTook(12 * MILLI);
         }
-        load.review((SETTLED + 1) * ThreadSharing.REVIEW_NANOS, 1);
+        load.review((SETTLED + 1) * ThreadSharing.REVIEW_NANOS, 1, true);
         return load;
     }
 
@@ -47,9 +47,9 @@ class ThreadSharingTest {
         NodeLoad replaying = withLongBursts(2);
         assertThat(ThreadSharing.leavers(exchange, List.of(withLongBursts(1), replaying)))
                 .containsExactly(replaying);
-        replaying.review((SETTLED + 10) * ThreadSharing.REVIEW_NANOS, 1);
+        replaying.review((SETTLED + 10) * ThreadSharing.REVIEW_NANOS, 1, true);
         assertThat(ThreadSharing.mayJoin(replaying, List.of(exchange))).isFalse();
-        replaying.review((SETTLED + 30) * ThreadSharing.REVIEW_NANOS, 1);
+        replaying.review((SETTLED + 30) * ThreadSharing.REVIEW_NANOS, 1, true);
         assertThat(ThreadSharing.mayJoin(replaying, List.of(exchange))).isTrue();
     }
 
@@ -67,6 +67,14 @@ class ThreadSharingTest {
         assertThat(ThreadSharing.counted(100, new Times(25, 0))).isEqualTo(1);
         assertThat(ThreadSharing.counted(100, Times.NONE)).isEqualTo(1);
         assertThat(ThreadSharing.counted(50, new Times(40, 50))).isEqualTo(0.8);
+    }
+
+    @Test
+    void anIdleMemberThatMayTakeAVeryLongStepNeverShares() {
+        NodeLoad huge = busy(1, SETTLED);
+        huge.review(2 * SETTLED * ThreadSharing.REVIEW_NANOS, 1, false);
+        assertThat(ThreadSharing.mayJoin(huge, List.of(exchange))).isFalse();
+        assertThat(ThreadSharing.leavers(exchange, List.of(huge))).containsExactly(huge);
     }
 
     @Test
