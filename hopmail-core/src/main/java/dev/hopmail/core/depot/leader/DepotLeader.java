@@ -544,6 +544,7 @@ public final class DepotLeader implements DepotEvents {
         if (!admission.behind() || ticks % 8 == 0) {
             sweeper.tick();
         }
+        sweeper.tickEndings();
         if (++ticks % POINTER_REVIEW_TICKS == 0) {
             reports.reviewPointers(POINTERS_PER_REVIEW);
         }

@@ -16,7 +16,9 @@ import java.util.function.Consumer;
 public final class Sweeper {
     private static final int QUESTIONS_PER_TICK = 1_024;
     private static final int ENDINGS_PER_TICK = 256;
-    private static final int VISITS_AFTER_ENDING = 3;
+    private static final int VISITS_AFTER_ENDING = 6;
+    /** An agent with more waits for its turn, so that its senders are not all asked again and again. */
+    private static final int FEW_LANES = 16;
 
     /** One that is over its tick's budget. */
     private record Question(Resident agent, String sender) {}
@@ -85,11 +87,18 @@ public final class Sweeper {
             onVisit.accept(agent);
             visit(agent, idleBefore);
         }
+    }
+
+    /** Unlike {@link #tick} it must keep its pace under overload, since creations do. */
+    public void tickEndings() {
+        long now = context.env().nanos();
+        budget = QUESTIONS_PER_TICK;
         for (int visits = 0; visits < ENDINGS_PER_TICK && endingIsDue(now) && budget > 0; visits++) {
             Ending ending = endings.remove();
-            if (ending.agent().ended && ending.agent().session != null) {
-                visit(ending.agent(), idleBefore);
-                visitSoon(ending.agent(), ending.visitsLeft() - 1);
+            Resident agent = ending.agent();
+            if (agent.ended && agent.session != null && agent.lanes().size() <= FEW_LANES) {
+                visit(agent, Long.MAX_VALUE);
+                visitSoon(agent, ending.visitsLeft() - 1);
             }
         }
     }
