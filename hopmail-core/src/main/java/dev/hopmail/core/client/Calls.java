@@ -353,6 +353,14 @@ final class Calls {
         return retry.call().retryAt != retry.at() || !pending.containsKey(retry.call().id);
     }
 
+    private static boolean rationed(Attempt call) {
+        return (call.waits > 0 || call.misses > 2) && (call.probes() || !isRefusedCreation(call));
+    }
+
+    private static boolean isRefusedCreation(Attempt call) {
+        return call.request instanceof AgentRequest.Create && call.waits > 0 && !call.inDoubt();
+    }
+
     private void retry(Attempt call, long now) {
         Lines.Line line = call.line();
         if (call.phase() instanceof Attempt.Queued) {
@@ -379,8 +387,12 @@ final class Calls {
             call.waits++;
             call.enter(new Attempt.BackingOff(true));
             transmit(call, now);
-        } else if (line == null && ((call.waits == 0 && call.misses <= 2) || backstop.spend(now))) {
+        } else if (line == null && (!rationed(call) || backstop.spend(now))) {
             transmit(call, now);
+        } else if (line == null && isRefusedCreation(call)) {
+            // The ration could pass it over until its time is up. So it next goes as a new call does, through the window.
+            call.enter(new Attempt.BackingOff(false));
+            retryAt(call, now + env.random().nextLong(backstop.patienceNanos(call)));
         } else {
             retryAt(call, now + backstop.patienceNanos(call));
         }

@@ -1,5 +1,7 @@
 package dev.hopmail.sim.scenario;
 
+import dev.hopmail.core.parcel.ParcelFrame;
+import java.util.concurrent.Future;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +14,20 @@ import org.junit.jupiter.api.Test;
 
 class CreationTest {
     private final Rig rig = new Rig();
+
+    @Test
+    void moreWaitingCreationsThanAClientMayAskAfterAllSucceedSoonAfterTheJamEnds() {
+        rig.create("first", "host-1");
+        Runnable mend = rig.drop(frame -> frame instanceof ParcelFrame.Have);
+        var calls = Rig.numbered("a", 8_000).stream()
+                .map(name -> rig.client.create(name, Rig.TYPE, "host-1", null))
+                .toList();
+        rig.runSeconds(1);
+        mend.run();
+
+        rig.runSeconds(10);
+        assertThat(calls.stream().filter(call -> call.state() == Future.State.SUCCESS).count()).isEqualTo(8_000);
+    }
 
     @Test
     void noViewShowsAnAgentThatHasEndedWhileItsLanesWaitToBeSwept() {
