@@ -390,7 +390,8 @@ final class Calls {
         } else if (line == null && (!rationed(call) || backstop.spend(now))) {
             transmit(call, now);
         } else if (line == null && isRefusedCreation(call)) {
-            // The ration could pass it over until its time is up. So it next goes as a new call does, through the window.
+            // The ration could pass it over until its time is up. So it next goes as a new call does, through the
+            // window.
             call.enter(new Attempt.BackingOff(false));
             retryAt(call, now + env.random().nextLong(backstop.patienceNanos(call)));
         } else {

@@ -1,15 +1,15 @@
 package dev.hopmail.sim.scenario;
 
-import dev.hopmail.core.parcel.ParcelFrame;
-import java.util.concurrent.Future;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.Limits;
+import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 
 class CreationTest {
@@ -19,14 +19,17 @@ class CreationTest {
     void moreWaitingCreationsThanAClientMayAskAfterAllSucceedSoonAfterTheJamEnds() {
         rig.create("first", "host-1");
         Runnable mend = rig.drop(frame -> frame instanceof ParcelFrame.Have);
-        var calls = Rig.numbered("a", 8_000).stream()
+        var calls = Rig.numbered("a", 16_000).stream()
                 .map(name -> rig.client.create(name, Rig.TYPE, "host-1", null))
                 .toList();
         rig.runSeconds(1);
         mend.run();
 
         rig.runSeconds(10);
-        assertThat(calls.stream().filter(call -> call.state() == Future.State.SUCCESS).count()).isEqualTo(8_000);
+        assertThat(calls.stream()
+                        .filter(call -> call.state() == Future.State.SUCCESS)
+                        .count())
+                .isEqualTo(16_000);
     }
 
     @Test

@@ -325,7 +325,11 @@ public final class HostSessions {
             }
             Invariant.check(deliveredBytes == session.window.bytes, "a host's window counts its agents' mail");
             Invariant.check(
-                    session.releases > 0 || Parking.countAt(session) == session.agents.stream().filter(Parking::parked).count(),
+                    session.releases > 0
+                            || Parking.countAt(session)
+                                    == session.agents.stream()
+                                            .filter(Parking::parked)
+                                            .count(),
                     "parked agents are counted as they change");
         }
         Invariant.check(
