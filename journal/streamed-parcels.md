@@ -31,3 +31,19 @@ logs. The copy for the host then went at one piece in 3 ms, which is 384 ms.
 
 Larger fixed limits would queue megabytes in front of other mail on a thin line. So both now have a window that doubles in each round trip, up to 32 pieces, while answers come within 10 ms of the quickest (`parcel/PieceWindow`).
 It never falls below the old limit. In the simulator (`LargeHopTest`) such a hop takes 131 ms, and took 630.
+
+These are three alternate runs each, on 32 cores, with that change alone:
+
+```sh
+./hopmail bench workloads/large-hoppers.toml --servers 4 --district-size 2
+```
+
+| Milliseconds | Fixed limits | Windows |
+|---|---|---|
+| A usual hop: parcel; copy for the host; decoding | 275; 389; 15 | 135; 70; 21 |
+| The large agents' mail, p99 | 695, 672, 653 | 425, 182, 196 |
+| Its longest wait | 785, 857, 778 | 740, 272, 338 |
+| Other mail, p99 | 45, 45, 36 | 67, 37, 40 |
+| Its longest wait | 123, 93, 70 | 138, 63, 72 |
+
+In the first run with windows, two parcels took over 400 ms and other mail was slower too. The cause is not known. The parcel and the host's copy still go one after the other.
