@@ -21,6 +21,21 @@ Only the last was built.
 
 A cursor over the ranges serves every round. The largest agents and the oldest mail are ranked as the sweeper passes them, so plain mail updates nothing.
 
+## What it gave
+
+One run each, over HTTP, of 200,000 agents on a trial cluster that had three cores of a busy machine. Pages are medians.
+
+| | 0.4.0 | Now | Ratio | Target |
+|---|---|---|---|---|
+| A page of 100 | 78 ms | 13 ms | 0.17 | 0.1 |
+| A page of 1,000 | 91 ms | 15 ms | 0.17 | 0.1 |
+| 11 names, by prefix | 58 ms | 6.2 ms | 0.11 | 0.1 |
+| A phase that no agent is in | 68 ms | 5.9 ms | 0.09 | 0.1 |
+| All pages | 16.7 s | 4.1 s | 0.25 | 0.2 |
+
+Simulations shared the cores during part of 0.4.0's run, which flatters these ratios. Beside them, the new code took 23 to 76 ms a page and 6.6 s for all.
+An empty page still takes three rounds of calls, two of which a quorum confirms.
+
 ## What still walks
 
 A new leader gives every agent a session at once, and a host's new session, drain or loss reads that host's agents. With 666,000 agents in a depot,

@@ -23,6 +23,7 @@ Six agents created agents that retired at once, with three servers of 512 MiB an
 5,800 a second in the first million, and 7,200 in the fourth.
 
 Memory was still short at the end, because 73,000 ended agents were waiting in depots for their lanes to be swept, and sweeps slow to an eighth under overload.
-An ended agent is now visited each second for six seconds, at full pace.
+An ended agent is now visited each second for six seconds, at full pace. A run of 83 s then made 841,000 names, with 47,000 agents in depots and no shortage.
+Other changes came between the two runs, and the second is too short to show that the shortage is gone at millions.
 
 A restore still holds every name in the heap of the command that runs it.
