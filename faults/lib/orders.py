@@ -9,7 +9,7 @@ import uuid
 # An order's path, and where its tag is read. The list of bundles has the tag of the status, and costs less.
 SOURCES = [(r"(/v1/agents/[^/]+)/[a-z-]+", r"\1"),
            (r"(/v1/servers/[^/]+)/trust-disk", r"\1"),
-           (r"/v1/(drain|undrain|unlock|hosts|devices|servers|bundles)\b.*", "/v1/bundles")]
+           (r"/v1/(drain|undrain|unlock|hosts|host-moves|balancing|devices|servers|bundles)\b.*", "/v1/bundles")]
 
 
 def source(method, path):

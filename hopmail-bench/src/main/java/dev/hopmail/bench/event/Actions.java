@@ -67,7 +67,7 @@ final class Actions {
             case STARVE -> starve(occurrence);
             case ADD_SERVER -> {
                 for (String server : occurrence.target().servers()) {
-                    addServerBeside(server);
+                    tellRoster(new RosterRequest.AddServer(addSpareBeside(server), true));
                 }
                 yield () -> {};
             }
@@ -112,14 +112,14 @@ final class Actions {
 
     private void replace(List<String> lost) throws InterruptedException {
         for (String server : new EventTarget(lost, "").servers()) {
-            tellRoster(new RosterRequest.RemoveServer(server, addServerBeside(server)));
+            tellRoster(new RosterRequest.RemoveServer(
+                    server, addSpareBeside(server).name()));
             var current = (ServerAnswer.CurrentMap) tellRoster(new RosterRequest.ReadMap());
             stage.groups().setTopology(new Topology(current.map()));
         }
     }
 
-    /** Gives the new server's name. */
-    private String addServerBeside(String server) throws InterruptedException {
+    private ClusterMap.Server addSpareBeside(String server) throws InterruptedException {
         ClusterMap.Server added;
         try {
             added = roll.spareFor(server);
@@ -132,7 +132,7 @@ final class Actions {
                         new Task.StartSpare(added),
                         Reply.Done.class,
                         ROSTER_WAIT);
-        return added.name();
+        return added;
     }
 
     private Answer tellRoster(RosterRequest request) throws InterruptedException {

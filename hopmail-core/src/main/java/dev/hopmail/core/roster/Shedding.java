@@ -15,6 +15,8 @@ final class Shedding {
     private static final int MOST_HOSTS = 32;
     /** In percent of the time, as far as that can be foreseen. */
     private static final int BUSY_ENOUGH = 40;
+    // A saturated leader hides how much is asked of it, and mail costs more once it crosses districts.
+    private static final int BUSY_ENOUGH_IF_SATURATED = 20;
     // A move stops a host's agents for a moment, which a smaller relief is not worth.
     private static final int LEAST_RELIEF_PERCENT = 10;
     private static final long RETURN_NANOS = TimeUnit.MINUTES.toNanos(10);
@@ -48,6 +50,7 @@ final class Shedding {
     private Map<Host, Integer> plan(int source, List<Integer> targets) {
         MovePlan plan = newPlan();
         long before = plan.total(source);
+        int enough = loads.saturated(source) ? BUSY_ENOUGH_IF_SATURATED : BUSY_ENOUGH;
         double busyPerWork = (double) loads.busy(source) / Math.max(1, before);
         Map<Integer, Double> busy = new HashMap<>();
         targets.forEach(target -> busy.put(target, (double) loads.busy(target)));
@@ -58,7 +61,7 @@ final class Shedding {
         for (Host host : heaviestFirst) {
             // A quiet host would be disturbed for nothing.
             if (plan.moves().size() == MOST_HOSTS
-                    || plan.total(source) * busyPerWork <= BUSY_ENOUGH
+                    || plan.total(source) * busyPerWork <= enough
                     || plan.weight(host) * 4 * topology.district(source).size() < before) {
                 break;
             }
