@@ -88,6 +88,16 @@ class OperationsTest {
                     .succeeded();
             awaitStatus(folder, "healthy: 3 of 3 servers and 4 of 4 hosts");
 
+            Run.in(folder, "hosts", "balance", "off").succeeded();
+            awaitStatus(folder, "Balancing is off");
+            assertThat(Run.in(folder, "hosts", "move", "host-1", "--depot", "99")
+                            .failed())
+                    .contains("no depot 99");
+            assertThat(Run.in(folder, "hosts", "move", "host-1", "--new-district")
+                            .succeeded())
+                    .contains("Moved host-1 to depot");
+            Run.in(folder, "hosts", "balance", "on").succeeded();
+
             assertThat(Run.in(folder, "drain", "--region", "nowhere").failed()).contains("region-0");
             assertThat(Run.in(folder, "hosts", "remove", "host-0").failed()).contains("drain");
             assertThat(Run.in(folder, "drain", "--region", "region-0", "host-1").succeeded())
