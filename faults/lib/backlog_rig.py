@@ -103,10 +103,11 @@ class BacklogRig(Rig):
         """Gives how many messages were sent."""
         for sender in self.senders:
             self.trial.ask(sender, "Stop")
-        return self.sent()
+        return sum(self.trial.state(sender)["sent"] for sender in self.senders)
 
     def sent(self):
-        return sum(self.trial.state(sender).get("sent", 0) for sender in self.senders)
+        """About. It asks only one sender, since each question costs a server a handshake."""
+        return len(self.senders) * self.trial.state(self.senders[0]).get("sent", 0)
 
     def leader(self, agent):
         depot = self.trial.api("GET", f"/v1/agents/{quoted(agent)}/location")["depot"]
