@@ -130,7 +130,9 @@ class BacklogRig(Rig):
         def caught_up():
             self.check_alive()
             groups = (self.get("/v1/status") or {}).get("groups")
-            return groups and all(
+            # Status calls a member well that is a few thousand entries behind, and those may hold the whole backlog.
+            spilled = list(map(self.spilled_mib, SERVERS))
+            return groups and min(spilled) >= max(spilled) * 0.6 - 16 and all(
                 group.get("leader") and all(member["state"].lower() == "ok" for member in group["members"]) for group in groups)
 
         time.sleep(3)  # A gateway keeps its last status for a moment.
