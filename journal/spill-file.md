@@ -27,3 +27,15 @@
 - Each depot could bring 2 MiB back for its hosts, whatever its cache. That was a quarter of a simulated server's budget, and is now 256 KiB or the cache.
 - A full disk was tried on every tick, which copied a large entry a hundred times a second.
 - The simulator compared members' snapshots byte for byte, and 12 of 13 seeds failed: a snapshot's items show what had spilled. Its meaning does not, so the check now restores it first.
+
+## Runs
+
+`faults/memory/dark-region`, with heaps of 512 MiB, a leader's kill and a power cut. All six processes shared three cores of a busy machine, so these show correctness and not speed. Each is one run.
+
+| Backlog | Receivers | Came, a second | Bystanders' p99, lit and dark | After the power cut | Drained, a second |
+|---|---|---|---|---|---|
+| 540 MiB | 200 | 9,400 to 10,000 | 113 and 76 ms | 16 s | 30,000 |
+| 3,094 MiB | 2,000 | 7,400 to 9,000, and 7,300 while lit | 354 and 588 ms | 60 s | 22,000 |
+
+Nothing was refused, and every message was handled once and in order. The larger run failed the script's limits on both rates. Each server's spill file reached 4.8 GB, its log 4.4 GB and its snapshots 3.8 GB.
+The file was half as large again as the backlog, since short runs that have been joined leave holes.

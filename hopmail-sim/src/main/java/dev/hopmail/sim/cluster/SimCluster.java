@@ -93,7 +93,7 @@ public final class SimCluster {
         long agents = 0;
         for (SimServer server : servers) {
             for (SimServer.Running member : server.members().values()) {
-                if (member.service() instanceof Depot depot) {
+                if (member.service() instanceof Depot depot && !server.rebuilding()) {
                     depot.audit();
                     agents += depot.agents();
                 }

@@ -68,6 +68,7 @@ public final class SimServer {
     private MemorySpill spill = new MemorySpill();
     private long quotaBytes = Long.MAX_VALUE;
     private boolean spills = true;
+    private boolean rebuilding;
     private long memoryBytes = AMPLE_MEMORY;
     private @Nullable ServerSupervisor steward;
 
@@ -110,6 +111,11 @@ public final class SimServer {
         spill.quota(bytes);
     }
 
+    /** Whether a member has stopped at a damaged run, perhaps in the middle of a step. */
+    boolean rebuilding() {
+        return rebuilding;
+    }
+
     /** Only while it is down. */
     public void swapFolder(Folder other) {
         Invariant.check(!machine.up(), "a disk is swapped while its server is down");
@@ -132,6 +138,7 @@ public final class SimServer {
         spill = new MemorySpill();
         spill.quota(quotaBytes);
         spill.full(!spills);
+        rebuilding = false;
         Folder staged = folder.staged.get(folder.next.number());
         if (staged != null) {
             staged.era = folder.next;
@@ -250,7 +257,10 @@ public final class SimServer {
                     memory,
                     seen);
             running.put(group.id(), new Running(thread, member, made.getFirst()));
-            thread.run(new Fuse(member, _ -> process.background(REBUILD_NANOS, this::rebuild)));
+            thread.run(new Fuse(member, _ -> {
+                rebuilding = true;
+                process.background(REBUILD_NANOS, this::rebuild);
+            }));
         }
 
         /** A real server keeps its process and its port. */

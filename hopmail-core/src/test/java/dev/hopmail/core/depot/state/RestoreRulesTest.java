@@ -3,7 +3,9 @@ package dev.hopmail.core.depot.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Payload;
+import dev.hopmail.core.backup.Offline;
 import dev.hopmail.core.group.SteadyTime;
+import dev.hopmail.core.node.SpillDisk;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.uplink.Action;
 import java.util.List;
@@ -16,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RestoreRulesTest {
     private static final long STAMP = 1_000_000;
 
-    private final Rules rules = new Rules(null);
+    private final Rules rules = new Rules(Offline.context(1, SpillDisk.NONE));
     private final Resident before = withCommand("before");
 
     private Resident withCommand(String name) {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
+import dev.hopmail.core.backup.Offline;
 import dev.hopmail.core.group.SteadyTime;
+import dev.hopmail.core.node.SpillDisk;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.uplink.Action;
 import java.util.List;
@@ -15,7 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Agents as 0.2.0 left them, when they are next loaded. */
 class UnboundAgentsTest {
-    private final Rules rules = new Rules(null);
+    private final Rules rules = new Rules(Offline.context(1, SpillDisk.NONE));
     private final Resident agent =
             rules.state.add(AgentImage.of(new Newborn("crew", "Type", "host-0", "@admin", null, List.of()), 1));
 
