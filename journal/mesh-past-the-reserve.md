@@ -1,6 +1,6 @@
 # A mesh that has taken the reserve in one burst
 
-Open. A model found it while it fixed [a twin](bugs/mesh-that-logs-deadlocks.md). It has been seen only in the simulator, on budgets of 16 to 64 MiB.
+[Ended](pressure-at-the-source.md) with the rules that it describes. A model found it while it fixed [a twin](bugs/mesh-that-logs-deadlocks.md). It has been seen only in the simulator, on budgets of 16 to 64 MiB.
 
 Two depots on one server each see the other's use a tick late. In four runs of five, a mesh's first turns took 89 to 111% of the budget before any was held. Its tokens would free that at their ends, but each turn on
 the way notes over a 64th of a token, and such turns go on only up to seven eighths. `WaitsEndTest.aMeshThatNotesFinishesThoughTwoDepotsHaveFilledMemoryAtOnce` shows it.

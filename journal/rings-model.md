@@ -1,5 +1,7 @@
 # Modelling the rules for pairs and rings
 
+These rules and their model [are gone](pressure-at-the-source.md), since no handler waits for room any more.
+
 The rules were built first, with a model of one ring whose relief was a single step. `Mesh` in `models/credits.cpp` was written afterwards, from the code. Its agents all write to each other,
 each hears of a ring by itself, late or never, and a ring may end at any moment. It asks of every state whether some handler goes on, whichever probe comes back.
 

@@ -1,6 +1,6 @@
 # Workers that send their dispatcher's orders
 
-Open, and no rule for memory can end it. A model found it, as tester of the rules for held agents (`faults/memory/workers-that-order-deadlock`).
+[Ended](pressure-at-the-source.md) by keeping mail on disk, since no rule for memory could end it. A model found it, as tester of the rules for held agents (`faults/memory/workers-that-order-deadlock`).
 
 Four workers each send a dispatcher 200 small orders. Each order becomes a job of 500 kB for a worker, and then a result of that size. The dispatcher stops with a `memory-held` alert, and nothing is lost.
 

@@ -5,16 +5,16 @@ public final class Limits {
     public static final int NAME_CHARS = 200;
     public static final int MESSAGE_BYTES = 4 << 20;
     public static final int STATE_BYTES = 64 << 20;
-    /** The servers' memory that one agent may take besides its state: its mail, replies and unfinished effects. */
+    /** The servers' memory that one agent may take for its unfinished effects. */
     public static final int AGENT_BYTES = 256 << 20;
 
     /** What one turn may write, send and record. */
     public static final int TURN_BYTES = 24 << 20;
-    /** The most that a mailbox, or an outbox for one receiver, holds. */
+    /** With {@link #MAILBOX_MESSAGES}, the size at which a running agent's mailbox makes its senders wait. */
     public static final int QUEUE_BYTES = 32 << 20;
 
     public static final int MAILBOX_MESSAGES = 20_000;
-    /** For each receiver. */
+    /** What one turn may send to one receiver, and what a client's sender may have waiting for one. */
     public static final int OUTBOX_MESSAGES = 20_000;
 
     public static final int TIMERS = 10_000;

@@ -1,6 +1,11 @@
 package dev.hopmail.api;
 
-/** Too much mail already waits for one receiver. If the handler lets it escape, the turn runs again once there is room. */
+/**
+ * Earlier releases threw this from {@link Turn#send}. It remains so that deployed code which catches it still loads.
+ *
+ * @deprecated An outbox has no cap, so nothing throws it.
+ */
+@Deprecated
 public final class OutboxFullException extends RuntimeException {
     private static final long serialVersionUID = 1;
 

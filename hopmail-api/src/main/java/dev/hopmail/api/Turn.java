@@ -57,8 +57,6 @@ public interface Turn {
 
     /**
      * Sends a message, which takes effect exactly once. Mail for a name that does not exist yet waits for it.
-     *
-     * @throws OutboxFullException if too much mail already waits for this receiver
      */
     void send(String agent, Object message);
 

@@ -56,9 +56,17 @@ public sealed interface GroupFrame extends Frame {
     @Tag(211)
     record Time(long askedNanos, SteadyTime time, long doubtNanos) implements GroupFrame, Control {}
 
-    /** From each member to the others: its server's memory budget, and what other groups hold of it. */
+    /**
+     * From each member to the others.
+     *
+     * @param budget its server's, of heap
+     * @param others what other groups hold of that
+     * @param own what it holds itself, which is more than its fellows do if it cannot spill
+     * @param diskQuota its server's, for spilled mail
+     */
     @Tag(38)
-    record MemoryUse(long budget, long others, long micros) implements GroupFrame, Control {}
+    record MemoryUse(long budget, long others, long own, long diskQuota, long diskUsed, long micros)
+            implements GroupFrame, Control {}
 
     /** From a leader to the member that it is about to hand over to: a piece of {@link Service#briefing}. */
     @Tag(49)

@@ -2,6 +2,7 @@ package dev.hopmail.core.group;
 
 import dev.hopmail.core.node.BytePool;
 import dev.hopmail.core.node.MemoryBudget;
+import dev.hopmail.core.node.SpillDisk;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,23 +17,35 @@ public final class Headroom {
     private static final long REPORT_NANOS = 2_000_000_000L;
     private static final long LEAST_TRANSIT_BYTES = 16 << 20;
 
-    private record Heard(GroupFrame.MemoryUse use, long nanos) {}
+    /** So that one disk which something else has filled does not hold back a group with next to no backlog. */
+    private static final long LEAST_QUOTA_BYTES = 256 << 20;
+
+    /** {@code ownThen} is what this member would have reported at that time. */
+    private record Heard(GroupFrame.MemoryUse use, GroupFrame.MemoryUse ownThen, long nanos) {}
+
+    /** A server's heap. {@code others} is all that it holds beyond what this member does. */
+    private record Heap(long budget, long others) {}
 
     private final GroupContext<?> context;
     private final MemoryBudget budget;
     private final LongSupplier held;
     private final Map<String, Heard> heard = new HashMap<>();
-    private GroupFrame.MemoryUse tightest;
+    private final DiskRoom disk;
+    private GroupFrame.MemoryUse own;
+    private GroupFrame.MemoryUse reported;
+    private Heap tightest;
     private String tightestServer = "";
-    private long reportedOthers;
     private long reportAt;
 
-    /** {@code held} gives what this member holds, with what it has proposed. */
-    public Headroom(GroupContext<?> context, MemoryBudget budget, LongSupplier held) {
+    /** Those give what this member holds, and what it has proposed. */
+    public Headroom(GroupContext<?> context, MemoryBudget budget, LongSupplier applied, LongSupplier proposed) {
         this.context = context;
         this.budget = budget;
-        this.held = held;
-        this.tightest = new GroupFrame.MemoryUse(budget.bytes(), 0, 0);
+        this.held = () -> applied.getAsLong() + proposed.getAsLong();
+        this.disk = new DiskRoom(proposed);
+        this.own = new GroupFrame.MemoryUse(budget.bytes(), 0, 0, disk.quota(), 0, 0);
+        this.reported = own;
+        this.tightest = new Heap(budget.bytes(), 0);
         this.reportAt = context.env().nanos();
     }
 
@@ -41,49 +54,62 @@ public final class Headroom {
         long now = context.env().nanos();
         Heard last = heard.get(server);
         if (last == null || use.micros() >= last.use().micros() || now - last.nanos() >= 3 * REPORT_NANOS) {
-            heard.put(server, new Heard(use, now));
+            heard.put(server, new Heard(use, own, now));
         }
     }
 
     void tick(BiConsumer<String, GroupFrame> send) {
         long now = context.env().nanos();
         List<String> members = context.topology().members(context.group());
-        GroupFrame.MemoryUse own = new GroupFrame.MemoryUse(
+        long mine = held.getAsLong();
+        SpillDisk spill = context.env().spill();
+        own = new GroupFrame.MemoryUse(
                 budget.bytes(),
-                budget.report(context.group(), held.getAsLong()),
+                budget.report(context.group(), mine),
+                mine,
+                Math.clamp(spill.quotaBytes(), Math.min(LEAST_QUOTA_BYTES, budget.bytes() / 4), Long.MAX_VALUE / 2),
+                spill.usedBytes(),
                 context.env().micros());
-        boolean report = now - reportAt >= 0 || Math.abs(own.others() - reportedOthers) > budget.bytes() / 64;
+        boolean report = now - reportAt >= 0
+                || Math.abs(own.others() - reported.others()) + Math.abs(mine - reported.own()) > budget.bytes() / 64
+                || Math.abs(own.diskUsed() - reported.diskUsed()) > own.diskQuota() / 64;
         if (report) {
             reportAt = now + REPORT_NANOS;
-            reportedOthers = own.others();
+            reported = own;
         }
-        tightest = own;
+        disk.reset(context.server(), own.diskQuota(), own.diskUsed());
+        tightest = new Heap(own.budget(), own.others());
         tightestServer = context.server();
         for (String member : members) {
             if (!member.equals(context.server())) {
                 if (report) {
                     send.accept(member, own);
                 }
-                consider(member, own, now);
+                consider(member, now);
             }
         }
     }
 
-    private void consider(String member, GroupFrame.MemoryUse own, long now) {
+    private void consider(String member, long now) {
         Heard last = heard.get(member);
         long announced = context.leading() ? announcedOn(member) : 0;
         if (last == null && announced == 0) {
             return;
         }
-        long reported = 0;
+        long others = 0;
         if (last != null) {
-            // A server that is down must be able to come back. But what its other groups held may since have been
-            // freed.
+            GroupFrame.MemoryUse said = last.use();
+            // A server that is down must be able to come back. What it would hold by now is judged by this one.
             boolean fresh = now - last.nanos() < 3 * REPORT_NANOS;
-            reported = fresh ? last.use().others() : Math.min(last.use().others(), own.others());
+            others = fresh
+                    ? said.others() + Math.max(0, said.own() - last.ownThen().own())
+                    : Math.min(said.others(), own.others());
+            disk.consider(
+                    member,
+                    said.diskQuota(),
+                    said.diskUsed() + own.diskUsed() - last.ownThen().diskUsed());
         }
-        GroupFrame.MemoryUse use = new GroupFrame.MemoryUse(
-                last == null ? own.budget() : last.use().budget(), Math.max(reported, announced), own.micros());
+        Heap use = new Heap(last == null ? own.budget() : last.use().budget(), Math.max(others, announced));
         if (spare(use) < spare(tightest)) {
             tightest = use;
             tightestServer = member;
@@ -117,7 +143,7 @@ public final class Headroom {
         return held.getAsLong() / step * step;
     }
 
-    private static long spare(GroupFrame.MemoryUse use) {
+    private static long spare(Heap use) {
         return use.budget() / 4 * 3 - use.others();
     }
 
@@ -129,6 +155,20 @@ public final class Headroom {
     /** What is left of the whole budget. */
     public long left() {
         return tightest.budget() - tightest.others() - held.getAsLong();
+    }
+
+    /** How much mail may be added before only one such part is left of the heap's budget, or of the disk's quota. */
+    public long roomAbove(int part) {
+        return Math.min(left() - budget() / part, disk.roomAbove(part));
+    }
+
+    public DiskRoom disk() {
+        return disk;
+    }
+
+    /** The server whose heap has least room. */
+    public String tightestServer() {
+        return tightestServer;
     }
 
     /** What may be on its way at once, for each kind of copy. Each takes several times its size, at both ends. */

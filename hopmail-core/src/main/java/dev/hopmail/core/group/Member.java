@@ -105,7 +105,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         this.steadyClock = new SteadyClock(env, topology.depots().contains(group));
         this.standbyLinks = new StandbyLinks(leaders);
         this.batches = new Batches<>(this, service, state, cut);
-        this.headroom = new Headroom(this, memory, () -> service.footprint() + batches.pendingFootprint());
+        this.headroom = new Headroom(this, memory, service::footprint, batches::pendingFootprint);
         this.log = logs.create(env, new Fellows(), new Machine());
         this.freeze = new Freeze(env, log, this::closed);
         this.backups = new BackupDesk(this, log, state, cut, freeze);

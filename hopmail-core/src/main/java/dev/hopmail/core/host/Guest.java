@@ -4,11 +4,8 @@ import dev.hopmail.api.Agent;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Caution;
-import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.Memory;
 import dev.hopmail.core.uplink.WorkingCopy;
-import java.util.HashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A host's working copy of one agent. While a {@link Job} runs, that job alone touches the fields that turns change. */
@@ -52,8 +49,6 @@ final class Guest {
     @Nullable
     Steps inbox;
 
-    /** Receivers past the soft cap. Replaced and never changed, since a job may be reading it. */
-    volatile Map<String, DepotFrame.Backlog> backlogs = Map.of();
     /** Evicted or failed: nothing that it runs will count. */
     volatile boolean dropped;
 
@@ -75,7 +70,7 @@ final class Guest {
     long lastWeight;
 
     boolean timersHeld;
-    /** How many may fire although they are held, or it has a backlog. */
+    /** How many may fire although they are held. */
     int timerPasses;
 
     boolean timerPassedOver;
@@ -157,11 +152,5 @@ final class Guest {
     void findNextTimer() {
         Action.SetTimer next = memory.nextTimer();
         dueMicros = next == null ? Long.MAX_VALUE : next.dueMicros();
-    }
-
-    void noteBacklog(DepotFrame.Backlog backlog) {
-        Map<String, DepotFrame.Backlog> changed = new HashMap<>(backlogs);
-        changed.compute(backlog.receiver(), (_, _) -> backlog.messages() == 0 ? null : backlog);
-        backlogs = changed;
     }
 }

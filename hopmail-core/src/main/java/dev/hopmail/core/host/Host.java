@@ -248,7 +248,6 @@ public final class Host implements Node {
                 drop(guest);
             } else {
                 guest.inbox = null;
-                guest.backlogs = Map.of();
                 guest.timersHeld = false;
                 guest.timerPasses = 0;
                 guest.turnsStayed = guest.turns;
@@ -297,13 +296,6 @@ public final class Host implements Node {
                 Guest guest = guests.get(attachment);
                 if (guest != null) {
                     drop(guest);
-                }
-            }
-            case DepotFrame.Backlog backlog -> {
-                Guest guest = guestFor(backlog.attachment(), frame);
-                if (guest != null) {
-                    guest.noteBacklog(backlog);
-                    scheduler.backlogChanged(guest);
                 }
             }
             case DepotFrame.HopWaits(long attachment, long turns) -> {

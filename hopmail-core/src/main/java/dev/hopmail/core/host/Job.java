@@ -2,14 +2,11 @@ package dev.hopmail.core.host;
 
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.HostFilter;
-import dev.hopmail.api.OutboxFullException;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Actions;
-import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
 import java.util.Collection;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,8 +32,8 @@ final class Job implements Handlers.Task {
         /** The frame is valid only during the call. */
         void turned(Guest guest, HostFrame.Turned turn);
 
-        /** The job is over. Its remaining steps did not run, because an outbox is full or it has done its share. */
-        void finished(Job job, boolean outboxFull);
+        /** The job is over. Its remaining steps did not run, because it has done its share. */
+        void finished(Job job);
 
         /** The job is over, and its next step needs those lists. If not {@code intact}, that step spoiled the copy. */
         void awaitsHosts(Job job, Collection<HostFilter> filters, boolean intact);
@@ -53,8 +50,6 @@ final class Job implements Handlers.Task {
     final Guest guest;
     /** Those that have yet to succeed. */
     final Steps steps;
-    /** As they were when it was planned. */
-    final Map<String, DepotFrame.Backlog> backlogs;
     /** Its place among the {@link RunningJobs}. */
     int slot = RunningJobs.NONE;
     /** How large its {@link TurnRoom} lets its turns be. Guarded by that while the job runs. */
@@ -62,7 +57,7 @@ final class Job implements Handlers.Task {
     /** Whether it was given room before it started. */
     boolean expected;
 
-    /** Whether its turns keep the means to be undone, even if no outbox could be full. */
+    /** Whether its turns keep the means to be undone. */
     final boolean undoable;
 
     private final Workshop workshop;
@@ -83,7 +78,6 @@ final class Job implements Handlers.Task {
     Job(Guest guest, Steps steps, Workshop workshop, Listener listener) {
         this.guest = guest;
         this.steps = steps;
-        this.backlogs = guest.backlogs;
         this.undoable = workshop.room().dearToReload(guest);
         this.workshop = workshop;
         this.listener = listener;
@@ -181,9 +175,6 @@ final class Job implements Handlers.Task {
                     ? () -> listener.lacksRoom(this, refused, intact)
                     : () -> listener.awaitsHosts(this, filters, intact);
         }
-        if (thrown instanceof OutboxFullException && turn.backlogged() && turn.rollBack()) {
-            return () -> listener.finished(this, true);
-        }
         // An exception's methods are the agent's code too, so they may throw or hang.
         String error = report(step, thrown);
         return () -> listener.failed(this, step.input(), error);
@@ -196,7 +187,7 @@ final class Job implements Handlers.Task {
 
     private void end() {
         if (mishap == null) {
-            listener.finished(this, false);
+            listener.finished(this);
         } else {
             mishap.run();
         }

@@ -7,7 +7,6 @@ import dev.hopmail.api.Effect;
 import dev.hopmail.api.HostFilter;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Message;
-import dev.hopmail.api.OutboxFullException;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.StateKey;
@@ -19,7 +18,6 @@ import dev.hopmail.core.mail.Spawn;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Actions;
 import dev.hopmail.core.uplink.Delta;
-import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Memory;
 import dev.hopmail.core.uplink.TurnLimits;
@@ -48,11 +46,10 @@ final class LiveTurn implements Turn {
     private final Workshop workshop;
     private final Memory memory;
     private final long micros;
-    private final Map<String, DepotFrame.Backlog> backlogs;
     private final Step step;
     // Borrowed until the turn is sent.
     final Actions.Draft actions;
-    // Kept only while an outbox could turn out to be full, or for a large agent, so that waiting needs no reload.
+    // Kept only for a large agent, so that waiting needs no reload.
     private final @Nullable Undo undo;
     private @Nullable Map<String, Integer> sent;
     private Entry.@Nullable Letter letter;
@@ -79,8 +76,7 @@ final class LiveTurn implements Turn {
         this.workshop = workshop;
         this.memory = guest.memory;
         this.micros = workshop.clock().micros();
-        this.backlogs = guest.backlogs;
-        this.undo = backlogged() || job.undoable ? new Undo(memory) : null;
+        this.undo = job.undoable ? new Undo(memory) : null;
     }
 
     void run(Agent agent) {
@@ -167,11 +163,6 @@ final class LiveTurn implements Turn {
     /** The size that it had no room for, or 0. */
     long refusedBytes() {
         return refusedBytes;
-    }
-
-    /** Whether an outbox could turn out to be full. */
-    boolean backlogged() {
-        return !backlogs.isEmpty();
     }
 
     /** The lists of hosts without which it was abandoned, if any. */
@@ -363,16 +354,10 @@ final class LiveTurn implements Turn {
     private void post(String receiver, Object message, @Nullable Spawn spawn) {
         // Raw bytes need no copy, since they are encoded before this returns.
         Payload payload = message instanceof byte[] raw ? new Payload("", raw) : Payload.of(message);
-        // A creation waits for no room, since it may be all that can make some.
-        DepotFrame.Backlog backlog = undo == null || spawn != null ? null : backlogs.get(receiver);
-        if (backlog != null || actions.count() >= TurnLimits.UNCOUNTED_ACTIONS) {
+        if (actions.count() >= TurnLimits.UNCOUNTED_ACTIONS) {
             sent = sent == null ? new HashMap<>() : sent;
             int count = sent.merge(receiver, 1, Integer::sum);
             TurnLimits.checkSends(receiver, count);
-            if (backlog != null
-                    && (backlog.messages() + count > Limits.OUTBOX_MESSAGES || backlog.bytes() >= Limits.QUEUE_BYTES)) {
-                throw new OutboxFullException(receiver);
-            }
         }
         String traceparent = letter == null ? null : letter.traceparent();
         if (spawn == null) {

@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Objects;
-import java.util.SequencedSet;
 import java.util.Set;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -22,9 +21,6 @@ final class Scheduler implements Job.Listener {
     private static final int TIMERS_AT_ONCE = 128;
     // Then the host writes and reads its links, so that its depot works on these turns while it runs the next.
     private static final int QUEUED_TURNS_AT_ONCE = 256;
-    private static final int RERUNS_PER_CHECK = 8;
-    // Each run of a suspect is a moment in which a power cut would count against it.
-    private static final int CHECKS_PER_SUSPECT_RERUN = 64;
 
     /** The scheduler's view of its host. */
     interface Desk {
@@ -53,8 +49,6 @@ final class Scheduler implements Job.Listener {
     private final ArrayDeque<Guest> heavy = new ArrayDeque<>();
     private final DueTimers due = new DueTimers();
     private final Set<Guest> awaitingCode = new LinkedHashSet<>();
-    // Guests whose handler found an outbox full. It runs again when the depot reports a change.
-    private final SequencedSet<Guest> awaitingRoom = new LinkedHashSet<>();
     private final ReadAhead readAhead = new ReadAhead();
     private final RunningJobs jobs = new RunningJobs();
     private final TurnRoom turnRoom;
@@ -66,7 +60,6 @@ final class Scheduler implements Job.Listener {
     private boolean behind;
     // As of the last dispatch.
     private long micros;
-    private long checks;
 
     Scheduler(
             Workshop workshop,
@@ -272,8 +265,7 @@ final class Scheduler implements Job.Listener {
             return false;
         }
         timerDue(guest);
-        return guest.timer == Guest.TimerState.ADMITTED
-                && (guest.timerPasses > 0 || (guest.backlogs.isEmpty() && !guest.timersHeld));
+        return guest.timer == Guest.TimerState.ADMITTED && (guest.timerPasses > 0 || !guest.timersHeld);
     }
 
     private Step fire(Guest guest) {
@@ -321,7 +313,6 @@ final class Scheduler implements Job.Listener {
 
     void dropped(Guest guest) {
         awaitingCode.remove(guest);
-        awaitingRoom.remove(guest);
         turnRoom.dropped(guest);
         Job job = suspects.announced(guest.attachment);
         if (job != null && !jobs.contains(job)) {
@@ -348,15 +339,8 @@ final class Scheduler implements Job.Listener {
     }
 
     @Override
-    public void finished(Job job, boolean outboxFull) {
+    public void finished(Job job) {
         Guest guest = job.guest;
-        if (outboxFull && suspects.announced(guest.attachment) != null) {
-            abandon(guest);
-        }
-        if (outboxFull && job.steps.first().timer != null) {
-            // Or it would be tried again and again, ahead of the mail.
-            guest.timerPasses = 0;
-        }
         end(job);
         if (!guest.dropped) {
             host.rested(guest);
@@ -364,7 +348,7 @@ final class Scheduler implements Job.Listener {
         if (!job.steps.isEmpty() && !guest.dropped) {
             guest.putBack(job.steps);
         }
-        guest.busy = outboxFull && !guest.dropped && job.backlogs.equals(guest.backlogs) && awaitingRoom.add(guest);
+        guest.busy = false;
         if (guest.atRest() && guest.dueMicros > micros && guest.timer != Guest.TimerState.ADMITTED) {
             alarms.set(guest, guest.dueMicros);
         } else {
@@ -402,7 +386,7 @@ final class Scheduler implements Job.Listener {
 
     private void runAgain(Job job, boolean intact) {
         if (intact) {
-            finished(job, false);
+            finished(job);
         } else if (!job.guest.dropped) {
             // Keeping the means to undo every turn would cost those that are never abandoned.
             host.send(new HostFrame.Reload(job.guest.attachment));
@@ -414,13 +398,6 @@ final class Scheduler implements Job.Listener {
         if (!guest.dropped) {
             host.send(new HostFrame.Abandoned(guest.attachment));
         }
-    }
-
-    void backlogChanged(Guest guest) {
-        if (awaitingRoom.remove(guest)) {
-            guest.busy = false;
-        }
-        wake(guest);
     }
 
     @Override
@@ -470,13 +447,6 @@ final class Scheduler implements Job.Listener {
 
     /** Fails the turns of handlers that hang, and interrupts them. */
     void checkHandlers() {
-        // With newer code, or at a later time, a handler may do without the full outbox.
-        boolean suspectsToo = ++checks % CHECKS_PER_SUSPECT_RERUN == 0;
-        awaitingRoom.stream()
-                .filter(guest -> suspectsToo || !guest.careful())
-                .limit(RERUNS_PER_CHECK)
-                .toList()
-                .forEach(this::backlogChanged);
         long now = workshop.env().nanos();
         for (Job job : jobs.copy()) {
             Step running = job.running();

@@ -17,7 +17,7 @@ public final class ReceiverQueue extends Spillable {
     /** The leader's record of what it has transmitted. */
     public interface Tracker {}
 
-    static final int BACKLOG_MESSAGES = 1_000;
+    public static final int BACKLOG_MESSAGES = 1_000;
     public static final int BACKLOG_BYTES = 4 << 20;
 
     private static final int RETURNED_LETTERS = 4_096;

@@ -112,10 +112,10 @@ public sealed interface Body {
     record Barred(String receiver, long through, long saved) implements Body {}
 
     /**
-     * Follows the queues that blocked handlers wait for. Each member waits for the next.
+     * The addressee's mail to {@code receiver} is passed on to an agent that is too slow for it.
      *
-     * @param closed the last waits for the first, so they are a ring
+     * @param reach how many agents this word may still slow, or 0 once the mail flows again
      */
-    @Tag(20)
-    record RingProbe(List<String> members, boolean closed) implements Body {}
+    @Tag(21)
+    record SlowDown(String receiver, int reach) implements Body {}
 }

@@ -125,15 +125,6 @@ public sealed interface DepotFrame extends Frame {
         }
     }
 
-    /** How much waits for one receiver, while that is past the soft cap; then zeros. */
-    @Tag(88)
-    record Backlog(long attachment, String receiver, int messages, long bytes) implements DepotFrame {
-        @Override
-        public long orderKey() {
-            return attachment;
-        }
-    }
-
     /**
      * Asks for {@link HostFrame.AttemptsEnded}, for that depot, once the process with that boot has no attempt at the
      * effect under way. It has the order key of {@link Perform}, so that it overtakes none.

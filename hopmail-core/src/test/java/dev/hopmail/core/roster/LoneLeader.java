@@ -263,7 +263,7 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
 
     @Override
     public Headroom headroom() {
-        return new Headroom(this, new MemoryBudget(budgetBytes), () -> roster.footprint() + agentsBytes);
+        return new Headroom(this, new MemoryBudget(budgetBytes), () -> roster.footprint() + agentsBytes, () -> 0);
     }
 
     @Override

@@ -2,7 +2,7 @@ package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hopmail.api.Limits;
+import dev.hopmail.api.StateKey;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Failure;
 import dev.hopmail.core.node.Tuning;
@@ -219,13 +219,9 @@ class BlameTest {
 
     @Test
     void restartsDoNotPauseAnAgentThatWaitsForRoom() {
+        WaitsEndTest.limitMemory(rig, 2 << 20);
         createToStay("writer");
-        rig.on("fill", (turn, _) -> {
-            for (int i = 0; i < Limits.OUTBOX_MESSAGES; i++) {
-                turn.send("later", "line");
-            }
-        });
-        rig.on("one more", (turn, _) -> turn.send("later", "line"));
+        rig.on("one more", (turn, _) -> turn.set(StateKey.bytes("ballast"), new byte[2 << 20]));
         rig.await(rig.sender.ask("writer", "fill"));
         rig.send("writer", "one more");
 

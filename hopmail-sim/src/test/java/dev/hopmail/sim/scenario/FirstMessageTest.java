@@ -64,12 +64,12 @@ class FirstMessageTest {
     }
 
     @Test
-    void mailPassesALaterOneOnceItHasBeenPurged() {
+    void otherMailIsHandledOnceItHasBeenPurged() {
         createHeldNewborn();
         rig.await(rig.client.pause("newborn"));
         rig.await(rig.client.purge("newborn"));
         rig.await(rig.client.resume("newborn"));
-        rig.send("newborn", "first");
+
         rig.await(rig.client.sender("ops/other").send("newborn", "other"));
 
         assertThat(rig.awaitDiary("newborn", 3)).containsExactly("timer a", "timer b", "other");

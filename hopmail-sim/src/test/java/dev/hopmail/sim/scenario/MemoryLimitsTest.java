@@ -1,19 +1,15 @@
 package dev.hopmail.sim.scenario;
 
-import static dev.hopmail.sim.scenario.ExpectedFailure.rightBehaviour;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hopmail.api.Limits;
-import dev.hopmail.api.Payload;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.sim.cluster.Shape;
 import dev.hopmail.sim.cluster.SimServer;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Ways past the limits on memory. See journal/past-the-memory-limits.md. */
+/** What no one depot or turn shows must not take a server past its limits. See journal/past-the-memory-limits.md. */
 class MemoryLimitsTest {
     private static final int MIB = 1 << 20;
     private static final int BUDGET = 32 * MIB;
@@ -53,31 +49,29 @@ class MemoryLimitsTest {
         assertThat(growSixDepots(1)).isBetween(BUDGET / 2L, (long) BUDGET);
     }
 
-    @KnownIssue
+    @Test
     void soDoDepotsThatGrowAtOnce() {
-        long held = growSixDepots(0);
-
-        rightBehaviour(() -> assertThat(held).isLessThanOrEqualTo(BUDGET));
+        assertThat(growSixDepots(0)).isBetween(BUDGET / 2L, (long) BUDGET);
     }
 
-    @KnownIssue
-    void anAgentThatOnlyPassesMailOnStaysWithinTheLimitForOneAgent() {
+    @Test
+    void anAgentThatOnlyPassesMailOnStaysWithinTheBudgetAndTheQuota() {
         Rig rig = new Rig();
-        // Just over 1 MiB, so it counts as two.
-        Payload letter = new Payload("String", ("\"pass\"" + " ".repeat(MIB)).getBytes(StandardCharsets.UTF_8));
+        WaitsEndTest.limitMemory(rig, BUDGET);
+        rig.cluster.servers().forEach(server -> server.quota(2L * BUDGET));
         rig.on("pass", (turn, _) -> {
-            int count = turn.get(Rig.COUNT, 0);
-            // With a diary its turns would add something.
-            turn.remove(StateKey.of("line " + (count - 1), String.class));
-            turn.send("absent-" + count, new byte[MIB + 1]);
+            Rig.forgetLastLine(turn);
+            turn.send("absent-" + turn.get(Rig.COUNT, 0), new byte[MIB + 1]);
         });
         rig.create("relay", "host-1");
-        for (int i = 0; i < 135; i++) {
-            rig.await(rig.sender.send("relay", letter));
-        }
-        rig.runSeconds(1);
-        long outboxBytes = rig.inspect("relay").outbox() * 2L * MIB;
 
-        rightBehaviour(() -> assertThat(outboxBytes).isLessThanOrEqualTo(Limits.AGENT_BYTES));
+        int saved = 0;
+        while (rig.await(rig.sender.send("relay", WaitsEndTest.padded("pass", MIB + 6)))
+                .acknowledged()) {
+            assertThat(++saved * MIB).isLessThan(2 * BUDGET);
+            assertThat(heldBy(rig.cluster.servers().getFirst())).isLessThan(BUDGET);
+        }
+
+        assertThat(saved * MIB).isGreaterThan(BUDGET);
     }
 }

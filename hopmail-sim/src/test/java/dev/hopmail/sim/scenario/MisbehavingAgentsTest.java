@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.Limits;
-import dev.hopmail.api.OutboxFullException;
 import dev.hopmail.api.Payload;
-import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Turn;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Lane;
@@ -20,12 +18,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** One bad agent costs itself, and not its mail or its neighbours. The numbers are those of docs/testing.md. */
 class MisbehavingAgentsTest {
     private final Rig rig = Rig.brisk();
+
+    private Runnable release = () -> {};
 
     @BeforeEach
     void createNeighbours() {
@@ -129,7 +130,10 @@ class MisbehavingAgentsTest {
     }
 
     @Test
-    void twoAgentsThatFloodEachOtherStayWithinTheCapsAndRaiseAnAlert() {
+    void twoAgentsThatFloodEachOtherStayWithinTheQuotaAndRaiseAnAlert() {
+        long quota = 4 << 20;
+        WaitsEndTest.limitMemory(rig, 16 << 20);
+        rig.cluster.servers().forEach(server -> server.quota(quota));
         rig.create("worse", "host-3");
         rig.on("flood", (turn, _) -> {
             for (int i = 0; i < 200; i++) {
@@ -140,23 +144,19 @@ class MisbehavingAgentsTest {
         for (int i = 0; i < 10; i++) {
             rig.runSeconds(0.3);
             rig.await(rig.sender.ask("good", "m" + i));
-            for (String agent : List.of("bad", "worse")) {
-                assertThat(rig.inspect(agent).mailbox()).isLessThanOrEqualTo(Limits.MAILBOX_MESSAGES);
-                assertThat(rig.inspect(agent).outbox()).isLessThanOrEqualTo(Limits.OUTBOX_MESSAGES);
-            }
+            assertThat(rig.cluster.servers())
+                    .allSatisfy(server -> assertThat(server.spill().usedBytes()).isLessThan(quota));
         }
-        assertThat(rig.diary("good")).isEqualTo(Rig.numbered("m", 10));
-        assertThat(rig.alerts()).anyMatch(alert -> alert.endsWith("bad") || alert.endsWith("worse"));
 
-        rig.until(() -> rig.alerts().containsAll(List.of("jammed bad", "jammed worse")));
-        assertThat(rig.inspect("bad").toString()).contains("wait for worse", "retired");
-        rig.on("flood", (turn, _) -> {
-            try {
-                turn.send(turn.self().equals("bad") ? "worse" : "bad", "ebb");
-            } catch (OutboxFullException full) {
-                turn.set(StateKey.of("dropped", Boolean.class), true);
-            }
-        });
+        assertThat(rig.diary("good")).isEqualTo(Rig.numbered("m", 10));
+        rig.until(() -> rig.alerts().containsAll(List.of("memory-held bad", "memory-held worse")));
+        assertThat(rig.inspect("bad").problem()).contains("its turns wait for servers' memory or disk");
+
+        rig.on("flood", (turn, _) -> Rig.forgetLastLine(turn));
+        for (String agent : List.of("bad", "worse")) {
+            rig.await(rig.client.pause(agent));
+            rig.await(rig.client.resume(agent));
+        }
         rig.until(() -> rig.alerts().isEmpty());
     }
 
@@ -171,14 +171,17 @@ class MisbehavingAgentsTest {
             rig.on("pass " + left, (turn, _) -> turn.send(turn.self().equals("bad") ? "worse" : "bad", next));
         }
         List<String> pair = List.of("bad", "worse");
-        pair.forEach(agent -> rig.await(rig.client.pause(agent)));
-        for (int i = 0; i < 150; i++) {
+        List<String> others = List.of("good", "better");
+        Stream.concat(pair.stream(), others.stream()).forEach(agent -> rig.await(rig.client.pause(agent)));
+        for (int i = 0; i < 70; i++) {
             rig.send("good", "load");
             rig.send("better", "load");
         }
+        others.forEach(agent -> rig.await(rig.client.resume(agent)));
+        others.forEach(agent -> rig.until(() -> rig.handled(agent) == 70));
         pair.stream().map(rig.client::resume).toList().forEach(rig::await);
 
-        pair.forEach(agent -> assertThat(rig.awaitDiary(agent, 600)).hasSize(600));
+        pair.forEach(agent -> assertThat(rig.awaitDiary(agent, 280)).hasSize(280));
     }
 
     /** A mebibyte that reads as that text. */
@@ -187,7 +190,6 @@ class MisbehavingAgentsTest {
         return new Payload(Payload.of(text).kind(), json.getBytes(StandardCharsets.UTF_8));
     }
 
-    /** Two agents whose queues for each other are full can do nothing more, and retiring one is the way out. */
     @Test
     void retiringAFullReceiverFreesItsSenders() {
         fillMailbox();
@@ -198,13 +200,13 @@ class MisbehavingAgentsTest {
     @Test
     void anOverloadedReceiverRefusesOutsidersAndLosesNothingThatItSaved() {
         int saved = fillMailbox();
-        rig.await(rig.client.resume("bad"));
+        release.run();
         assertThat(rig.awaitDiary("bad", saved + 1)).hasSize(saved + 1).endsWith("from an agent");
     }
 
     /** Leaves one more message waiting in the neighbour's outbox, and returns how many were saved. */
     private int fillMailbox() {
-        rig.await(rig.client.pause("bad"));
+        release = rig.block("bad");
         Lane lane = rig.await(rig.client.openLane("ops/n", "bad"));
         Payload large = Payload.of("x".repeat(Limits.MESSAGE_BYTES - 2));
         int saved = 0;

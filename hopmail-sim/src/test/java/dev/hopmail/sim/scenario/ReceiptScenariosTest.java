@@ -62,12 +62,14 @@ class ReceiptScenariosTest {
         return lane;
     }
 
-    private void fillMailbox() {
-        rig.await(rig.client.pause("a"));
+    /** Its agent is busy until the returned action is run, and then fails on the first of these. */
+    private Runnable fillMailbox() {
+        Runnable release = rig.block("a");
         for (int i = 0; i < Limits.QUEUE_BYTES / Limits.MESSAGE_BYTES; i++) {
             assertThat(rig.await(rig.sender.send("a", LARGEST))).matches(Receipt::acknowledged);
         }
         arrived.clear();
+        return release;
     }
 
     private long count(Class<? extends AgentRequest.Op> kind) {
@@ -112,7 +114,7 @@ class ReceiptScenariosTest {
     @Test
     void aFullMailboxIsAskedWithoutPayloadsUntilItHasRoom() {
         Lane lane = open();
-        fillMailbox();
+        Runnable release = fillMailbox();
 
         for (int i = 0; i < 20; i++) {
             assertThat(rig.await(post(lane, 1)).status()).isEqualTo(Receipt.Status.REFUSED);
@@ -123,7 +125,7 @@ class ReceiptScenariosTest {
         assertThat(count(AgentRequest.Post.class)).isEqualTo(1);
         assertThat(count(AgentRequest.Open.class)).isEqualTo(1);
 
-        rig.await(rig.client.resume("a"));
+        release.run();
         for (int i = 0; i < Limits.QUEUE_BYTES / Limits.MESSAGE_BYTES; i++) {
             rig.until(() -> rig.await(rig.client.diagnose("a")).failure() != null);
             rig.await(rig.client.skip(
@@ -167,8 +169,6 @@ class ReceiptScenariosTest {
     void aReceiptIsTrueWhenItsRefusalIsSlowAndTheMailboxHasSinceFoundRoom() {
         Lane lane = open();
         fillMailbox();
-        rig.await(rig.client.resume("a"));
-        rig.until(() -> rig.await(rig.client.diagnose("a")).failure() != null);
         SimMachine far = rig.cluster.addClientMachine();
         ClientNode client = rig.cluster.connect(far, Duration.ofSeconds(30));
         rig.await(client.locate("a"));
@@ -179,8 +179,8 @@ class ReceiptScenariosTest {
 
         CompletableFuture<Receipt> receipt = client.post(lane, 1, Payload.of("once"), null);
         rig.runSeconds(0.1);
-        rig.await(rig.client.skip(
-                "a", rig.await(rig.client.diagnose("a")).failure().id()));
+        // This lifts the cap at once.
+        rig.await(rig.client.pause("a"));
         rig.runSeconds(0.6);
         mend.run();
 

@@ -33,6 +33,7 @@ import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.cluster.Software;
+import dev.hopmail.sim.world.Fiber;
 import dev.hopmail.sim.world.Network;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
@@ -44,6 +45,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -113,6 +115,16 @@ final class Rig {
         return new Rig(6, 2, new Tuning(1_000, 200, 1_000, 2, 1_500, 2_000, 128 << 10, 1_000, 10_000, 32));
     }
 
+    /** For long queues, which the usual pace of snapshots would have the simulator copy again and again. */
+    static Rig forBacklogs() {
+        Rig rig = new Rig();
+        for (int depot : rig.cluster.founding().depots()) {
+            rig.leaderOf(depot);
+            rig.onDisksOf(depot, disk -> disk.snapshotEvery(16 << 20));
+        }
+        return rig;
+    }
+
     ClientNode newClient() {
         return cluster.connect(cluster.addClientMachine(), Duration.ofSeconds(30));
     }
@@ -125,6 +137,30 @@ final class Rig {
     /** Lets handlers call {@link Fiber#sleep}. */
     void allowBlocking() {
         cluster.hosts().forEach(host -> host.allowBlocking(true));
+    }
+
+    /** Keeps its handler busy until the returned action is run, so that its mailbox can fill. A pause would lift the cap. */
+    Runnable block(String agent) {
+        AtomicBoolean blocked = new AtomicBoolean(true);
+        allowBlocking();
+        on("block", (turn, _) -> {
+            turn.set(COUNT, turn.get(COUNT, 0) - 1);
+            while (blocked.get()) {
+                Fiber.sleep(10 * World.MILLI);
+            }
+        });
+        send(agent, "block");
+        return () -> blocked.set(false);
+    }
+
+    /** For an agent whose state should not grow. Its count still rises. */
+    static void forgetLastLine(Turn turn) {
+        turn.remove(line(turn.get(COUNT, 0) - 1));
+    }
+
+    /** How many lines its diary has had. */
+    int handled(String agent) {
+        return await(client.peek(agent)).get(COUNT).orElse(0);
     }
 
     void removeTypeFrom(String host) {

@@ -7,14 +7,12 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.core.call.Counter;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Agents whose handlers wait for room in their outboxes stop neither each other nor their neighbours for good. */
+/** Agents that write to each other in cycles never wait for each other, however long their queues get. */
 class RingsTest {
     private static final int TOKEN_BYTES = 1 << 20;
 
@@ -48,12 +46,9 @@ class RingsTest {
     }
 
     @Test
-    void aRingThatIsBeingFreedSurvivesANewLeaderAndAMove() {
+    void aRingSurvivesANewLeaderAndAMove() {
         startRing(2, 144);
-        rig.runSeconds(4);
-        assertThat(rig.alerts()).contains("jammed ring-0", "jammed ring-1");
-        int before = rig.diary("ring-0").size();
-        rig.until(() -> rig.diary("ring-0").size() > before);
+        rig.until(() -> rig.diary("ring-0").size() > 40);
         rig.leaderOf(rig.depotOf("host-1")).machine().kill();
         rig.move("ring-1", "host-5");
 
@@ -61,7 +56,7 @@ class RingsTest {
     }
 
     @Test
-    void aMemberThatNeverRestsAndChangesDistrictStillLeavesItsRing() {
+    void aMemberThatNeverRestsAndChangesDistrictHandlesAllItsOrders() {
         rig.on("timer tick", (turn, _) -> turn.setTimer("tick", Duration.ofMillis(500)));
         rig.on("token 2", (turn, _) -> turn.setTimer("tick", Duration.ofMillis(500)));
         startRing(2, 144);
@@ -75,7 +70,7 @@ class RingsTest {
     }
 
     @Test
-    void aRingDrainsThoughSomeOfItsMailLeavesForAnotherFullQueue() {
+    void aRingDrainsThoughSomeOfItsMailLeavesForALongQueue() {
         rig.on("token 2", (turn, _) -> turn.send("absent", "one more"));
         rig.on("arrival", (turn, _) -> {
             if (turn.self().equals("ring-0")) {
@@ -85,56 +80,11 @@ class RingsTest {
         startRing(2, 144);
         rig.runSeconds(20);
 
-        assertThat(rig.diary("ring-0")).contains("token 2");
-    }
-
-    /** Two agents answer each message with three, for as long as {@code multiplying} holds. */
-    private void multiplyUntilJammed(BooleanSupplier multiplying) {
-        WaitsEndTest.limitMemory(rig, 400 << 20);
-        for (int i = 0; i < 2; i++) {
-            String next = "ring-" + (1 - i);
-            rig.create("ring-" + i, "host-" + (1 + 2 * i));
-            rig.on("ring-" + i, (turn, _) -> {
-                for (int copy = 0; copy < 3 && multiplying.getAsBoolean(); copy++) {
-                    turn.send(next, padded(next, 1_000_000));
-                }
-            });
-        }
-        rig.send("ring-0", "ring-0");
-        rig.runSeconds(60);
+        assertThat(rig.awaitDiary("ring-0", 288)).hasSize(288);
     }
 
     @Test
-    void aRingThatMultipliesItsMailSaysWhyItStaysJammedAndKeepsAllOfItForNewCode() {
-        AtomicBoolean multiplying = new AtomicBoolean(true);
-        multiplyUntilJammed(multiplying::get);
-        assertThat(rig.depots().stream().flatMap(depot -> depot.alerts().stream()))
-                .filteredOn(alert -> alert.kind().equals("jammed"))
-                .hasSize(2)
-                .allMatch(alert -> alert.detail().contains("over half of a server's memory budget is used"));
-        int sentByFirst = 3 * rig.diary("ring-0").size();
-        int sentBySecond = 3 * rig.diary("ring-1").size();
-
-        multiplying.set(false);
-
-        assertThat(rig.awaitDiary("ring-0", 1 + sentBySecond)).hasSize(1 + sentBySecond);
-        assertThat(rig.awaitDiary("ring-1", sentByFirst)).hasSize(sentByFirst);
-        assertThat(rig.alerts()).isEmpty();
-    }
-
-    @Test
-    void retiringOneMemberEndsARingThatMultipliesItsMail() {
-        multiplyUntilJammed(() -> true);
-
-        var _ = rig.client.retire("ring-0");
-        rig.runSeconds(120);
-
-        assertThat(rig.copies()).isOne();
-        assertThat(rig.alerts()).isEmpty();
-    }
-
-    @Test
-    void aChainThatEndsAtAPausedAgentStaysWithinItsCaps() {
+    void aChainThatEndsAtAPausedAgentLeavesAllItsMailInThatMailbox() {
         rig.on("token 2", (turn, _) -> turn.send("archive", padded("kept", TOKEN_BYTES)));
         rig.create("archive", "host-6");
         rig.await(rig.client.pause("archive"));
@@ -151,11 +101,12 @@ class RingsTest {
 
         assertThat(rig.count(Counter.AGENTS_LOADED)).isEqualTo(loads);
         assertThat(List.of("ring-1", "ring-2"))
-                .allSatisfy(name -> assertThat(rig.inspect(name).outbox()).isEqualTo(Limits.QUEUE_BYTES / TOKEN_BYTES));
+                .allSatisfy(name -> assertThat(rig.inspect(name).outbox()).isZero());
+        assertThat(rig.inspect("archive").mailbox()).isEqualTo(120);
     }
 
     @Test
-    void blockedAgentsGiveUpTheirHostsRoomForMailToANeighbour() {
+    void agentsWithLongOutboxesDoNotKeepTheirHostsRoomForMail() {
         rig.create("bystander", "host-1");
         rig.on("sample", (turn, _) -> {
             for (int i = 0; i < Limits.OUTBOX_MESSAGES; i++) {
@@ -172,9 +123,6 @@ class RingsTest {
         rig.await(rig.sender.send("bystander", padded("large", 100_000)));
         assertThat(rig.awaitDiary("bystander", 1)).containsExactly("large");
 
-        for (String uploader : uploaders) {
-            rig.await(rig.client.recall(uploader, null, true));
-        }
         uploaders.forEach(name -> assertThat(rig.awaitDiary(name, 2)).containsExactly("sample", "upload"));
     }
 }

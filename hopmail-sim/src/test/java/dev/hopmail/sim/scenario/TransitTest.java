@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.DeviceRead;
-import dev.hopmail.api.Limits;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -227,19 +226,24 @@ class TransitTest {
     }
 
     @Test
-    void oneAgentsWaitingMailHasALimit() {
+    void oneAgentsWaitingMailStaysWithinTheQuota() {
+        WaitsEndTest.limitMemory(rig, BUDGET);
+        rig.cluster.servers().forEach(server -> server.quota(80 * MIB));
         rig.on(
                 "write",
-                (turn, _) -> Rig.numbered("absent-" + turn.get(Rig.COUNT, 0) + "-", 10)
+                (turn, _) -> Rig.numbered("absent-" + turn.get(Rig.COUNT, 0) + "-", 4)
                         .forEach(name -> turn.send(name, new byte[MIB + 1])));
         rig.create("a", "host-1");
 
-        for (int i = 0; i < 14; i++) {
+        rig.await(rig.client.pause("a"));
+        for (int i = 0; i < 26; i++) {
             rig.send("a", "write");
         }
-        rig.until(() -> rig.alerts().contains("memory-held a"));
+        rig.await(rig.client.resume("a"));
+        rig.runSeconds(10);
 
-        assertThat(rig.inspect("a").outbox() * 2L * MIB).isBetween(200L * MIB, (long) Limits.AGENT_BYTES);
+        assertThat(rig.alerts()).contains("memory-held a");
+        assertThat(rig.inspect("a").outbox()).isBetween(60, 100);
         rig.await(rig.client.recall("a", null, true));
         rig.until(() -> rig.inspect("a").mailbox() == 0);
     }

@@ -1,12 +1,10 @@
 package dev.hopmail.sim.scenario;
 
-import static dev.hopmail.sim.scenario.ExpectedFailure.rightBehaviour;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.StateKey;
-import dev.hopmail.api.Turn;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.RouteFrame;
@@ -30,8 +28,12 @@ class WaitsEndTest {
     }
 
     static void limitMemory(Rig rig, long budget) {
+        limitMemory(rig, budget, true);
+    }
+
+    static void limitMemory(Rig rig, long budget, boolean spills) {
         for (SimServer server : rig.cluster.servers()) {
-            server.withoutSpill().memory(budget);
+            (spills ? server : server.withoutSpill()).memory(budget);
             server.machine().kill();
             rig.cluster.restart(server.machine());
         }
@@ -62,7 +64,8 @@ class WaitsEndTest {
     }
 
     @Test
-    void returnedMailDoesNotPileUpBehindTheOrdersThatCauseIt() {
+    void returnedMailThatPilesUpBehindTheOrdersThatCauseItStaysWithinTheBudget() {
+        limitMemory(3L * Limits.QUEUE_BYTES);
         writeToRetiredArchive();
         long[] most = {0};
         SimServer leader = rig.leaderOf(rig.depotOf("host-1"));
@@ -80,7 +83,7 @@ class WaitsEndTest {
     }
 
     @Test
-    void returnedMailPassesAnOrderThatWaitsForItsMemory() {
+    void returnedMailFarLargerThanMemoryIsAllHandled() {
         limitMemory(24 << 20);
         writeToRetiredArchive();
 
@@ -104,9 +107,10 @@ class WaitsEndTest {
         assertThat(rig.inspect("newborn").mailbox()).isEqualTo(2);
     }
 
-    /** Sends those in turn to a paused agent until memory is short, and says how many were saved. */
-    private int fillMemory(Payload... messages) {
+    /** Sends those in turn to a paused agent until the disk is short, and says how many were saved. */
+    private int fillDisk(Payload... messages) {
         limitMemory(16 << 20);
+        rig.cluster.servers().forEach(server -> server.quota(32 << 20));
         rig.create("forwarder", "host-1");
         rig.create("sink", "host-3");
         rig.await(rig.client.pause("forwarder"));
@@ -120,7 +124,7 @@ class WaitsEndTest {
 
     @Test
     void aForwarderIsCreditedWithTheMessageThatItConsumed() {
-        int saved = fillMemory(padded("small", 100), padded("large", 2_000_000));
+        int saved = fillDisk(padded("small", 100), padded("large", 2_000_000));
         rig.on("small", (turn, _) -> turn.send("sink", padded("short", 100)));
         rig.on("large", (turn, _) -> turn.send("sink", padded("long", 2_000_000)));
         rig.await(rig.client.resume("forwarder"));
@@ -129,8 +133,8 @@ class WaitsEndTest {
     }
 
     @Test
-    void anAgentThatSendsMoreThanItConsumesCanEmptyTheMailboxThatFillsMemory() {
-        int saved = fillMemory(padded("order", 50_000));
+    void anAgentThatSendsMoreThanItConsumesCanEmptyTheMailboxThatFillsTheDisk() {
+        int saved = fillDisk(padded("order", 50_000));
         rig.on("order", (turn, _) -> turn.send("sink", padded("report", 200_000)));
         rig.await(rig.client.resume("forwarder"));
 
@@ -202,7 +206,7 @@ class WaitsEndTest {
     }
 
     @Test
-    void aTimerThatFindsTheQueueForAMissingNameFullLetsItsAgentHandleMail() {
+    void aTimerAddsToALongQueueForAMissingNameAndLetsItsAgentHandleMail() {
         rig.create("planner", "host-1");
         rig.on("write", (turn, _) -> {
             Rig.numbered("", Limits.OUTBOX_MESSAGES).forEach(text -> turn.send("nobody", text));
@@ -214,11 +218,11 @@ class WaitsEndTest {
         rig.runSeconds(30);
         rig.send("planner", "hello");
 
-        assertThat(rig.awaitDiary("planner", 2)).containsExactly("write", "hello");
+        assertThat(rig.awaitDiary("planner", 3)).containsExactly("write", "timer one more", "hello");
     }
 
     @Test
-    void aTimerFiresThoughMailAheadOfItWaitsForRoomInTheQueueForAMissingName() {
+    void aTimerFiresThoughMailAheadOfItMakesALongQueueForAMissingName() {
         rig.create("planner", "host-1");
         rig.create("office", "host-3");
         rig.on("write", (turn, _) -> turn.send("crew", padded("sheet", 1_000_000)));
@@ -235,8 +239,8 @@ class WaitsEndTest {
     }
 
     @Test
-    void oneLargeTurnDoesNotKeepItsAgentFromEmptyingTheMailboxThatFillsMemory() {
-        int saved = fillMemory(padded("order", 50_000));
+    void oneLargeTurnDoesNotKeepItsAgentFromEmptyingTheMailboxThatFillsTheDisk() {
+        int saved = fillDisk(padded("order", 50_000));
         rig.on("order", (turn, _) -> {
             if (turn.get(Rig.COUNT, 0) == 1) {
                 turn.send("sink", padded("report", 2_000_000));
@@ -251,8 +255,8 @@ class WaitsEndTest {
     }
 
     @Test
-    void oneLargeValueDoesNotKeepItsAgentFromEmptyingTheMailboxThatFillsMemory() {
-        int saved = fillMemory(padded("order", 50_000));
+    void oneLargeValueDoesNotKeepItsAgentFromEmptyingTheMailboxThatFillsTheDisk() {
+        int saved = fillDisk(padded("order", 50_000));
         rig.on("order", (turn, _) -> {
             if (turn.get(Rig.COUNT, 0) == 1) {
                 turn.set(StateKey.bytes("table"), new byte[2_000_000]);
@@ -264,8 +268,8 @@ class WaitsEndTest {
     }
 
     @Test
-    void oneMessageToItselfDoesNotKeepAnAgentFromEmptyingTheMailboxThatFillsMemory() {
-        int saved = fillMemory(padded("order", 50_000));
+    void oneMessageToItselfDoesNotKeepAnAgentFromEmptyingTheMailboxThatFillsTheDisk() {
+        int saved = fillDisk(padded("order", 50_000));
         rig.on("order", (turn, _) -> {
             if (turn.get(Rig.COUNT, 0) == 1) {
                 turn.send("forwarder", padded("note", 500_000));
@@ -277,19 +281,19 @@ class WaitsEndTest {
     }
 
     @Test
-    void anAgentThatGrowsWithEachMessageIsLentRoomForOnlyOne() {
-        fillMemory(padded("order", 50_000));
+    void anAgentThatGrowsWithEachMessageCannotTurnItsBacklogIntoStatePastTheBudget() {
+        fillDisk(padded("order", 50_000));
         rig.on("order", (turn, _) -> turn.set(StateKey.bytes("copy " + turn.get(Rig.COUNT, 0)), new byte[500_000]));
         rig.await(rig.client.resume("forwarder"));
         rig.runSeconds(30);
 
-        assertThat(rig.diary("forwarder")).hasSize(1);
+        assertThat(rig.inspect("forwarder").stateBytes()).isBetween(6L << 20, 12L << 20);
         assertThat(rig.alerts()).contains("memory-held forwarder");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"host-2", "host-3"})
-    void resultsPassTheOrdersThatWaitForTheirMemory(String workersHost) {
+    void aDispatcherFinishesOrdersWhoseResultsOutgrowMemory(String workersHost) {
         limitMemory(64 << 20);
         rig.create("dispatcher", "host-1");
         Rig.numbered("worker-", 4).forEach(worker -> rig.create(worker, workersHost));
@@ -301,16 +305,34 @@ class WaitsEndTest {
         assertThat(rig.alerts()).isEmpty();
     }
 
+    @Test
+    void aDispatcherFinishesThoughItsOwnWorkersSendItsOrders() {
+        limitMemory(16 << 20);
+        rig.create("dispatcher", "host-1");
+        rig.on("begin", (turn, _) -> Rig.numbered("", 200).forEach(_ -> turn.send("dispatcher", "order")));
+        rig.on("order", (turn, _) -> turn.send("worker-" + turn.get(Rig.COUNT, 0) % 4, padded("job", 50_000)));
+        rig.on("job", (turn, _) -> turn.send("dispatcher", padded("result", 50_000)));
+        rig.await(rig.client.pause("dispatcher"));
+        for (String worker : Rig.numbered("worker-", 4)) {
+            rig.create(worker, "host-3");
+            rig.await(rig.sender.ask(worker, "begin"));
+        }
+
+        rig.await(rig.client.resume("dispatcher"));
+
+        assertThat(rig.awaitDiary("dispatcher", 1_600)).hasSize(1_600);
+    }
+
     @ParameterizedTest
     @CsvSource({"3, 100, 500000", "100, 3, 500000", "3, 2000, 3000"})
-    void resultsPassTheOrdersOfManyAgents(int offices, int orders, int bytes) {
+    void aDispatcherFinishesTheOrdersOfManyAgents(int offices, int orders, int bytes) {
         dispatch(offices, orders, 1, bytes);
 
         rig.until(() -> dispatched() == 2 * offices * orders);
     }
 
     @Test
-    void resultsPassOrdersThatEachBecomeSeveralSmallJobs() {
+    void aDispatcherFinishesOrdersThatEachBecomeSeveralSmallJobs() {
         dispatch(1, 5_000, 2, 1_500);
         rig.runSeconds(60);
 
@@ -318,19 +340,20 @@ class WaitsEndTest {
     }
 
     @Test
-    void resultsPassTheOrdersOfManyAgentsThatEachBecomeSeveralSmallJobs() {
+    void aDispatcherFinishesTheOrdersOfManyAgentsThatEachBecomeSeveralSmallJobs() {
         dispatch(10, 500, 2, 1_500);
 
         rig.until(() -> dispatched() == 3 * 5_000);
     }
 
     @Test
-    void aCascadeComesToRestThoughEachOfItsSendersIsTried() {
+    void aCascadeComesToRest() {
         limitMemory(8 << 20);
+        rig.cluster.servers().forEach(server -> server.quota(8 << 20));
         List<String> crowd = Rig.numbered("f", 6);
         crowd.forEach(name -> rig.create(name, "host-" + (1 + crowd.indexOf(name))));
         rig.on("fan", (turn, _) -> {
-            forgetLastLine(turn);
+            Rig.forgetLastLine(turn);
             for (int i = 0; i < 2; i++) {
                 turn.send(crowd.get((2 * turn.get(Rig.COUNT, 0) + i) % 6), padded("fan", 500));
             }
@@ -357,26 +380,22 @@ class WaitsEndTest {
         Rig.numbered("worker-", 4).forEach(worker -> rig.create(worker, "host-3"));
         rig.on("begin", (turn, _) -> Rig.numbered("", orders).forEach(_ -> turn.send("dispatcher", "order")));
         rig.on("order", (turn, _) -> {
-            forgetLastLine(turn);
+            Rig.forgetLastLine(turn);
             for (int i = 0; i < jobs; i++) {
                 turn.send("worker-" + turn.get(Rig.COUNT, 0) % 4, padded("job", bytes));
             }
         });
         rig.on("job", (turn, _) -> {
-            forgetLastLine(turn);
+            Rig.forgetLastLine(turn);
             turn.send("dispatcher", padded("result", bytes));
         });
-        rig.on("result", (turn, _) -> forgetLastLine(turn));
+        rig.on("result", (turn, _) -> Rig.forgetLastLine(turn));
         rig.await(rig.client.pause("dispatcher"));
         for (String office : Rig.numbered("office-", offices)) {
             rig.create(office, "host-2");
             rig.await(rig.sender.ask(office, "begin"));
         }
         rig.await(rig.client.resume("dispatcher"));
-    }
-
-    private static void forgetLastLine(Turn turn) {
-        turn.remove(StateKey.bytes("line " + (turn.get(Rig.COUNT, 0) - 1)));
     }
 
     /** Each turn adds a line to its agent's diary, and that many bytes to the token. */
@@ -415,13 +434,11 @@ class WaitsEndTest {
         assertThat(rig.awaitDiary("tally", 1_000)).hasSize(1_000);
     }
 
-    @KnownIssue
+    @Test
     void aMeshThatNotesFinishesThoughTwoDepotsHaveFilledMemoryAtOnce() {
         startMeshThatNotes(4, 1_000, 5_000, 100);
-        rig.runSeconds(20);
-        int done = rig.diary("tally").size();
 
-        rightBehaviour(() -> assertThat(done).isPositive());
+        assertThat(rig.awaitDiary("tally", 4_000)).hasSize(4_000);
     }
 
     private void startMeshThatNotes(int hosts, int orders, int tokenBytes, int noteBytes) {
@@ -461,7 +478,7 @@ class WaitsEndTest {
         Runnable deliver = rig.drop(frame -> Rig.carries(frame, Body.Mail.class));
         rig.await(rig.sender.ask("hoarder", "grow"));
         meters.forEach(meter -> rig.await(rig.sender.ask(meter, "read")));
-        limitMemory(16 << 20);
+        limitMemory(rig, 16 << 20, false);
         deliver.run();
         rig.await(rig.client.resume("archive"));
         rig.runSeconds(30);
@@ -471,7 +488,7 @@ class WaitsEndTest {
     }
 
     @Test
-    void aMessageThatGoesRoundForEverGrowsItsAgentOnlySoFarWhileMemoryIsShort() {
+    void aMessageThatGoesRoundForEverGrowsItsAgentOnlyByItsShareWhileMemoryIsShort() {
         rig.create("juggler", "host-2");
         rig.on("ball", (turn, _) -> {
             turn.set(StateKey.bytes("note " + turn.get(Rig.COUNT, 0)), new byte[2_000]);
@@ -479,26 +496,30 @@ class WaitsEndTest {
         });
         rig.await(rig.client.pause("juggler"));
         rig.await(rig.sender.send("juggler", padded("ball", 500_000)));
-        fillMemory(padded("order", 50_000));
+        rig.create("hoarder", "host-5");
+        rig.on("grow", (turn, _) -> turn.set(StateKey.bytes("ballast"), new byte[12_500_000]));
+        rig.await(rig.sender.ask("hoarder", "grow"));
+        limitMemory(16 << 20);
+
         rig.await(rig.client.resume("juggler"));
         rig.runSeconds(30);
 
         assertThat(rig.alerts()).contains("memory-held juggler");
-        assertThat(rig.inspect("juggler").stateBytes()).isBetween(50_000L, 300_000L);
+        assertThat(rig.inspect("juggler").stateBytes()).isBetween(2_000L, 10_000L);
     }
 
     @Test
-    void mailFromASenderWhoseMessageWaitsForMemoryDoesNotPassIt() {
+    void noMailPassesAMessageThatWaitsForMemory() {
         limitMemory(16 << 20);
         rig.create("keeper", "host-1");
         rig.on("huge", (turn, _) -> turn.set(StateKey.bytes("ballast"), new byte[20 << 20]));
         List.of("first", "huge", "behind").forEach(text -> rig.send("keeper", text));
         rig.await(rig.client.sender("ops/other").send("keeper", "other"));
 
-        assertThat(rig.awaitDiary("keeper", 2)).containsExactly("first", "other");
+        assertThat(rig.awaitDiary("keeper", 1)).containsExactly("first");
         assertThat(rig.alerts()).containsExactly("memory-held keeper");
 
         limitMemory(64 << 20);
-        assertThat(rig.awaitDiary("keeper", 4)).containsExactly("first", "other", "huge", "behind");
+        assertThat(rig.awaitDiary("keeper", 4)).containsExactly("first", "huge", "behind", "other");
     }
 }

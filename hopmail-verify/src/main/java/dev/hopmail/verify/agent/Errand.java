@@ -40,6 +40,8 @@ public record Errand(String id, List<Task> tasks) {
         POISON,
         SLEEP,
         SPIN,
+        /** Sleep in every run, so that a flood fills the mailbox. */
+        BLOCK,
         /** Compare the {@link Stock} with what was written, and change it. */
         STORE,
         /** Compare the {@link Filler} that it holds, which gives the message its size, with what was sent. */

@@ -153,12 +153,14 @@ public final class Witness implements Agent {
 
     /** A host trusts its network thread only with handlers that are seldom slow, so most stalls elsewhere are left out. */
     private static void stall(Task task) {
-        if (!inline() && ThreadLocalRandom.current().nextInt(10) > 0) {
+        if (task.verb() != Errand.Verb.BLOCK
+                && !inline()
+                && ThreadLocalRandom.current().nextInt(10) > 0) {
             return;
         }
         long end = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(task.millis());
         for (long left = 1; left > 0; left = end - System.nanoTime()) {
-            if (task.verb() == Errand.Verb.SLEEP) {
+            if (task.verb() != Errand.Verb.SPIN) {
                 LockSupport.parkNanos(left);
             }
         }
@@ -226,7 +228,7 @@ public final class Witness implements Agent {
                 }
             }
             case POISON -> throw new IllegalStateException(POISONED);
-            case SLEEP, SPIN -> stall(task);
+            case SLEEP, SPIN, BLOCK -> stall(task);
             case PAD ->
                 effectId = task.equals(Task.padding(task.millis(), Integer.parseInt(task.target())))
                         ? Sample.EQUAL

@@ -1,6 +1,5 @@
 package dev.hopmail.verify.load;
 
-import dev.hopmail.api.Limits;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Client;
 import dev.hopmail.client.HopmailException;
@@ -21,7 +20,7 @@ import java.util.stream.Stream;
 
 /**
  * Offers more than the cluster can commit for as long as the faults last, and measures goodput before and after. The first
- * sink is paused until its mailbox is full, again and again, so it is left out of the measures.
+ * sink is kept busy until its mailbox is full, again and again, so it is left out of the measures.
  */
 final class Overload {
     private static final Duration WINDOW = Duration.ofSeconds(5);
@@ -91,11 +90,12 @@ final class Overload {
         recorder.move(sink, host, () -> JavaDoor.await(client.move(sink, host)));
     }
 
+    /** A pause would not do, since a paused agent's mailbox has no cap. */
     private void fillMailbox() {
-        JavaDoor.await(client.pause(fullSink()));
-        within(WINDOW, () -> watcher.inspect(client, fullSink()).mailbox() >= Limits.MAILBOX_MESSAGES);
-        Crew.sleep(WINDOW);
-        JavaDoor.await(client.resume(fullSink()));
+        Duration busy = WINDOW.multipliedBy(2);
+        if (mailer.deliver(fullSink(), script.errand(new Task(Verb.BLOCK, "", (int) busy.toMillis(), List.of())))) {
+            Crew.sleep(busy);
+        }
     }
 
     /** Measures until the rate stops rising, since processes that have just started would set an easy mark. */

@@ -165,7 +165,7 @@ public final class DepotLeader implements DepotEvents {
         largeRoom = new LargeRoom(context);
         roomRequests = new RoomRequests(context, router, memory);
         admission = new Admission(context, state, uplinks);
-        outboxes = new OutboxSender(context, state, router);
+        outboxes = new OutboxSender(context, state, router, memory);
         earlyDelivery = new EarlyDelivery(context, state, pool);
         heldTurns = new HeldTurns(context, state, memory, earlyDelivery);
         intake = new Intake(state, lookahead, pool, this::takeTurn, this::takeEnvelope);
@@ -375,11 +375,11 @@ public final class DepotLeader implements DepotEvents {
             case Body.Response response -> outboxes.respond(agent, envelope, response);
             case Body.Probe probe -> mailroom.probe(agent, envelope, probe);
             case Body.RoomRequest request -> roomRequests.take(agent, envelope, request);
-            case Body.RingProbe probe -> outboxes.probed(agent, probe);
+            case Body.SlowDown word -> outboxes.backpressure().take(agent, word);
 
             case Body.Bar _, Body.Barred _ -> context.propose(new DepotRecord.Accept(envelope));
             case Body.Query query -> {
-                if (query.op() instanceof AgentRequest.Post post && inquiries.hasMemoryFor(agent, post)) {
+                if (query.op() instanceof AgentRequest.Post post && inquiries.obstacle(agent, post) == null) {
                     EarlyPosts.offer(context, agent, post);
                 }
                 inquiries.take(agent, envelope, query);
@@ -484,6 +484,7 @@ public final class DepotLeader implements DepotEvents {
         } else if (heldTurns.admit(agent, turn)) {
             earlyDelivery.propose(agent, turn);
             departures.turnProposed(agent, turn);
+            outboxes.backpressure().turnProposed(agent, turn);
         } else {
             stopAnnounced(agent);
         }

@@ -55,8 +55,7 @@ public record AgentImage(
         @Since(4) long ordersJudged,
         @Since(4) boolean retryOvertaken,
         @Since(4) @Nullable Ring ring,
-        @Since(4) boolean firstWaits,
-        @Since(5) boolean firstTracked)
+        @Since(4) boolean firstWaits)
         implements Cargo {
 
     static AgentImage of(Newborn newborn, long micros) {
@@ -101,7 +100,6 @@ public record AgentImage(
                 0,
                 false,
                 null,
-                false,
                 false);
     }
 
@@ -141,8 +139,7 @@ public record AgentImage(
                 ordersJudged,
                 retryOvertaken,
                 ring,
-                firstWaits,
-                firstTracked);
+                firstWaits);
     }
 
     @Override

@@ -10,6 +10,7 @@ import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.depot.state.compat.OldRule;
+import dev.hopmail.core.depot.state.compat.QueueCaps;
 import dev.hopmail.core.mail.Digests;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.OutsideLane;
@@ -117,7 +118,7 @@ public final class ClientRules {
         if (post.number() > lane.last() + 1) {
             return outOfOrder(lane);
         }
-        if (rules.fullFor(agent, "@" + post.sender())) {
+        if (QueueCaps.refuses(rules, agent, "@" + post.sender())) {
             return full(agent);
         }
         long entry = agent.mailbox().nextNumber();

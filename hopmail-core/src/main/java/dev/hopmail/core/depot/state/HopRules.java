@@ -186,7 +186,6 @@ final class HopRules {
         if (cargo instanceof Newborn) {
             agent.firstWaits = !rules.follows(OldRule.CREATIONS_UNMARKED)
                     && agent.mailbox().size() > 0;
-            agent.firstTracked = !rules.follows(OldRule.FIRSTS_UNTRACKED);
             rules.placed(agent);
         }
         rules.events.landed(agent);

@@ -52,9 +52,4 @@ public final class KeptReplies {
                 .mapToLong(OutsideLane::replyFootprint)
                 .sum();
     }
-
-    /** At most what its next reply will free. An earlier release may have let it keep any amount. */
-    public static long surplus(Resident agent) {
-        return Math.max(0, agent.keptBytes - 2 * MOST_BYTES);
-    }
 }

@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.state;
 
 import dev.hopmail.api.Undeliverable;
 import dev.hopmail.core.depot.state.compat.OldRule;
+import dev.hopmail.core.depot.state.compat.QueueCaps;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Recall;
 import dev.hopmail.core.mail.ReceiverQueue;
@@ -38,7 +39,7 @@ final class MailRules {
                 rules.events.barred(agent, bar);
             }
             case Body.Barred barred -> RecallRules.finish(rules, agent, barred);
-            case Body.AskMark _, Body.Probe _, Body.RoomRequest _, Body.RingProbe _ -> {}
+            case Body.AskMark _, Body.Probe _, Body.RoomRequest _, Body.SlowDown _ -> {}
         }
         rules.state.recount(agent);
     }
@@ -85,8 +86,7 @@ final class MailRules {
                 if (agent.mailbox().closed()) {
                     yield Body.Verdict.RETIRED;
                 }
-                // The leader looked before it proposed, but could not see the mail that was ahead in the log.
-                if (rules.fullFor(agent, letter.sender())) {
+                if (QueueCaps.refuses(rules, agent, letter.sender())) {
                     yield Body.Verdict.FULL;
                 }
                 agent.lanes().advance(Name.of(letter.sender()), letter.seq());

@@ -6,14 +6,12 @@ import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.call.AgentRequest;
-import dev.hopmail.core.depot.state.compat.UntrackedFirsts;
 import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.MailStore;
 import dev.hopmail.core.mail.Mailbox;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.OutsideLane;
-import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.parcel.Parcel;
@@ -91,14 +89,11 @@ public final class Resident extends AgentHeader {
     /** The timer that its last retry was to run was first cancelled or set again by other mail. */
     public boolean retryOvertaken;
 
-    /** Null unless it is in a ring that is being drained. */
+    /** Only the replay of old logs reads it. */
     public @Nullable Ring ring;
 
     /** Oldest first. */
     public List<Skips.Kept> skipped;
-    /** Whether {@link #firstWaits} has been kept since its creation. */
-    boolean firstTracked;
-
     /** Retired and drained. It has no host, and stays only until its lanes are swept. */
     public boolean ended;
 
@@ -140,7 +135,6 @@ public final class Resident extends AgentHeader {
         putOff = image.putOff();
         ring = image.ring();
         firstWaits = image.firstWaits();
-        firstTracked = image.firstTracked();
         effectsBeforeHop = image.effectsBeforeHop();
         closedLanes = image.closedLanes().isEmpty() ? Map.of() : new LinkedHashMap<>(image.closedLanes());
         chain = image.chain();
@@ -229,8 +223,7 @@ public final class Resident extends AgentHeader {
                 ordersJudged,
                 retryOvertaken,
                 ring,
-                firstWaits,
-                firstTracked);
+                firstWaits);
     }
 
     /** Roughly its encoded size, without its outbox. It is among a parcel's bytes, so its formula is part of the format. */
@@ -362,11 +355,6 @@ public final class Resident extends AgentHeader {
                 PutOffRules.owesTimer(this));
     }
 
-    /** Whether the message that created it may be unhandled. No other mail may pass that. */
-    public boolean firstMayWait() {
-        return firstWaits || (!firstTracked && UntrackedFirsts.mayWait(this));
-    }
-
     /** Whether it stands still until its hop or move ends. */
     public boolean awaitsHop() {
         return putOff != null && !putOff.owed();
@@ -390,37 +378,6 @@ public final class Resident extends AgentHeader {
     void noteOrder(long token) {
         orders = new ArrayList<>(orders.subList(Math.max(0, orders.size() + 1 - ORDERS), orders.size()));
         orders.add(token);
-    }
-
-    /**
-     * Whether its mailbox has no room for that sender. While its own mail is backed up, half is kept for the agents that
-     * this mail waits for. Otherwise others could fill every queue between two agents, and neither could move again.
-     */
-    public boolean fullFor(String sender) {
-        if (followsInRing(sender)) {
-            // Other mail may fill the mailbox, and is not handled until the ring has drained.
-            return (mailbox().size() >= 2 * Limits.MAILBOX_MESSAGES || mailbox().bytes() >= 2L * Limits.QUEUE_BYTES)
-                    && mailbox().hasAnyFrom(Name.of(sender));
-        }
-        if (mailbox().full() || !mailbox().halfFull()) {
-            return mailbox().full();
-        }
-        return !waitsFor(sender) && outbox().backlogged();
-    }
-
-    public boolean followsInRing(String sender) {
-        return ring != null && ring.from().equals(sender);
-    }
-
-    /** How many times the usual cap may wait for each receiver. */
-    public int caps() {
-        return ring == null ? 1 : ring.caps();
-    }
-
-    /** Whether its own mail to that agent is backed up. */
-    public boolean waitsFor(String receiver) {
-        ReceiverQueue queue = outbox().queueFor(receiver);
-        return queue != null && queue.backlogged();
     }
 
     /** Whether a turn could consume this now. */

@@ -1,6 +1,7 @@
 package dev.hopmail.core.depot.state;
 
 import dev.hopmail.core.depot.state.compat.OldRule;
+import dev.hopmail.core.depot.state.compat.QueueCaps;
 import dev.hopmail.core.depot.state.compat.UnboundAgents;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.SteadyTime;
@@ -44,14 +45,10 @@ public final class Rules {
         return rule.holdsIn(format);
     }
 
-    boolean fullFor(Resident agent, String sender) {
-        return follows(OldRule.NO_MAILBOX_RESERVE) ? agent.mailbox().full() : agent.fullFor(sender);
-    }
-
     /** Past half, mail from the district waits its turn with other depots'.  */
     boolean takesLocalMail(Resident agent, String sender) {
         return follows(OldRule.LOCAL_MAIL_FILLS_MAILBOX)
-                ? !fullFor(agent, sender)
+                ? !QueueCaps.refuses(this, agent, sender)
                 : !agent.mailbox().halfFull();
     }
 

@@ -1,11 +1,11 @@
 package dev.hopmail.core.depot.state;
 
-import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.Undeliverable;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.depot.state.compat.Format3HopRules;
 import dev.hopmail.core.depot.state.compat.OldRule;
+import dev.hopmail.core.depot.state.compat.QueueCaps;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Content;
 import dev.hopmail.core.mail.EncodedContent;
@@ -22,9 +22,7 @@ import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
 import dev.hopmail.core.uplink.ParsedAction;
 import dev.hopmail.core.uplink.TurnLimits;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -245,34 +243,10 @@ final class TurnRules {
         commit(RecordWindow.parse(turn));
     }
 
-    /**
-     * A host runs many turns ahead of its word of a backlog, so it cannot keep the outbox's cap alone. The copy that
-     * replaces a rejected one is told of the backlog, and its handler waits for room.
-     */
     private boolean overflows(Resident agent, ParsedRecord turn) {
-        if (!agent.outbox().mayBeBacklogged()) {
-            return false;
-        }
-        Map<String, Integer> sends = null;
-        for (Action action : turn.frame().actions().list()) {
-            ReceiverQueue queue = action instanceof Action.Send send && isCapped(send)
-                    ? agent.outbox().queueFor(send.receiver())
-                    : null;
-            if (queue != null && queue.backlogged()) {
-                sends = sends == null ? new HashMap<>() : sends;
-                long caps = agent.caps();
-                if (queue.size() + sends.merge(queue.receiver(), 1, Integer::sum) > caps * Limits.OUTBOX_MESSAGES
-                        || queue.bytes() >= caps * Limits.QUEUE_BYTES) {
-                    return true;
-                }
-            }
-        }
-        return false;
-    }
-
-    /** A creation may be all that can empty its queue. What one agent may hold still bounds them. */
-    private boolean isCapped(Action.Send send) {
-        return send.spawn() == null || rules.follows(OldRule.CREATIONS_CAPPED);
+        return rules.follows(OldRule.QUEUES_CAPPED)
+                && agent.outbox().mayBeBacklogged()
+                && QueueCaps.overflows(agent, turn.frame().actions().list());
     }
 
     /** Whether unsaved mail would be saved now, and nothing from its sender waits ahead of it. */
@@ -351,7 +325,7 @@ final class TurnRules {
         }
     }
 
-    /** Its copy has been sent its mail in another order, and knows other caps. */
+    /** Only logs with {@link OldRule#QUEUES_CAPPED} have this record. */
     void setRing(DepotRecord.SetRing change) {
         Resident agent = state.edit(change.agent(), change.incarnation());
         if (agent != null && !Objects.equals(agent.ring, change.ring())) {

@@ -5,7 +5,6 @@ import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.state.Effects;
 import dev.hopmail.core.depot.state.Resident;
-import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Input;
 import java.util.OptionalLong;
@@ -105,7 +104,7 @@ public final class HopDelay {
                 && firstTimer != null
                 && firstTimer.equals(agent.memory().timer(firstTimer.name()))
                 && wasDue(agent, firstTimer, askedBy == Input.Kind.ARRIVAL ? 0 : STARVED_MICROS);
-        return (mailStarved || timerStarved) && agent.outbox().queues().stream().noneMatch(ReceiverQueue::backlogged);
+        return mailStarved || timerStarved;
     }
 
     private boolean reloading(Resident agent) {

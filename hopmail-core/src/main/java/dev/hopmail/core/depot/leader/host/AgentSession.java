@@ -2,7 +2,6 @@ package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.core.depot.state.Resident;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -50,19 +49,23 @@ public final class AgentSession implements Resident.LeaderData {
 
     long deliveredBytes;
 
-    /** How much returned mail its host is still to be sent ahead of its messages. */
-    long returnsAhead;
+    /** The part of its mailbox that does not count against the cap, as {@link MailboxRoom} keeps it. */
+    long excusedFill = MailboxRoom.UNMEASURED;
 
-    /** Its mail that cannot be sent yet. */
+    /** Its mail that cannot be sent yet, but for that to absent depots. */
     public long waitingBytes;
-
     /** That mail has used up its share. */
+    public boolean overShare;
+    /** How many of its queues are too long. */
+    public int longQueues;
+    /** Its mail is passed on to a receiver that is too slow. */
+    public boolean slowed;
+    /** Whether any of those three holds, as its host was last told. */
     public boolean timersHeld;
-
     /** No lane is forgotten before this time, so that a vouching can land. */
     public long doubtUntil;
 
-    /** Null until one of its turns has been short of memory. */
+    /** Null until one of its turns has had to be measured. */
     @Nullable
     Holds holds;
 
@@ -72,8 +75,7 @@ public final class AgentSession implements Resident.LeaderData {
     public @Nullable Part waiters;
     public @Nullable Part roomCalls;
 
-    @Nullable
-    Part stall;
+    public @Nullable Part pressure;
 
     private final EnvelopePool pool;
 
@@ -105,14 +107,9 @@ public final class AgentSession implements Resident.LeaderData {
         return holds;
     }
 
-    /** Its turn that waits for memory. */
+    /** Its turn that waits for room. */
     public @Nullable Hold hold() {
         return holds == null ? null : holds.hold;
-    }
-
-    /** Such turns by their messages' senders, if only those senders' mail waits. */
-    public Map<String, Hold> passedOver() {
-        return holds == null ? Map.of() : holds.passedOver;
     }
 
     public boolean timersWait() {

@@ -9,12 +9,6 @@ final class DeliveryWindow {
     /** Agents that have nothing, and whose next message is too large for now. */
     final SequencedSet<Resident> hungry = new LinkedHashSet<>();
 
-    /** Agents that were blocked and have had their mail taken back. They get no large message for now. */
-    final SequencedSet<Resident> displaced = new LinkedHashSet<>();
-
     /** Sent, and not yet consumed by a committed turn. */
     long bytes;
-
-    long reviewedAt;
-    long retriedAt;
 }

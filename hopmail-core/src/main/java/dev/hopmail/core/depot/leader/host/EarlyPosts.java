@@ -27,7 +27,6 @@ public final class EarlyPosts {
         OutsideLane lane = agent.outside.get(post.sender());
         if (lane == null
                 || lane.epoch() != post.epoch()
-                || context.overloaded()
                 || agent.mailbox().halfFull()
                 // A failure must name a saved message, for an operator to skip.
                 || !agent.health.fine()

@@ -221,7 +221,7 @@ public final class HostSessions {
         loads.admit();
         for (HostSession session : sessions.values()) {
             greet(session);
-            Deliveries.tick(session, context);
+            Deliveries.tick(session);
             if (!session.reloads.isEmpty()) {
                 reload(session);
             }
@@ -245,7 +245,7 @@ public final class HostSessions {
         Invariant.check(agent.attachment != 0, "only an attachment is loaded");
         stay.loaded = true;
 
-        // Word of any backlog goes first, or the host would run the mail without it.
+        // Word of held timers goes first, or the host would fire them with the mail.
         onLoaded.accept(agent);
         Deliveries.begin(Objects.requireNonNull(stay.host), agent);
     }

@@ -3,6 +3,7 @@ package dev.hopmail.core.depot.leader.mail;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.EarlyDelivery;
+import dev.hopmail.core.depot.leader.host.MailboxRoom;
 import dev.hopmail.core.depot.leader.host.MemoryGuard;
 import dev.hopmail.core.depot.leader.host.PooledEnvelope;
 import dev.hopmail.core.depot.state.CompactRecords;
@@ -40,7 +41,7 @@ public final class Mailroom {
         Lanes.Verdict byLane = isFirstCopy(mail) && !agent.lanes().mayDoubt(mail.seq())
                 ? Lanes.Verdict.NEXT
                 : agent.lanes().judge(mail.peer(), mail.seq(), mail.prev(), mail.vouched());
-        boolean tight = memory.isShort() || agent.mailbox().halfFull();
+        boolean tight = memory.roomForNewWork() < 0 || agent.mailbox().halfFull();
         if (byLane == Lanes.Verdict.REPEAT) {
             context.count(Counter.MESSAGES_DUPLICATE);
             router.answerSaved(agent, mail);
@@ -71,13 +72,13 @@ public final class Mailroom {
         acknowledgments.send();
     }
 
-    /** A closed mailbox returns mail even when full, or retiring could not end two agents' deadlock. */
+    /** A closed mailbox returns mail even when full. */
     private boolean refuses(Resident agent, Body.Awaited awaited) {
-        boolean noMemory = memory.isShort()
-                && !memory.wouldConsume(agent, awaited.sender())
+        boolean noRoom = memory.roomForNewWork() < 0
+                && !memory.wouldConsume(agent)
                 && !(awaited instanceof Body.Mail mail
                         && memory.admits(agent, mail.letter().footprint()));
-        return (noMemory || agent.fullFor(awaited.sender())) && !agent.mailbox().closed();
+        return (noRoom || MailboxRoom.isFull(agent)) && !agent.mailbox().closed();
     }
 
     public void respond(Resident agent, Body.Mail mail, Body.Verdict verdict) {

@@ -1,11 +1,9 @@
 package dev.hopmail.core.depot.leader.mail;
 
-import dev.hopmail.api.Limits;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.depot.leader.host.AgentSession;
-import dev.hopmail.core.depot.leader.host.HostSessions;
-import dev.hopmail.core.depot.leader.host.Stall;
+import dev.hopmail.core.depot.leader.host.MemoryGuard;
 import dev.hopmail.core.depot.state.CompactRecords;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
@@ -18,7 +16,6 @@ import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.store.Name;
-import dev.hopmail.core.uplink.DepotFrame;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -46,17 +43,15 @@ public final class OutboxSender {
     private final Backstop backstop;
     private final SenderShares shares;
     private final TimerPasses timerPasses;
-    private final Rings rings;
     private final Channels channels;
     private int rounds;
 
-    public OutboxSender(GroupContext<DepotRecord> context, DepotState state, Router router) {
+    public OutboxSender(GroupContext<DepotRecord> context, DepotState state, Router router, MemoryGuard memory) {
         this.context = context;
         this.router = router;
         this.waitlists = new Waitlists(context.env(), new Parked());
-        this.shares = new SenderShares(context.headroom());
+        this.shares = new SenderShares(context, state, memory, router);
         this.timerPasses = new TimerPasses(context.env(), waitlists);
-        this.rings = new Rings(context, router);
         this.backstop = new Backstop(context, router);
         this.channels = new Channels(context);
         this.lone = new LoneLetters(context, state, router, channels, waitlists, new Queued());
@@ -106,12 +101,6 @@ public final class OutboxSender {
             queue.tracker = transmission;
             lone.handOver(transmission);
         }
-        if (transmission.backlogged || queue.backlogged()) {
-            transmission.backlogged = queue.backlogged();
-            Stall.of(sender).noteBacklog(queue);
-            rings.watch(sender);
-            tellBacklog(sender, queue);
-        }
         if (queue.size() == 0) {
             transmission.rewind(transmission.round);
             finish(transmission);
@@ -126,30 +115,13 @@ public final class OutboxSender {
 
     /** Tells a host that has just loaded an agent what holds it back. */
     public void loaded(Resident sender) {
-        for (ReceiverQueue queue : sender.outbox().queues()) {
-            if (queue.backlogged()) {
-                tellBacklog(sender, queue);
-            }
-        }
-        if (sender.ring != null) {
-            rings.watch(sender);
-        }
         if (AgentSession.of(sender).timersWait()) {
             SenderShares.tell(sender);
         }
     }
 
-    private static void tellBacklog(Resident sender, ReceiverQueue queue) {
-        boolean over = queue.backlogged();
-        // A host knows only the usual caps, so it is told of no mail that a ring's further room takes.
-        int further = sender.caps() - 1;
-        int messages = over ? Math.max(1, queue.size() - further * Limits.OUTBOX_MESSAGES) : 0;
-        long bytes = over ? Math.max(0, queue.bytes() - (long) further * Limits.QUEUE_BYTES) : 0;
-        HostSessions.tell(sender, new DepotFrame.Backlog(sender.attachment, queue.receiver(), messages, bytes));
-    }
-
-    public void probed(Resident sender, Body.RingProbe probe) {
-        rings.take(sender, probe);
+    public Backpressure backpressure() {
+        return shares.backpressure();
     }
 
     /**
@@ -276,8 +248,16 @@ public final class OutboxSender {
             unlist(transmission);
             waitlists.park(transmission, unknownName);
             waitlists.finishRelease(transmission);
-            shares.update(transmission);
+            countParked(transmission);
         }
+    }
+
+    /** It may never have used a channel, and only that tells whether its receiver's depot is away. */
+    private void countParked(Transmission transmission) {
+        if (shares.anyAway()) {
+            transmission.moveChargeTo(channelFor(transmission, 0));
+        }
+        shares.update(transmission);
     }
 
     private void finish(Transmission transmission) {
@@ -450,15 +430,24 @@ public final class OutboxSender {
     public void tick() {
         long now = context.env().nanos();
         lone.tick(now, backstop.alert(now));
+        boolean wentAway = false;
         for (int i = 0; i < channels.all().size(); i++) {
             channels.get(i).review(context, now);
+            if (shares.review(channels.get(i), now)) {
+                channels.get(i).waiting.forEach(shares::update);
+                channels.get(i).unanswered.forEach(shares::update);
+                wentAway = true;
+            }
             serve(channels.get(i));
+        }
+        if (wentAway) {
+            waitlists.forEachAwaitingRoom(this::countParked);
         }
         backstop.tick(channels.all(), now, transmission -> proceed(transmission, false));
         waitlists.tick(now);
         shares.tick();
         timerPasses.tick(now);
-        rings.tick(now);
+        backpressure().tick(now);
     }
 
     /** Checks that no letter has been forgotten, which would leave it in its outbox for ever. */

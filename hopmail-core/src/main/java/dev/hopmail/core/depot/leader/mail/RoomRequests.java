@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.leader.mail;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.core.depot.leader.host.AgentSession;
+import dev.hopmail.core.depot.leader.host.MailboxRoom;
 import dev.hopmail.core.depot.leader.host.MemoryGuard;
 import dev.hopmail.core.depot.leader.host.Reviewer;
 import dev.hopmail.core.depot.state.DepotRecord;
@@ -23,9 +24,7 @@ public final class RoomRequests implements Reviewer {
     /** What is called for leaves in one burst, and other mail would wait behind a large one. */
     private static final int MOST_MESSAGES = 128;
 
-    private static final long IDLE_CALL_NANOS = 500_000_000;
     private static final long EDGE_CALL_NANOS = 1_000_000_000;
-    private static final long RAREST_CALL_NANOS = 15_000_000_000L;
 
     private record Asker(int group, String sender) {}
 
@@ -36,8 +35,6 @@ public final class RoomRequests implements Reviewer {
         // Its turns, and the time, when mail was last called for it.
         long calledAtTurn;
         long calledAtNanos;
-
-        long callsSinceTurn;
     }
 
     private final GroupContext<DepotRecord> context;
@@ -75,78 +72,48 @@ public final class RoomRequests implements Reviewer {
 
     @Override
     public boolean review(Resident agent) {
-        if (!concerns(agent) || !(mostlyFree(agent) || !agent.outbox().isEmpty() || agent.ring != null)) {
+        if (!concerns(agent) || !mostlyFree(agent)) {
             return false;
         }
         Map<Asker, Envelope> waiting = calls(agent).waiting;
         // Mail called for at the very edge would itself make memory short, be refused, and be called for again.
         boolean isShort =
-                context.headroom().spare() < memory.margin() && !agent.mailbox().closed();
-        boolean mayCall = !isShort || mayCallAtTheEdge(agent);
-        if (!mayCall && !memory.wouldConsume(agent) && !mayCallPastHeldMail(agent)) {
+                memory.roomForNewWork() < memory.margin() && !agent.mailbox().closed();
+        if (isShort && !mayCallAtTheEdge(agent) && !memory.wouldConsume(agent)) {
             return false;
         }
-        int asked = waiting.size();
         int parts = Math.max(waiting.size(), context.topology().depots().size());
+        long free = MailboxRoom.free(agent);
         int messages = Math.clamp(
-                (Limits.MAILBOX_MESSAGES - agent.mailbox().size()) / parts,
-                1,
-                isShort ? Math.clamp(memory.allowance() / Footprint.ENTRY / parts, 1, MOST_MESSAGES) : MOST_MESSAGES);
-        long bytes = Math.max(
-                1,
-                (isShort
-                                ? memory.allowance()
-                                : Limits.QUEUE_BYTES - agent.mailbox().bytes())
-                        / parts);
+                (isShort ? memory.share() / Footprint.ENTRY : free / Limits.QUEUE_BYTES) / parts, 1, MOST_MESSAGES);
+        long bytes = Math.max(1, (isShort ? memory.share() : free / Limits.MAILBOX_MESSAGES) / parts);
+        noteCall(agent);
         for (Asker asker : List.copyOf(waiting.keySet())) {
-            if (hasRoom(agent, asker.sender()) && (mayCall || memory.wouldConsume(agent, asker.sender()))) {
-                noteCall(agent);
-                waiting.remove(asker);
-                router.tell(
-                        asker.group(),
-                        new RouteFrame.Room(agent.name, asker.sender(), router.placeOf(agent), messages, bytes));
-            }
+            waiting.remove(asker);
+            router.tell(
+                    asker.group(),
+                    new RouteFrame.Room(agent.name, asker.sender(), router.placeOf(agent), messages, bytes));
         }
-        return waiting.size() < asked;
+        return true;
     }
 
     /** At the edge other senders' mail is let in, and may keep a busy agent's mailbox from ever being empty. */
     private boolean mayCallAtTheEdge(Resident agent) {
         Calls calls = calls(agent);
-        return !memory.isShort()
+        return memory.roomForNewWork() >= 0
                 && agent.turns != calls.calledAtTurn
                 && context.env().nanos() - calls.calledAtNanos > EDGE_CALL_NANOS;
     }
 
     private void noteCall(Resident agent) {
         Calls calls = calls(agent);
-        calls.callsSinceTurn = agent.turns == calls.calledAtTurn ? calls.callsSinceTurn + 1 : 1;
         calls.calledAtTurn = agent.turns;
         calls.calledAtNanos = context.env().nanos();
     }
 
-    /**
-     * A depot's senders share a request, so a call may fetch only mail that is refused again. That must not spin, and grows
-     * rare in a cascade that has come to rest.
-     */
-    private boolean mayCallPastHeldMail(Resident agent) {
-        Calls calls = calls(agent);
-        long wait = Math.clamp(calls.callsSinceTurn * IDLE_CALL_NANOS / 8, IDLE_CALL_NANOS, RAREST_CALL_NANOS);
-        return (agent.ring != null || !AgentSession.of(agent).passedOver().isEmpty())
-                && (agent.turns != calls.calledAtTurn || context.env().nanos() - calls.calledAtNanos > wait);
-    }
-
     /** Calls wait for a quarter of the mailbox, so that each is worth its trip and none is overtaken by other mail. */
     private static boolean mostlyFree(Resident agent) {
-        return agent.mailbox().closed()
-                || (agent.mailbox().size() < Limits.MAILBOX_MESSAGES / 4 * 3
-                        && agent.mailbox().bytes() < Limits.QUEUE_BYTES / 4 * 3);
-    }
-
-    /** An agent whose mail is backed up toward the sender may handle nothing more until that sender moves. */
-    private static boolean hasRoom(Resident agent, String sender) {
-        boolean needed = agent.waitsFor(sender) || agent.followsInRing(sender);
-        return agent.mailbox().closed() || ((mostlyFree(agent) || needed) && !agent.fullFor(sender));
+        return agent.mailbox().closed() || MailboxRoom.free(agent) > MailboxRoom.CAP / 4;
     }
 
     /** Sends the requests after an agent that has left. */

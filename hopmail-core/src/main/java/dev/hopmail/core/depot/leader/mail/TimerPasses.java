@@ -35,7 +35,7 @@ final class TimerPasses {
             reviewedAt = now;
             Map<Resident, Long> next = new HashMap<>();
             waitlists.forEachAwaitingName(sender -> {
-                if (AgentSession.of(sender).timersHeld || sender.outbox().backlogged()) {
+                if (AgentSession.of(sender).timersHeld) {
                     next.computeIfAbsent(sender, this::review);
                 }
             });

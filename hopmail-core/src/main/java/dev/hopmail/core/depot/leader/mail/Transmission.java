@@ -56,8 +56,13 @@ public final class Transmission implements ReceiverQueue.Tracker {
     long vouchedSweeps;
     /** Its queue has, or had, a letter that creates the receiver. */
     boolean creates;
-    /** As its sender's host was last told. */
-    boolean backlogged;
+    /** Whether it counts among its sender's {@code longQueues}. */
+    boolean tooLong;
+
+    // The least that its queue has held since its receiver's depot was last away. Only what lies on top of that slows
+    // anyone.
+    int excusedLetters;
+    long excusedBytes;
 
     Waitlists.@Nullable Waitlist waitlist;
     Waitlists.@Nullable Waitlist releasedBy;
@@ -189,6 +194,14 @@ public final class Transmission implements ReceiverQueue.Tracker {
         timedSeq = 0;
         round = newRound;
         endLoneRound();
+    }
+
+    int countedLetters() {
+        return Math.max(0, queue.size() - excusedLetters);
+    }
+
+    long countedBytes() {
+        return Math.max(0, queue.bytes() - excusedBytes);
     }
 
     static long cost(int payloadBytes) {

@@ -1,6 +1,7 @@
 package dev.hopmail.core.depot.leader.mail;
 
 import dev.hopmail.core.node.Invariant;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,13 @@ final class TransmissionList {
 
     int size() {
         return size;
+    }
+
+    /** The action must leave the list as it is. */
+    void forEach(Consumer<Transmission> action) {
+        for (Transmission next = first; next != null; next = next.after) {
+            action.accept(next);
+        }
     }
 
     void addLast(Transmission added) {

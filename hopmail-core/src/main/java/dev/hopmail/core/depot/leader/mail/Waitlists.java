@@ -66,6 +66,11 @@ final class Waitlists {
                 && (list.requests > 4 || list.askedMicros - transmission.queue.oldestMicros() > MISSING_MICROS);
     }
 
+    /** Whether the last answer was that its receiver does not exist. */
+    static boolean foundNoReceiver(Transmission transmission) {
+        return transmission.waitlist != null && transmission.waitlist.unknownName;
+    }
+
     private record Repeat(Waitlist list, int request, long at) {}
 
     /** What a waitlist needs of {@link OutboxSender}. */
@@ -97,10 +102,7 @@ final class Waitlists {
         return Long.signum(one.at() - other.at());
     }
 
-    /**
-     * A backed-up queue asks for itself, since its receiver may keep room for it alone, and so that it holds up no
-     * other sender. So does one that would create its receiver.
-     */
+    /** A backed-up queue asks for itself, so that it holds up no other sender. So does one that would create its receiver. */
     private static Key key(Transmission transmission) {
         boolean alone = transmission.creates || transmission.queue.backlogged();
         return new Key(transmission.queue.receiver(), alone ? transmission.sender.name : "");
@@ -155,7 +157,7 @@ final class Waitlists {
         if (first.creates) {
             sender.transmitCreation(first);
         } else if (!list.key.sender().isEmpty()) {
-            // It may hold letters whose answer was lost. Unsettled, they could keep two agents at their caps for ever.
+            // It may hold letters whose answer was lost. Unsettled, they would go on holding its sender's timers.
             sender.probe(first);
         }
         sender.requestRoom(list.key.receiver(), list.key.sender());
@@ -244,6 +246,14 @@ final class Waitlists {
                         "mail-held",
                         list.key.receiver(),
                         list.senders.size() + " senders wait, because " + list.reason())));
+    }
+
+    void forEachAwaitingRoom(Consumer<Transmission> action) {
+        for (Waitlist list : lists.values()) {
+            if (!list.unknownName) {
+                list.senders.forEach(action);
+            }
+        }
     }
 
     void forEachAwaitingName(Consumer<Resident> action) {

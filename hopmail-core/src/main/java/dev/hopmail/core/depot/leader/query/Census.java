@@ -8,7 +8,6 @@ import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.leader.host.Parking;
-import dev.hopmail.core.depot.leader.host.Stall;
 import dev.hopmail.core.depot.leader.mail.Transmission;
 import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.DepotRecord;
@@ -145,7 +144,7 @@ public final class Census {
         if (agent.health.isPaused()) {
             alerts.add(new DepotStatus.Alert("paused", agent.name, agent.health.reason()));
         }
-        MemoryAlerts.addForAgent(agent, alerts);
+        HoldAlerts.addForAgent(agent, alerts);
         EffectAlerts.add(agent, alerts);
         for (ReceiverQueue queue : agent.outbox().queues()) {
             if (Transmission.awaitsUnknownName(queue)) {
@@ -153,28 +152,15 @@ public final class Census {
                         "unknown-receiver",
                         agent.name,
                         "its mail waits for " + queue.receiver() + ", which does not exist"));
-            } else if (queue.backlogged() && agent.mailbox().halfFull()) {
-                alerts.add(new DepotStatus.Alert(
-                        "jammed",
-                        agent.name,
-                        "its mailbox is refusing mail, and " + queue.size() + " of its messages wait for "
-                                + queue.receiver() + "; " + outlook(agent)));
             } else if (queue.backlogged()) {
                 alerts.add(new DepotStatus.Alert(
                         "backlog", agent.name, queue.size() + " of its messages wait for " + queue.receiver()));
             }
         }
         if (agent.mailbox().full()) {
-            alerts.add(new DepotStatus.Alert("backlog", agent.name, "its mailbox is full"));
+            alerts.add(new DepotStatus.Alert(
+                    "backlog", agent.name, agent.mailbox().size() + " messages wait in its mailbox"));
         }
-    }
-
-    private static String outlook(Resident jammed) {
-        String limit = Stall.ringLimit(jammed);
-        return limit == null
-                ? "a ring of such agents is freed by itself while memory allows, and otherwise once one is retired"
-                : "its ring multiplies its mail, and gets no more room because " + limit
-                        + ". Nothing is dropped. Retire one member, or deploy code that catches OutboxFullException";
     }
 
     public static DepotStatus status(
@@ -187,6 +173,7 @@ public final class Census {
             List<DepotStatus.Alert> heldBack) {
         List<DepotStatus.Alert> alerts = new ArrayList<>(heldBack);
         ofAgents.survey.seeAllIfFew();
+        HoldAlerts.addForDisk(context, ofAgents.survey.largest(), alerts);
         MemoryAlerts.addForDepot(context, state, ofAgents.survey.largest(), alerts);
         List<DepotStatus.HostStatus> described = new ArrayList<>();
         for (ClusterMap.Host host : context.topology().districtAndLeavers(context.group())) {

@@ -11,8 +11,10 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.leader.hop.Departures;
 import dev.hopmail.core.depot.leader.host.AgentSession;
+import dev.hopmail.core.depot.leader.host.MailboxRoom;
 import dev.hopmail.core.depot.leader.host.MemoryGuard;
 import dev.hopmail.core.depot.leader.host.Reviewer;
+import dev.hopmail.core.depot.leader.mail.Backpressure;
 import dev.hopmail.core.depot.leader.mail.Recalls;
 import dev.hopmail.core.depot.leader.mail.Router;
 import dev.hopmail.core.depot.state.ClientRules;
@@ -118,24 +120,17 @@ public final class Inquiries implements Reviewer {
     }
 
     private @Nullable Answer refusal(Resident agent, AgentRequest.Op op) {
-        if (op instanceof AgentRequest.Numbered post
-                && (agent.fullFor("@" + post.sender()) || context.overloaded() || !hasMemoryFor(agent, post))) {
+        if (op instanceof AgentRequest.Numbered post && obstacle(agent, post) != null) {
             OutsideLane lane = agent.outside.get(post.sender());
             if (lane != null
                     && lane.epoch() == post.epoch()
                     && post.number() > lane.last()
                     && !agent.mailbox().closed()) {
                 context.count(Counter.MESSAGES_REFUSED);
-                return agent.fullFor("@" + post.sender())
-                        ? ClientRules.full(agent)
-                        : hasMemoryFor(agent, post)
-                                ? new ServerAnswer.Refused(Problem.OVERLOADED, "its depot is overloaded")
-                                : memory.refusal("mail for " + agent.name);
+                return obstacle(agent, post);
             }
         }
-        if (op instanceof AgentRequest.Open open
-                && memory.allowance() == 0
-                && !agent.outside.containsKey(open.sender())) {
+        if (op instanceof AgentRequest.Open open && memory.share() == 0 && !agent.outside.containsKey(open.sender())) {
             return memory.refusal("new lanes");
         }
         // Only a call that can never be obeyed may be refused without a record.
@@ -154,10 +149,20 @@ public final class Inquiries implements Reviewer {
         return null;
     }
 
-    public boolean hasMemoryFor(Resident agent, AgentRequest.Numbered numbered) {
-        return memory.admits(
-                agent,
-                Footprint.ENTRY + (numbered instanceof AgentRequest.Post post ? Footprint.of(post.payload()) : 0));
+    /** Why a new message from outside must wait, or null. */
+    public @Nullable Answer obstacle(Resident agent, AgentRequest.Numbered message) {
+        long footprint =
+                Footprint.ENTRY + (message instanceof AgentRequest.Post post ? Footprint.of(post.payload()) : 0);
+        if (MailboxRoom.isFull(agent)) {
+            return ClientRules.full(agent);
+        } else if (!memory.admits(agent, footprint)) {
+            return memory.refusal("mail for " + agent.name);
+        } else if (Backpressure.slows(agent, "@" + message.sender())) {
+            return new ServerAnswer.Refused(
+                    Problem.OVERLOADED,
+                    agent.name + " passes this sender's mail on to an agent that is too slow for it");
+        }
+        return context.overloaded() ? new ServerAnswer.Refused(Problem.OVERLOADED, "its depot is overloaded") : null;
     }
 
     /** Whatever is final is left to the message itself, whose answer is committed. */

@@ -1,17 +1,12 @@
 package dev.hopmail.core.depot.leader.query;
 
-import dev.hopmail.api.Limits;
 import dev.hopmail.core.call.DepotStatus;
-import dev.hopmail.core.depot.leader.host.AgentSession;
-import dev.hopmail.core.depot.leader.host.HeldTurns;
-import dev.hopmail.core.depot.leader.host.Hold;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.KeptReplies;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import java.util.List;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Says that memory is short, and who holds it. */
 final class MemoryAlerts {
@@ -44,31 +39,7 @@ final class MemoryAlerts {
         }
     }
 
-    static void addForAgent(Resident agent, List<DepotStatus.Alert> alerts) {
-        Hold hold = agent.session == null ? null : shownHold(AgentSession.of(agent));
-        if (hold != null) {
-            Resident receiver = hold.receiver();
-            String cause = HeldTurns.outgrows(agent, hold.growth())
-                    ? " because one agent may hold " + size(Limits.AGENT_BYTES) + " besides its state" + mostly(agent)
-                    : HeldTurns.crowded(agent) ? " until it has handled its returned mail" : " for servers' memory";
-            alerts.add(new DepotStatus.Alert(
-                    "memory-held",
-                    agent.name,
-                    (hold.timer() ? "its timers wait" : "its turns wait") + cause + ": the next would add "
-                            + size(hold.growth())
-                            + (receiver == null ? "" : ", and mail is piling up for " + receiver.name)));
-        }
-    }
-
-    /** That of a turn before that of a timer. */
-    private static @Nullable Hold shownHold(AgentSession stay) {
-        Hold hold = stay.hold();
-        return stay.passedOver().isEmpty() || (hold != null && !hold.timer())
-                ? hold
-                : stay.passedOver().values().iterator().next();
-    }
-
-    private static String size(long bytes) {
+    static String size(long bytes) {
         return bytes >= 10 << 20 ? (bytes >> 20) + " MiB" : Math.ceilDiv(bytes, 1024) + " KiB";
     }
 }

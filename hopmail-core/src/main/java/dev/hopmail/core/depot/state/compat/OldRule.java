@@ -70,11 +70,8 @@ public enum OldRule {
 
     /** One answer returned all the mail for a retired agent, however much that was. */
     RETURNS_UNBOUNDED(1, 4),
-    /** A creation counted against its queue's cap. */
-    CREATIONS_CAPPED(1, 4),
-
-    /** A new agent could not be told from one of {@link UntrackedFirsts}. */
-    FIRSTS_UNTRACKED(1, 4),
+    /** Mail was refused and turns were fenced as they committed, by {@link QueueCaps}. */
+    QUEUES_CAPPED(1, 4),
 
     /** Deaths during different inputs added up. */
     STRIKES_ACROSS_INPUTS(1, 4),

@@ -1,0 +1,53 @@
+package dev.hopmail.core.depot.leader.host;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.mail.StoredEntry;
+
+/**
+ * The cap on a mailbox, by which an agent that is too slow slows its senders. Mail that gathers while the agent is absent says
+ * nothing of its speed, so it is excused: the cap counts only what lies on top of it.
+ */
+public final class MailboxRoom {
+    /** The {@link #fill} of a queue at its cap. */
+    public static final long CAP = (long) Limits.MAILBOX_MESSAGES * Limits.QUEUE_BYTES;
+
+    static final long UNMEASURED = -1;
+
+    private MailboxRoom() {}
+
+    /** One measure for both caps: that on messages, and that on bytes. */
+    public static long fill(long messages, long bytes) {
+        return Math.max(messages * Limits.QUEUE_BYTES, bytes * Limits.MAILBOX_MESSAGES);
+    }
+
+    public static boolean isFull(Resident agent) {
+        return agent.mailbox().halfFull() && free(agent) <= 0;
+    }
+
+    /** What is left of {@link #CAP}. */
+    public static long free(Resident agent) {
+        AgentSession stay = AgentSession.of(agent);
+        long fill = fill(agent.mailbox().size(), agent.mailbox().bytes());
+        if (isAbsent(agent, stay)) {
+            stay.excusedFill = fill;
+        } else if (stay.excusedFill == UNMEASURED) {
+            // No more than this, or a slow agent would gain a cap with each hop.
+            stay.excusedFill = Math.max(0, fill - CAP);
+        } else {
+            stay.excusedFill = Math.min(stay.excusedFill, fill);
+        }
+        return CAP - fill + stay.excusedFill;
+    }
+
+    private static boolean isAbsent(Resident agent, AgentSession stay) {
+        return agent.health.isPaused() || stay.parked || stay.host == null || !stay.host.inSession();
+    }
+
+    /** New mail may take three quarters of the room that handling frees, so a backlog drains even under overload. */
+    static void consumed(AgentSession stay, StoredEntry entry) {
+        if (stay.excusedFill > 0) {
+            stay.excusedFill = Math.max(0, stay.excusedFill - fill(1, entry.bytes()) / 4);
+        }
+    }
+}
