@@ -80,7 +80,9 @@ final class SteadyClock {
         long doubt = roundTrip + answer.doubtNanos();
         // As after its machine was suspended, which stops a monotonic clock.
         boolean behind = theirs.micros() - answer.doubtNanos() / 1_000 - now().micros() > BEHIND_MICROS;
-        boolean better = !leads && doubt <= doubtNanos + (now - learntNanos) / DRIFT_DIVISOR;
+        // Or theirs was. Taking its time would make every command younger.
+        boolean theirsIsBehind = now().micros() - (doubtNanos + roundTrip) / 1_000 - theirs.micros() > BEHIND_MICROS;
+        boolean better = !leads && !theirsIsBehind && doubt <= doubtNanos + (now - learntNanos) / DRIFT_DIVISOR;
         if (theirs.run() > run || behind || better) {
             run = theirs.run();
             offsetMicros = theirs.micros() - answer.askedNanos() / 1_000;
