@@ -52,3 +52,32 @@ A queue can hide in the allowance. When an overload of 3.4 times the peak began 
 38,000, and falling. Goodput stayed at the peak.
 
 A longer run, before the last rule above, had 47,600 under way at most, against 10,800 with no slow disk. They were under 1,000 about 22 s after the disks were mended, against 14 s.
+
+## Others' queues passed for a slower path
+
+`d7989d90` (0.4.0) and `66fe11f2` ran alternately on a virtual machine of 32 cores, with three workloads side by side. The first run of each met a starved machine, and 0.4.0's timed out. Times are in ms, and bold missed its bound.
+
+| Workload | Measure | 0.4.0 | `66fe11f2` |
+|---|---|---|---|
+| `narrow-links.toml` | Commands' p99 | 222, 209 | **546**, 417, **691** |
+| | p99.9 | 19,300, 17,200 | 22,400, 22,600, 24,000 |
+| `overload.toml` | Commands' p99 | 92, 78 | **361**, 85, 117 |
+| | p99 at the end | **27.9**, 22.4 | **52**, **48**, **56** |
+| `weak-region.toml` | p99.9 | 36, 46 | 90, 81, 82 |
+
+To trace that, the workloads were cut to 55 s, and four builds of one ran side by side on eight cores each.
+
+| Workload | Measure | 0.4.0 | `66fe11f2` | Without the two rules above |
+|---|---|---|---|---|
+| `overload.toml` | Commands' p99 | 191, 226, 175 | 370, 349, 266 | 212, 203, 166 |
+| | p99.9, in seconds | 35, 35, 36 | 37, 25, 32 | 37, 33, 32 |
+| `narrow-links.toml` | Commands' p99; p99.9 | 346; 18,416 | 403; 19,694 | 365; 16,810 |
+
+So those rules delayed the commands. Other hosts' mail can keep a shared queue long while one host has less under way, and that host then undoes its cuts.
+But under overload a source gets more done than it did before, and on a slower path its cuts make it do less. **Both rules now act only while the source is below its usual rate** (`flow/Throughput`).
+
+`DelayWindowTest` replays both cases. `SlowerPathTest` has 614 ms for disks, as before, and 449 for lines. A usual rate that was averaged over 5 s, and not 1, failed the second, since it remembered the idle time before the load.
+The change has not been timed on real processes.
+
+Two rows are not explained. The short runs of `overload.toml` ended before its backlog did, so they say nothing of its p99 at the end. `weak-region.toml` had a p99.9 of 88 and 71, against 39 and 70 for 0.4.0.
+A guess is that its leader now leaves only once its line is full: the line is excused by the other members' distance from its hosts, although it is as far from them itself.

@@ -98,3 +98,21 @@ The bench ran at `a7c85160` on 8 cores of a busy machine. The five checks held i
 | `chase.toml` | 0.5 | p99, at 128 ms for hot agents and 96 for the others |
 | `servers.toml` | 0.2 | A recovery, at 1,062 ms, and p99 at the end, at 3,250 ms |
 | `storm.toml` | 0.1 | The drain, which was unfinished; a slowdown of 2.06; the surge's p99, at 1,349 ms |
+
+## The check's own load grew
+
+These are single runs of `hopmail verify --overload --seed 11`, in the default layout, on 7 cores that other work shared in part.
+
+| Build and faults | Floods' rate afterwards | Backup | Hot agents at rest in time |
+|---|---|---|---|
+| `66fe11f2`, every fault | 23 to 31% for a minute | Timed out | No, with histories of 4.7 MB at the end |
+| `66fe11f2`, faults of clocks and hosts only | 35, 41, 57% | Timed out | Stopped before that |
+| Witnesses forget what the check has copied, and backups read more at a time. Every fault | 25, 31, 64% | Timed out | No, with states of 0.8 and 1 MB |
+
+So goodput fell with no server stopped. Each hop carried a witness's whole history, and after 200 s a server wrote 90 MB a second. Under `--overload` the check now copies each witness's steps every 5 s.
+A hot agent hears of that late, behind its backlog, and is still asked to hop faster than it can.
+
+The first run also called seven expiries early. Of the five that it printed, four were commands that had waited through a blackout, which the judge did not know of, and one [was a read](bugs/follower-takes-a-stopped-clock.md).
+The third broke only "Faults cost only time". Its backup ran in a JVM without the second compiler, which ciphers and checksums need. `verify` now has it.
+
+In the first and third, under the floods, an added server that was killed meanwhile had its share in 36 s, and was removed in under 11 s.

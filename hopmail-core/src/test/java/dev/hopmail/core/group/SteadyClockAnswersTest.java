@@ -77,6 +77,16 @@ class SteadyClockAnswersTest {
     }
 
     @Test
+    void aFollowerTakesNoTimeFromAMachineThatWasSuspended() {
+        ask(follower, leader, 0);
+        follower.nanos += 60 * SECOND;
+
+        ask(follower, leader, 0);
+
+        assertThat(follower.clock.now().micros()).isEqualTo(60_000_000);
+    }
+
+    @Test
     void aLeaderWhoseMachineWasSuspendedCatchesUp() {
         ask(follower, leader, 0);
         follower.nanos += 60 * SECOND;
