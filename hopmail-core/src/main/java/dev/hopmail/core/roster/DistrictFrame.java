@@ -33,6 +33,10 @@ public sealed interface DistrictFrame extends Frame {
     @Tag(194)
     record Stuck(String host, long version, String why) implements DistrictFrame, Control {}
 
+    /** The roster's answer to any of these, since a link that gets none is given up. */
+    @Tag(197)
+    record Noted() implements DistrictFrame, Control {}
+
     /**
      * From each depot's leader to the roster, about its last second.
      *

@@ -379,6 +379,9 @@ public final class Roster implements Service<RosterRecord> {
         if (link.peer().role() != Identity.Role.SERVER) {
             return;
         }
+        if (frame instanceof DistrictFrame) {
+            link.send(new DistrictFrame.Noted());
+        }
         if (frame instanceof RosterFrame.Watch watch) {
             watch(link, watch);
         } else if (frame instanceof RosterFrame.Fetched fetched && rollout != null) {

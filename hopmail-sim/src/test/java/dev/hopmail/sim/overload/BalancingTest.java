@@ -47,7 +47,7 @@ class BalancingTest {
 
     @Test
     void aCrowdThatOutgrowsItsLeaderIsSpreadOnceAndItsHostsGoBackLongAfterwards() {
-        Team crowd = fleet.team("crowd", 200, crowded).rate(2, 1_800).rate(30, 0);
+        Team crowd = fleet.team("crowd", 200, crowded).rate(2, 2_400).rate(30, 0);
         Team neighbours = fleet.team("near", 20, List.of("host-6")).rate(0, 40).rate(30, 0);
         fleet.start();
         fleet.runTo(35);
@@ -69,7 +69,7 @@ class BalancingTest {
     @Test
     void withBalancingOffTheCrowdWaitsAndAnAddedServerGetsNoDepot() {
         ask(new RosterRequest.SetBalancing(false));
-        Team crowd = fleet.team("crowd", 200, crowded).rate(2, 1_800).rate(20, 0);
+        Team crowd = fleet.team("crowd", 200, crowded).rate(2, 2_400).rate(20, 0);
         fleet.start();
         fleet.runTo(45);
         addAServerToEachRegion();
