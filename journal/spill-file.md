@@ -39,3 +39,6 @@
 
 Nothing was refused, and every message was handled once and in order. The larger run failed the script's limits on both rates. Each server's spill file reached 4.8 GB, its log 4.4 GB and its snapshots 3.8 GB.
 The file was half as large again as the backlog, since short runs that have been joined leave holes.
+
+In `faults/memory/one-long-queue MIB=1000`, 1,036,000 messages waited for one receiver on heaps of 384 MiB. With 128 MiB, `backup verify` took 10 s and the restore 54 s.
+All three servers then found their spill files damaged and rebuilt, and the queue drained in order in 43 s.
