@@ -69,6 +69,19 @@ its steady p99.9 was 143, and then the server that was being frozen did not star
 | A majority's disks | **11,100** | **13,156** | [Since mended](slower-paths.md#one-uneven-interval-spoiled-the-proof) |
 | 5% loss | **580** | 1,234 | Leaders left after about 4 s. The sixth second's p99 was 689, and no later one's was over 33 |
 
+## With cores to spare
+
+One later run of `server-faults.toml`, on eight cores of a virtual machine whose others ran three more clusters:
+
+| Fault | p99 | Worst wait |
+|---|---|---|
+| Kill | 65 | 403 |
+| Pause | **351** | 1,081 |
+| `one_way` | **333** | 1,029 |
+| The leader's disk | 14 | 134 |
+| A majority's disks | 2.83 times the median that followed | 1,353 |
+| 5% loss | 19, from 5 s in | **2,013** |
+
 ## Beside 0.4.0
 
 `d7989d90` and `e376e392` ran alternately, three times each, on an otherwise idle virtual machine of 32 cores. The four cases ran side by side on eight cores each.

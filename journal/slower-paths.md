@@ -77,7 +77,15 @@ So those rules delayed the commands. Other hosts' mail can keep a shared queue l
 But under overload a source gets more done than it did before, and on a slower path its cuts make it do less. **Both rules now act only while the source is below its usual rate** (`flow/Throughput`).
 
 `DelayWindowTest` replays both cases. `SlowerPathTest` has 614 ms for disks, as before, and 449 for lines. A usual rate that was averaged over 5 s, and not 1, failed the second, since it remembered the idle time before the load.
-The change has not been timed on real processes.
 
-Two rows are not explained. The short runs of `overload.toml` ended before its backlog did, so they say nothing of its p99 at the end. `weak-region.toml` had a p99.9 of 88 and 71, against 39 and 70 for 0.4.0.
-A guess is that its leader now leaves only once its line is full: the line is excused by the other members' distance from its hosts, although it is as far from them itself.
+On real processes there is one short run of each. `overload.toml` and `weak-region.toml` had 0.4.0 beside them.
+
+| Workload | Measure | 0.4.0 | With the change |
+|---|---|---|---|
+| `overload.toml` | Commands' p99; their worst | 161; 354 | 190; 675 |
+| | p99 at the end | 25 | 23 |
+| `narrow-links.toml` | Commands' p99; p99.9 | As above | 412; 17,400 |
+| `weak-region.toml` | p99.9; the weak region's p99 | 52; 42 | 63; 103 |
+
+`weak-region.toml` has another cause. Its leaders left about 3 s later than in 0.4.0, once their line was full, and the depot's went back after 15 s, against 33. The line is excused by the other members' distance from
+its hosts, although it is as far from them itself. Excusing only the difference ended the early return, and gave the weak region a p99 of 41. But leaders left no sooner, and p99.9 was 64. That trial was not kept, since the other cases were not run with it.

@@ -108,11 +108,12 @@ These are single runs of `hopmail verify --overload --seed 11`, in the default l
 | `66fe11f2`, every fault | 23 to 31% for a minute | Timed out | No, with histories of 4.7 MB at the end |
 | `66fe11f2`, faults of clocks and hosts only | 35, 41, 57% | Timed out | Stopped before that |
 | Witnesses forget what the check has copied, and backups read more at a time. Every fault | 25, 31, 64% | Timed out | No, with states of 0.8 and 1 MB |
+| The same with the second compiler, and seed 12 | 54% | Timed out | No |
 
 So goodput fell with no server stopped. Each hop carried a witness's whole history, and after 200 s a server wrote 90 MB a second. Under `--overload` the check now copies each witness's steps every 5 s.
 A hot agent hears of that late, behind its backlog, and is still asked to hop faster than it can.
 
 The first run also called seven expiries early. Of the five that it printed, four were commands that had waited through a blackout, which the judge did not know of, and one [was a read](bugs/follower-takes-a-stopped-clock.md).
-The third broke only "Faults cost only time". Its backup ran in a JVM without the second compiler, which ciphers and checksums need. `verify` now has it.
+The last two broke only "Faults cost only time". The third's backup ran in a JVM without the second compiler, which ciphers and checksums need. `verify` now has it, but the depots' copies still kept starting again. A guess is that members, which keep nothing for a backup, replace their snapshots sooner than a copy catches up.
 
-In the first and third, under the floods, an added server that was killed meanwhile had its share in 36 s, and was removed in under 11 s.
+In the first and third, under the floods, an added server that was killed meanwhile had its share in about 36 s, and was removed in under 11 s.
