@@ -16,3 +16,44 @@ Members move between their own threads and the exchange's, by their load (`net/T
 | Where does a member start? | On its own thread, for its replay | |
 | When is the clock on? | While ticks find two sockets ready. After that fails, it rests for 2 s | While the thread wakes often, which would slow a lone caller for no gain |
 | Which nodes never share? | The roster, whose steps are long but rare. The supervisor, whose wake-ups measure the machine | |
+
+## What it gains
+
+Each row is a single run of `sparse.toml` on 16 cores of a slow virtual machine, whose other 16 ran a second cluster. That starves it, so the latencies are high. CPU leaves out the compilers.
+
+| | Servers' CPU a message, µs | p50, ms | A median second's p99, ms |
+|---|---|---|---|
+| 0.4.0 | 635 | 10.5 | 18.7 |
+| A clock from three sockets a tick, with which most leaders kept their own threads | 521 | 10.2 | 24.4 |
+| **From two sockets, with a tick of 0.9 ms** | 380 | 9.5 | 20.7 |
+| The same with a tick of 1.1 ms | 375 | 12.1 | 24.6 |
+
+So sharing among followers and homes gains about a fifth, and the leaders' joining the clock another fifth. `experiments/speed/clock-settings.patch` has the losing settings.
+
+That is 0.60 of 0.4.0's CPU, where the target was 0.55. No run on free cores has shown whether p99 stays under 12 ms.
+
+Beside those runs, `chains.toml` took 34.6 µs a message against 39.1, with some followers sharing. Its depots are now too large to share, and neither that nor its peak has been measured since.
+
+## What it costs
+
+Three servers and six hosts carried 4,800 messages a second on five cores of a busy machine. These are single runs, before and after, in turn.
+
+| | Servers' cores | p50, ms | p99, ms | Worst, ms | Recovery, ms |
+|---|---|---|---|---|---|
+| No fault | 2.62, 1.95 | 5.6, 8.9 | 17.7, 17.3 | 39, 29 | |
+| A leader's server is killed, and returns | 2.67, 2.29 | 6.8, 8.0 | 65, 79 | 346, 207 | 654, 498 |
+| Beside a 16 MiB agent that hops every 4 s | 2.66, 2.08 | 6.8, 9.0 | 28, 19 | 87, 76 | |
+
+The price is one to three milliseconds at the median, since a message waits for about seven ticks.
+
+## What is left
+
+In a profile at that load, the shared thread took 270 µs a message. Sending took 44 of them in the kernel, reading 13, TLS 25, sleeping and polling 23, members' ticks 18, and applying entries 40 for all three replicas.
+The log's writer took 45 more. No part stands out, and each is paid for a tick or a packet rather than for a message.
+
+## Wrong guesses
+
+- **That wall time alone would do.** On starved cores a member with 3% of a core seemed to take 35%, and all kept their own threads, which starved the cores more. The thread's waits for a core are now taken off.
+- **That a leader's load on its own thread says what it would take on the shared one.** Without a clock it takes far more, and so never seemed to fit. Its own thread has the same clock, but alone it seldom found three sockets a tick.
+- **That moving a member after its long step is soon enough.** A depot with 670,000 agents takes seconds over its first step as a leader on starved cores, and the server's other groups lost their leaders too. A depot with over 50,000 now never shares.
+  Any other member that blocks still holds up its neighbours for that one step.

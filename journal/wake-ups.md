@@ -44,7 +44,7 @@ Homes share the exchange's thread, a leader's pace follows its uncommitted entri
 
 One thread for all was the cheapest by about a fifth, and is `experiments/speed/one-thread.patch`. It caps a server at one core, and a
 fixed share of depots for each thread would put two leaders on one after a failure. It needs members that move between threads with
-their load, which was not built.
+their load, which [came later](clocked-loop.md).
 
 Together they do little more than make up for `Cadence`. Two depots of `chains.toml` at 48,000 a second, in alternate runs:
 

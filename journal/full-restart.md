@@ -1,0 +1,42 @@
+# A full restart
+
+## The problem
+
+`power-cut.toml` takes 16 s to recover, and its bound is 8. **That bound is still missed.** `experiments/recovery/timeline` showed this on 32 cores, before the changes below:
+
+| Until | Seconds from the cut |
+|---|---|
+| The power returns | 3 |
+| The JVMs have started | 4.2 |
+| The servers have checked their logs, and listen | 5.5 |
+| The depots have replayed, and lead | 9.7 to 11.7 |
+| The last probe is answered, behind all the work that fell due meanwhile | 16.8 |
+
+From the third row on, each depot's leader is one full thread of cold code, and about half of the cores or more are idle. On five cores, a third of the depots' samples in a server's first six seconds were in the interpreter.
+So 2.5 s would have to do for the replay, loading 30,000 agents and the backlog.
+
+## What was done
+
+| Change | Result |
+|---|---|
+| A replay reads up to 2 MiB at once, into memory that is used again. It had allocated, zeroed and copied three times the bytes that it wanted | No gain shown. A third of the load on five busy cores recovered in 19.5 s, against 17.1 and 17.8 on an earlier commit. It has not run on free cores |
+| [A leader sends heartbeats from within its passes over its agents](bugs/large-depot-deposes-each-leader.md) | See below |
+| Homes replay on threads of their own, and not on the exchange's | Not measured by itself |
+
+All servers were killed and restarted with 1.55 million idle agents, in three depots on six hosts, on five cores. There was one run of each, and other changes to the depots lie between them.
+
+| | Before | After |
+|---|---|---|
+| Depots' leaders that were deposed after they began to serve, hand-backs aside | 17 | 0 |
+| Until status is well, s | 38 | 28 |
+| The worst wait, s | 39 | 30 |
+
+Most of what is left is the replay of nine members on five cores. The collector took as much CPU as the members did, with heaps that began at 1 GiB. Terms still rose during the replay, and one server then led all three depots for 18 s.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| Snapshots twice as often | By arithmetic it saves 2.5 s of replay, and doubles [their disk bytes](disk-bytes.md) for good |
+| Replaying one depot on several threads | Records of different agents share lanes' sweeps, parcels' numbers and one arena |
+| Serving before the log has been checked | The check finds damage before a member votes |
