@@ -9,7 +9,7 @@ import java.util.function.Predicate;
  */
 record Membership(List<String> voters, List<String> learners, List<String> former) {
     static Membership of(MembershipEntry roll) {
-        return new Membership(roll.voters(), roll.learners(), roll.former());
+        return new Membership(roll.voters(), roll.learners(), roll.halfMoved() ? roll.voters() : roll.former());
     }
 
     /** This membership once its change of voters has committed. */

@@ -2,8 +2,10 @@ package dev.hopmail.core.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,6 +112,56 @@ class EvenGroupTest {
             });
         }
         assertThat(sizes).containsExactlyInAnyOrder(3, 6);
+    }
+
+    /** Release 0.4.0 committed the removal of a fourth voter with two of the other three, so one old disk leaves one witness. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 6})
+    void aMoveThatRelease040LeftHalfDoneWaitsForEveryVoter(int size) {
+        TestGroup group = leftByRelease040(size);
+        List<String> staying = group.founders.subList(0, size - 1);
+        TestMember witness = group.member(1);
+        group.history.add(group.nextValue());
+        witness.disk.install(
+                new Snapshot(3, 1, rollOf040(staying)),
+                List.of(ByteBuffer.allocate(8).putLong(group.history.getFirst()).array()));
+        group.aimFor(staying);
+        startAllBut(group, witness);
+
+        assertThat(group.runUntil(20_000, () -> group.leader() != null)).isFalse();
+        witness.start();
+        group.commit();
+        group.awaitAgreement();
+        assertThat(group.history).hasSize(2);
+    }
+
+    /** Until then those that lack it can still go on as the three that they were. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itDoesSoUntilANewLeadersRollHasCommitted(boolean committed) {
+        TestGroup group = leftByRelease040(4);
+        group.members.values().forEach(TestMember::start);
+        group.await("an election", () -> group.member(0).log.elected());
+        if (!committed) {
+            group.isolate("s0");
+        }
+        group.run(500);
+        group.members.values().forEach(TestMember::powerCut);
+        group.heal();
+        startAllBut(group, group.member(1));
+
+        assertThat(group.runUntil(20_000, () -> group.leader() != null)).isEqualTo(committed);
+    }
+
+    private static TestGroup leftByRelease040(int size) {
+        TestGroup group = new TestGroup(1, size, LogTuning.DEFAULT);
+        Snapshot moving = new Snapshot(1, 1, rollOf040(group.founders));
+        group.members.values().forEach(member -> member.disk.install(moving, List.of()));
+        return group;
+    }
+
+    private static MembershipEntry rollOf040(List<String> voters) {
+        return new MembershipEntry(voters, List.of(), Map.of("s0", 1L));
     }
 
     private static void startAllBut(TestGroup group, TestMember lost) {
