@@ -98,10 +98,12 @@ final class BundleChanges {
         long staged = decision.state.stagedBundle();
         if (version == active) {
             if (staged != 0) {
-                decision.records.add(new RosterRecord.Staged(0));
+                decision.records.add(RosterRecord.Staged.NONE);
                 decision.audit("activate", "version " + version, "it stays, in place of the staged version " + staged);
             }
-        } else if (version == 0 || version != staged) {
+        } else if (version != 0 && version == staged) {
+            decision.records.add(decision.state.staging(version));
+        } else {
             String name = version == 0 ? "no bundle" : stored(shelf, version).name();
             decision.records.add(version == 0 ? new RosterRecord.Activated(0) : switchTo(stored(shelf, version)));
             decision.audit("activate", "version " + version, name + ", in place of version " + active);
@@ -113,7 +115,7 @@ final class BundleChanges {
         return bundle.bytes() <= UNSTAGED_BYTES
                         || bundle.version() == decision.state.bundles().previous()
                 ? new RosterRecord.Activated(bundle.version())
-                : new RosterRecord.Staged(bundle.version());
+                : decision.state.staging(bundle.version());
     }
 
     /** Ends a {@link Rollout}, unless an operator has decided otherwise meanwhile. */

@@ -1,8 +1,10 @@
 package dev.hopmail.core.roster;
 
 import dev.hopmail.core.call.Answer;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
+import dev.hopmail.client.HopmailException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * older copy of any order, also of one whose caller has given up. Replicated, so that an election leaves none in doubt.
  */
 final class Orders {
-    private final ArrayDeque<RosterRecord.Ordered> latest = new ArrayDeque<>();
+    private final List<RosterRecord.Ordered> latest = new ArrayList<>();
 
     long count() {
         return latest.isEmpty() ? 0 : latest.getLast().count();
@@ -19,8 +21,15 @@ final class Orders {
     void add(RosterRecord.Ordered decided) {
         latest.add(decided);
         if (latest.size() > RosterRequest.Order.REMEMBERED) {
-            latest.remove();
+            latest.removeFirst();
         }
+    }
+
+    /** The orders with those counts were still being carried out, and now never will be. */
+    void fail(List<Long> counts, HopmailException why) {
+        latest.replaceAll(order -> counts.contains(order.count())
+                ? new RosterRecord.Ordered(order.count(), order.token(), why.problem().name(), String.valueOf(why.getMessage()))
+                : order);
     }
 
     Collection<RosterRecord.Ordered> asRecords() {

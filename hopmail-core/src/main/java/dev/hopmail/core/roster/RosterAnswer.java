@@ -19,6 +19,12 @@ public sealed interface RosterAnswer extends Answer {
      */
     @Tag(50)
     record Bundles(List<Bundle> bundles, long active, long previous, long staged) implements RosterAnswer {
+        public static HopmailException calledOff(long version) {
+            return new HopmailException(
+                    Problem.CONFLICT,
+                    "another deploy or a rollback replaced version " + version + " before it became active");
+        }
+
         /** A cluster has one bundle, so a second team's jar would otherwise stop the first team's agents. */
         public void requireActiveTypes(List<String> types, String jar) {
             requireTypesOf(active, types, jar);

@@ -60,9 +60,15 @@ public sealed interface RosterRecord {
     @Tag(6)
     record Stored(Bundle bundle) implements RosterRecord {}
 
-    /** That version becomes active once hosts have fetched it. 0 calls that off. */
+    /**
+     * That version becomes active once hosts have fetched it. 0 calls that off.
+     *
+     * @param orders the counts of the orders that have asked for it, and fail if it is called off
+     */
     @Tag(60)
-    record Staged(long version) implements RosterRecord {}
+    record Staged(long version, List<Long> orders) implements RosterRecord {
+        static final Staged NONE = new Staged(0, List.of());
+    }
 
     /** Makes room for an upload: drops the other uploads, and the versions that no rollback needs. */
     @Tag(14)

@@ -35,7 +35,7 @@ final class RosterState {
     private @Nullable ClusterMap map;
     private List<String> builtInTypes = List.of();
     private long previousBundle;
-    private long stagedBundle;
+    private RosterRecord.Staged staged = RosterRecord.Staged.NONE;
     private long restoreStamp;
 
     boolean founded() {
@@ -60,9 +60,24 @@ final class RosterState {
         return new RosterAnswer.Bundles(shelf.bundles(), map().bundle(), previousBundle, stagedBundle());
     }
 
-    /** It is 0 if there is none, or if it has made room for an upload. */
+    /** It is 0 if there is none. */
     long stagedBundle() {
-        return shelf.bundle(stagedBundle) == null ? 0 : stagedBundle;
+        return staged.version();
+    }
+
+    /** What stages that version for the order that is being decided. */
+    RosterRecord.Staged staging(long version) {
+        List<Long> waiting = new ArrayList<>(version == staged.version() ? staged.orders() : List.of());
+        waiting.add(orders.count() + 1);
+        return new RosterRecord.Staged(version, waiting);
+    }
+
+    /** Unless the staged version is the one that goes on, its orders have failed, and a repeat of one must say so. */
+    private void unstage(long successor) {
+        if (successor != staged.version()) {
+            orders.fail(staged.orders(), RosterAnswer.Bundles.calledOff(staged.version()));
+        }
+        staged = RosterRecord.Staged.NONE;
     }
 
     void apply(RosterRecord record, long micros) {
@@ -102,9 +117,15 @@ final class RosterState {
             }
             case RosterRecord.Uploaded piece -> shelf.put(piece);
             case RosterRecord.Stored stored -> shelf.store(stored.bundle());
-            case RosterRecord.Cleared cleared -> shelf.clear(cleared.upload(), map().bundle(), previousBundle);
-            case RosterRecord.Staged staged -> {
-                stagedBundle = staged.version();
+            case RosterRecord.Cleared cleared -> {
+                shelf.clear(cleared.upload(), map().bundle(), previousBundle);
+                if (shelf.bundle(staged.version()) == null) {
+                    unstage(0);
+                }
+            }
+            case RosterRecord.Staged next -> {
+                unstage(next.version());
+                staged = next;
                 shelf.trim(map().bundle(), previousBundle);
             }
             case RosterRecord.Activated activated -> activate(activated.version());
@@ -146,7 +167,7 @@ final class RosterState {
                 old.restores(),
                 old.quorums());
         shelf.trim(version, previousBundle);
-        stagedBundle = 0;
+        unstage(version);
     }
 
     /** The map that an edit leads to. */
@@ -216,7 +237,7 @@ final class RosterState {
             records.add(new RosterRecord.Restored(map, builtInTypes, previousBundle));
         }
         if (stagedBundle() != 0) {
-            records.add(new RosterRecord.Staged(stagedBundle));
+            records.add(staged);
         }
         return records;
     }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /** What an operator does with bundles. Each call blocks, and a refusal is a {@link HopmailException}. */
 public final class Bundles {
@@ -68,11 +69,11 @@ public final class Bundles {
                 throw new UncheckedIOException(e);
             }
         });
-        return change(new RosterRequest.Deploy(sha256, bytes, name, types, dropTypes));
+        return change(new RosterRequest.Deploy(sha256, bytes, name, types, dropTypes), bundle -> bundle.sha256().equals(sha256));
     }
 
     public RosterAnswer.Bundles activate(long version) {
-        return change(new RosterRequest.Activate(version));
+        return change(new RosterRequest.Activate(version), bundle -> bundle.version() == version);
     }
 
     /** Calls off a staged version, or else activates the one that was active before. */
@@ -93,8 +94,8 @@ public final class Bundles {
     }
 
     /** Also gives the servers a moment to hear of it, or a creation right after a deploy would find no such type. */
-    private RosterAnswer.Bundles change(RosterRequest request) {
-        RosterAnswer.Bundles stored = awaitStaged((RosterAnswer.Bundles) operator.ask(request));
+    private RosterAnswer.Bundles change(RosterRequest request, Predicate<Bundle> wanted) {
+        RosterAnswer.Bundles stored = awaitStaged((RosterAnswer.Bundles) operator.ask(request), wanted);
         ClusterMap map = operator.map();
         long deadlineNanos = System.nanoTime() + SPREADING.toNanos();
         CompletableFuture.allOf(map.servers().stream()
@@ -106,24 +107,33 @@ public final class Bundles {
         return stored;
     }
 
-    private RosterAnswer.Bundles awaitStaged(RosterAnswer.Bundles ordered) {
+    /** The repeat of an old order may find another's version staged, whose fate is not its own. */
+    private RosterAnswer.Bundles awaitStaged(RosterAnswer.Bundles ordered, Predicate<Bundle> wanted) {
         long version = ordered.staged();
-        if (version == 0) {
+        if (ordered.bundles().stream().filter(wanted).noneMatch(bundle -> bundle.version() == version)) {
             return ordered;
         }
         onStaged.accept(version);
         RosterAnswer.Bundles stored = ordered;
         while (stored.staged() == version) {
             Download.pause(POLL_MILLIS);
-            stored = list();
+            stored = listWhileStaged(version);
         }
         if (stored.active() != version && stored.previous() != version) {
-            throw new HopmailException(
-                    Problem.CONFLICT,
-                    "version " + version
-                            + " is stored, but another deploy or a rollback replaced it before it became active");
+            throw RosterAnswer.Bundles.calledOff(version);
         }
         return stored;
+    }
+
+    /** A refusal of the question must not pass for one of the deploy. */
+    private RosterAnswer.Bundles listWhileStaged(long version) {
+        try {
+            return list();
+        } catch (HopmailException e) {
+            throw new HopmailException(
+                    Problem.TIMEOUT,
+                    "version " + version + " was staged, and becomes active unless it is rolled back, but waiting for that failed: " + e.getMessage());
+        }
     }
 
     private CompletableFuture<Boolean> heard(String server, long version, long deadlineNanos) {

@@ -3,6 +3,9 @@ package dev.hopmail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.client.Precondition;
+import java.util.function.Supplier;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterRequest;
@@ -87,5 +90,45 @@ class StagedDeployTest {
         deployWhileFetching(allHosts());
         rig.runSeconds(121);
         assertThat(activeAndStaged()).containsExactly(1L, 0L);
+    }
+
+    /** Gives an order as a gateway does, and returns what repeats it. */
+    private Supplier<Answer> activateWithTag(long version) {
+        long count = rig.await(rig.client.rosterOrders());
+        Precondition tag = new Precondition(desk.current().map().era(), count, count + 1);
+        Supplier<Answer> order = () -> rig.await(rig.client.order(new RosterRequest.Activate(version), tag));
+        var _ = order.get();
+        return order;
+    }
+
+    @Test
+    void everyOrderForAVersionThatWasCalledOffIsRefusedWhenRepeated() {
+        deployWhileFetching(allHosts());
+        List<Supplier<Answer>> calledOff = List.of(activateWithTag(1), activateWithTag(1));
+        desk.ask(new RosterRequest.Activate(0));
+        Supplier<Answer> replaced = activateWithTag(1);
+        desk.deploy(2, "New");
+        Supplier<Answer> obeyed = activateWithTag(1);
+        fetched.complete(null);
+        rig.runSeconds(2);
+
+        calledOff.forEach(order -> assertThatThrownBy(order::get).hasMessageContaining("before it became active"));
+        assertThatThrownBy(replaced::get).hasMessageContaining("before it became active");
+        assertThat(((RosterAnswer.Bundles) obeyed.get()).active()).isOne();
+    }
+
+    @Test
+    void aHopToAHostThatLacksTheActiveJarStillWaitsWhileTheNextIsStaged() {
+        String slow = allHosts().getLast();
+        rig.create("a", "host-1");
+        deployWhileFetching(List.of(slow));
+        rig.runSeconds(15);
+        var _ = rig.client.move("a", slow);
+        allHosts().forEach(host -> rig.cluster.host(host).holdCodeUntil(fetched));
+        desk.deploy(new byte[3 << 20], "New");
+        rig.runSeconds(15);
+
+        assertThat(activeAndStaged()).containsExactly(1L, 2L);
+        assertThat(rig.hostOf("a")).isEqualTo("host-1");
     }
 }

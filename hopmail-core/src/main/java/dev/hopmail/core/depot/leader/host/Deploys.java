@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Has the district's hosts fetch a staged bundle, and knows which of the fleet's hosts lack the active one. An agent that
@@ -19,11 +20,13 @@ public final class Deploys {
     /** How long a question or a list holds without being repeated. By then a late host's own beats say that it is. */
     private static final long LAPSE_NANOS = 5_000_000_000L;
 
-    private record Late(long version, Set<String> hosts, long heardNanos) {}
+    private record Topic(int depot, long version) {}
+
+    private record Late(Set<String> hosts, long heardNanos) {}
 
     private final GroupContext<?> context;
     private final Uplinks uplinks;
-    private final Map<Integer, Late> lateByDepot = new HashMap<>();
+    private final Map<Topic, Late> lists = new HashMap<>();
     private final Set<String> haveStaged = new HashSet<>();
     private long staged;
     private long askedNanos;
@@ -42,14 +45,14 @@ public final class Deploys {
         }
         askedNanos = context.env().nanos();
         List<Uplinks.Uplink> live = uplinks.heard();
-        List<Uplinks.Uplink> lacking = live.stream().filter(this::lacksCode).toList();
+        List<Uplinks.Uplink> lacking = live.stream().filter(this::lacksStaged).toList();
         lacking.forEach(uplink -> uplink.link.send(new DepotFrame.Prefetch(version)));
         context.tellMembers(
                 ClusterMap.ROSTER, new RosterFrame.Fetched(version, live.size() - lacking.size(), live.size()));
     }
 
-    private boolean lacksCode(Uplinks.Uplink uplink) {
-        return staged == 0 ? uplink.codeLateSeconds > 0 : !haveStaged.contains(uplink.host);
+    private boolean lacksStaged(Uplinks.Uplink uplink) {
+        return !haveStaged.contains(uplink.host);
     }
 
     public void prefetched(String host, long version) {
@@ -59,24 +62,18 @@ public final class Deploys {
     }
 
     public void heard(int depot, RosterFrame.Lacking lacking) {
+        Topic topic = new Topic(depot, lacking.version());
         if (lacking.hosts().isEmpty()) {
-            lateByDepot.remove(depot);
+            lists.remove(topic);
         } else {
-            lateByDepot.put(
-                    depot,
-                    new Late(
-                            lacking.version(),
-                            Set.copyOf(lacking.hosts()),
-                            context.env().nanos()));
+            lists.put(topic, new Late(Set.copyOf(lacking.hosts()), context.env().nanos()));
         }
     }
 
     /** Whether that host is thought to lack the active bundle. */
     public boolean isLate(ClusterMap.Host host) {
-        Late late = lateByDepot.get(host.depot());
-        return late != null
-                && late.version() == context.topology().map().bundle()
-                && late.hosts().contains(host.name());
+        Late late = lists.get(new Topic(host.depot(), context.topology().map().bundle()));
+        return late != null && late.hosts().contains(host.name());
     }
 
     /** The list for a staged bundle goes out before it is needed, since all depots hear of the activation at once. */
@@ -89,16 +86,22 @@ public final class Deploys {
         if (now - askedNanos > LAPSE_NANOS) {
             staged = 0;
         }
-        lateByDepot.values().removeIf(late -> now - late.heardNanos() > LAPSE_NANOS);
-        List<String> hosts = uplinks.heard().stream()
-                .filter(this::lacksCode)
-                .map(uplink -> uplink.host)
-                .toList();
-        if (hosts.isEmpty() && !lateByDepot.containsKey(context.group())) {
+        lists.values().removeIf(late -> now - late.heardNanos() > LAPSE_NANOS);
+        long active = context.topology().map().bundle();
+        if (staged != 0) {
+            tell(staged, this::lacksStaged);
+        }
+        if (staged != active) {
+            tell(active, uplink -> uplink.codeLateSeconds > 0);
+        }
+    }
+
+    private void tell(long version, Predicate<Uplinks.Uplink> lacks) {
+        List<String> hosts = uplinks.heard().stream().filter(lacks).map(uplink -> uplink.host).toList();
+        if (hosts.isEmpty() && !lists.containsKey(new Topic(context.group(), version))) {
             return;
         }
-        RosterFrame.Lacking lacking =
-                new RosterFrame.Lacking(staged == 0 ? context.topology().map().bundle() : staged, hosts);
+        RosterFrame.Lacking lacking = new RosterFrame.Lacking(version, hosts);
         heard(context.group(), lacking);
         context.topology().depots().stream()
                 .filter(depot -> depot != context.group())
