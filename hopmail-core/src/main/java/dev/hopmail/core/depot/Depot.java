@@ -302,6 +302,11 @@ public final class Depot implements Service<DepotRecord> {
     }
 
     @Override
+    public long copiedBytes() {
+        return machine.rules.editedBytes;
+    }
+
+    @Override
     public long agents() {
         return machine.rules.state.agents().size();
     }

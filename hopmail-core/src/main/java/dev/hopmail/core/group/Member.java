@@ -650,6 +650,11 @@ public final class Member<R> implements Node, GroupContext<R> {
         }
 
         @Override
+        public long copiedBytes() {
+            return service.copiedBytes();
+        }
+
+        @Override
         public BytePool pool() {
             return headroom.pool();
         }

@@ -127,6 +127,11 @@ public interface Service<R> {
     /** The heap that its state takes, as {@code Footprint} estimates it. It is asked often, so it is a running total. */
     long footprint();
 
+    /** As {@code StateMachine.copiedBytes}. */
+    default long copiedBytes() {
+        return 0;
+    }
+
     /** What its state holds in its spill file. */
     default long spilledBytes() {
         return 0;

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 final class Applier {
     private static final int SLICES = 16;
     private static final long ASK_AGAIN_NANOS = 5_000_000;
+    /** Copying so many takes about as long as replaying one byte of ordinary entries. */
+    private static final int COPIED_PER_LOG_BYTE = 64;
 
     private final LocalLog log;
     private final Env env;
@@ -105,9 +107,7 @@ final class Applier {
     private void applyCached() {
         long bytes = 0;
         while (applied < log.commit() && bytes < stepBytes) {
-            LogEntry entry = log.cachedEntry(applied + 1);
-            bytes += entry.bytes();
-            apply(entry);
+            bytes += apply(log.cachedEntry(applied + 1));
         }
         advanceSoon();
         onApplied.run();
@@ -146,8 +146,7 @@ final class Applier {
                 env.execute(() -> applySlice(entries, rest, commit));
                 return;
             }
-            bytes += entries.get(next).bytes();
-            apply(entries.get(next));
+            bytes += apply(entries.get(next));
         }
         pace.endWork();
         large.end();
@@ -155,11 +154,17 @@ final class Applier {
         pace.afterEntries(applied, this::resume);
     }
 
-    private void apply(LogEntry entry) {
+    /** Gives the work that it took, in bytes of log. */
+    private long apply(LogEntry entry) {
         applied++;
+        long bytes = entry.bytes();
+        long copiedBefore = machine.copiedBytes();
         if (!entry.roll()) {
             machine.apply(entry.data());
         }
+        long copying = (machine.copiedBytes() - copiedBefore) / COPIED_PER_LOG_BYTE;
+        storage.addReplayCost(copying);
+        return bytes + copying;
     }
 
     private void restore(Snapshot snapshot, long position) {

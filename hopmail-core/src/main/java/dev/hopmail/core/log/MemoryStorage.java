@@ -286,6 +286,11 @@ public final class MemoryStorage implements Storage {
     }
 
     @Override
+    public void addReplayCost(long bytes) {
+        bytesSinceSnapshot += bytes;
+    }
+
+    @Override
     public boolean wantsSnapshot() {
         return bytesSinceSnapshot >= snapshotEveryBytes && fault.isEmpty();
     }

@@ -34,6 +34,11 @@ public interface StateMachine {
         return Long.MAX_VALUE;
     }
 
+    /** A running total of the bytes that applying has copied, which may be far more than the entries had. */
+    default long copiedBytes() {
+        return 0;
+    }
+
     /** Those that it shares with the other machines in its heap. */
     default BytePool pool() {
         return BytePool.unlimited();

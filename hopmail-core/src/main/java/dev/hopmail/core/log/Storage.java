@@ -87,6 +87,9 @@ public interface Storage {
     /** Gives {@link StateMachine#footprint} before each {@link #wantsSnapshot}, since a state that has shrunk needs less disk. */
     default void noteFootprint(long bytes) {}
 
+    /** The entry that has just been applied takes as long to replay as if it had so many bytes more. */
+    void addReplayCost(long bytes);
+
     /**
      * Asked in place of {@link #wantsSnapshot} while a snapshot would spoil a transfer: whether the disk can afford to keep
      * this member's log for now. It may make room by other means.

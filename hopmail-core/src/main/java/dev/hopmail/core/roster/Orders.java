@@ -1,10 +1,10 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.client.HopmailException;
 import dev.hopmail.core.call.Answer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import dev.hopmail.client.HopmailException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +28,8 @@ final class Orders {
     /** The orders with those counts were still being carried out, and now never will be. */
     void fail(List<Long> counts, HopmailException why) {
         latest.replaceAll(order -> counts.contains(order.count())
-                ? new RosterRecord.Ordered(order.count(), order.token(), why.problem().name(), String.valueOf(why.getMessage()))
+                ? new RosterRecord.Ordered(
+                        order.count(), order.token(), why.problem().name(), String.valueOf(why.getMessage()))
                 : order);
     }
 

@@ -69,7 +69,9 @@ public final class Bundles {
                 throw new UncheckedIOException(e);
             }
         });
-        return change(new RosterRequest.Deploy(sha256, bytes, name, types, dropTypes), bundle -> bundle.sha256().equals(sha256));
+        return change(
+                new RosterRequest.Deploy(sha256, bytes, name, types, dropTypes),
+                bundle -> bundle.sha256().equals(sha256));
     }
 
     public RosterAnswer.Bundles activate(long version) {
@@ -132,7 +134,9 @@ public final class Bundles {
         } catch (HopmailException e) {
             throw new HopmailException(
                     Problem.TIMEOUT,
-                    "version " + version + " was staged, and becomes active unless it is rolled back, but waiting for that failed: " + e.getMessage());
+                    "version " + version
+                            + " was staged, and becomes active unless it is rolled back, but waiting for that failed: "
+                            + e.getMessage());
         }
     }
 

@@ -47,6 +47,7 @@ final class MemberStorage implements Storage {
     private Ballot ballot;
     private Snapshot snapshot;
     private long logBytes;
+    private long addedReplayCost;
     private long footprint = Long.MAX_VALUE;
     private long footprintAtSnapshot = Long.MAX_VALUE;
     private long movedFrom;
@@ -207,6 +208,11 @@ final class MemberStorage implements Storage {
     }
 
     @Override
+    public void addReplayCost(long bytes) {
+        addedReplayCost += bytes;
+    }
+
+    @Override
     public void noteFootprint(long bytes) {
         footprint = bytes;
         files.tidySoon();
@@ -231,7 +237,7 @@ final class MemberStorage implements Storage {
         long ownLimit = Math.max(sizes.memberLogBytes(), sizes.logToState() * snapshotBytes);
         long sharedLimit = Math.max(sizes.sharedLogBytes(), sizes.logToState() * stateBytes);
         long oldest = index.oldestNeeded();
-        hasTurn = (logBytes > ownLimit * stagger
+        hasTurn = (logBytes + addedReplayCost > ownLimit * stagger
                         || files.tooOld(oldest, files.shortOfRoom() ? 0 : sharedLimit)
                         || hasShrunk())
                 && files.snapshotTurns.claim(group, oldest);
@@ -266,6 +272,7 @@ final class MemberStorage implements Storage {
     @Override
     public SnapshotWriter writeSnapshot(Snapshot next, boolean urgent, Runnable failed) {
         long coveredBytes = logBytes;
+        long coveredCost = addedReplayCost;
         long coveredFootprint = urgent ? Long.MAX_VALUE : footprint;
         SnapshotJob started = new SnapshotJob(
                 files,
@@ -281,6 +288,7 @@ final class MemberStorage implements Storage {
                     footprintAtSnapshot = coveredFootprint;
                     snapshotAtNanos = System.nanoTime();
                     logBytes -= coveredBytes;
+                    addedReplayCost -= coveredCost;
                     index.cover(next.index());
                     files.reclaim();
                 },

@@ -633,6 +633,18 @@ class FileStorageTest {
     }
 
     @Test
+    void aShortLogThatIsSlowToReplayGetsOneSnapshot() throws IOException {
+        try (FileStorage files = open()) {
+            TestLog log = new TestLog(files, 1).nextTerm();
+            assertThat(log.append(1).sync().storage.wantsSnapshot()).isFalse();
+            log.storage.addReplayCost(1L << 30);
+            assertThat(log.storage.wantsSnapshot()).isTrue();
+            log.snapshot();
+            assertThat(log.append(1).sync().storage.wantsSnapshot()).isFalse();
+        }
+    }
+
+    @Test
     void aStateThatHasShrunkGivesItsRoomBack() throws IOException {
         try (FileStorage files = open()) {
             TestLog log = new TestLog(files, 1).nextTerm();

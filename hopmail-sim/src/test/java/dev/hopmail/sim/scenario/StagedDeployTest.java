@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.client.Precondition;
-import java.util.function.Supplier;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class StagedDeployTest {

@@ -25,6 +25,9 @@ public final class Rules {
     /** Its steady time. */
     public SteadyTime steady = SteadyTime.NONE;
 
+    /** The sum of the lengths of the values that edits have made. Not replicated. */
+    public long editedBytes;
+
     private final GroupContext<DepotRecord> context;
 
     Rules(GroupContext<DepotRecord> context) {

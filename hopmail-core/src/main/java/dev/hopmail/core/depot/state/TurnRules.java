@@ -133,8 +133,10 @@ final class TurnRules {
                 case PUT -> memory.put(window.name(action), bytes, action.dataFrom, action.dataLength);
                 case PATCH ->
                     memory.patch(window.name(action), action.offset, bytes, action.dataFrom, action.dataLength);
-                case EDIT ->
+                case EDIT -> {
                     memory.edit(window.name(action), action.offset, new In(bytes, action.dataFrom, action.dataLength));
+                    rules.editedBytes += action.offset;
+                }
                 case SET_TIMER ->
                     memory.setTimer(window.name(action), bytes, action.nameEnd, action.end, action.dataLength);
                 case SEND -> send(agent, window.name(action), window.content(action), null);

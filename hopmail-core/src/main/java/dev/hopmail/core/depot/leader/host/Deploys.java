@@ -97,7 +97,10 @@ public final class Deploys {
     }
 
     private void tell(long version, Predicate<Uplinks.Uplink> lacks) {
-        List<String> hosts = uplinks.heard().stream().filter(lacks).map(uplink -> uplink.host).toList();
+        List<String> hosts = uplinks.heard().stream()
+                .filter(lacks)
+                .map(uplink -> uplink.host)
+                .toList();
         if (hosts.isEmpty() && !lists.containsKey(new Topic(context.group(), version))) {
             return;
         }
