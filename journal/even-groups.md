@@ -48,3 +48,5 @@ Over two regions, three members outlast the loss of the region that has one, and
 
 - A follower that has copied the log from a leader no longer counts as empty. So a stale leader and two wiped disks of four can commit a roll without the fourth. That is two bad disks, and is left to the witnesses.
 - All newcomers of one change must catch up before any votes.
+- The first roll can commit without one founder, whose disk counts as empty until a leader reaches it. If half are then bad, the group waits for `trust-disk --accept-loss`. Seven of `RaftSimulationTest`'s first 3,000 seeds end so, and lose nothing.
+  Letting half elect when all answer was passed over. The empty ones stop counting as empty once they begin to copy, and with a laggard they could then elect without the only member that has a commit.
