@@ -38,7 +38,7 @@ final class Replica {
     // False until it is certain that this disk lacks nothing that an earlier boot promised.
     boolean verified;
 
-    // False while the disk is a copy or damaged, and no committed roll names this boot.
+    // False while the disk is a copy, old or damaged, and no committed roll names this boot.
     private boolean vouched;
 
     private final Voter voter = new Voter(this);
@@ -64,8 +64,8 @@ final class Replica {
         applier = new Applier(log, setup, new ReplayPace(this), () -> role().applied());
         snapshots = new Snapshots(log, applier, setup);
         copied = storage.copied() || log.roll().held();
-        vouched = !copied && damage.isEmpty();
         resumption = new Resumption(this);
+        vouched = !copied && damage.isEmpty() && !resumption.rolledBack();
         role = Candidate.after(this, rank(self) == 0 ? 0 : tuning.heartbeatMillis());
     }
 
@@ -115,7 +115,7 @@ final class Replica {
             return lineage.isTrusted() ? DiskOrigin.TRUSTED : DiskOrigin.OWN;
         } else if (!vouched && !damage.isEmpty()) {
             return DiskOrigin.DAMAGED;
-        } else if (resumption.rolledBack()) {
+        } else if (!vouched && resumption.rolledBack()) {
             return DiskOrigin.OLD;
         } else if (!vouched) {
             return DiskOrigin.COPY;

@@ -97,6 +97,25 @@ class ResumptionTest {
     }
 
     @Test
+    void anOldDiskThatHasCaughtUpStaysSoundWhenItsBootIsSuperseded() {
+        TestGroup mended = TestGroup.running(1, 3);
+        TestMember member = mended.member(1);
+        MemoryStorage old = member.disk.copy();
+        mended.commit();
+        mended.run(300);
+        member.kill();
+        member.disk = old;
+        member.start();
+        assertThat(member.log.status().knownLoss()).contains("older");
+        mended.awaitAgreement();
+
+        LogStatus before = member.log.status();
+        member.act(log -> log.receive("s2", new LogFrame.Challenge(before.term(), before.boot(), 1)));
+        assertThat(member.log.status().verified()).isFalse();
+        assertThat(member.log.status().knownLoss()).isEmpty();
+    }
+
+    @Test
     void aMemberThatHasSinceLeftTheGroupIsNoWitness() {
         TestMember moved = group.member(1);
         moved.kill();
