@@ -58,6 +58,7 @@ final class DepotLinks {
     private @Nullable Link seed;
     private @Nullable Link uplink;
     private long boot;
+    private int nextSeed;
     private int seedBeats;
     private int lonelyBeats;
     private long codeRequests;
@@ -79,6 +80,7 @@ final class DepotLinks {
     /** {@code boot} is as in {@link HostFrame.Beat}. */
     void start(long boot) {
         this.boot = boot;
+        nextSeed = env.random().nextInt(seeds.size());
         askSeed();
     }
 
@@ -91,7 +93,8 @@ final class DepotLinks {
             seed.close();
         }
         seedBeats = 0;
-        seed = env.connect("", seeds.get(env.random().nextInt(seeds.size())), Link.SUPERVISOR);
+        // In turn, since after a restore onto new machines only one may answer.
+        seed = env.connect("", seeds.get(Math.floorMod(nextSeed++, seeds.size())), Link.SUPERVISOR);
         seed.send(new CallFrame.Call(1, new ServerRequest.FindDistrict(), null));
     }
 

@@ -1,5 +1,7 @@
 package dev.hopmail.core.host;
 
+import java.lang.reflect.Proxy;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Agent;
@@ -34,6 +36,33 @@ class DepotLinksTest {
         assertThat(links.codePending()).isFalse();
     }
 
+    @Test
+    void everySeedIsTriedBeforeAnyIsTriedAgain() {
+        List<String> seeds = List.of("a", "b", "c", "d", "e", "f");
+        List<String> dialled = new ArrayList<>();
+        RandomGenerator random = new Random(1);
+        Env env = new AtOnce() {
+            @Override
+            public RandomGenerator random() {
+                return random;
+            }
+
+            @Override
+            public Link connect(String server, String address, int group) {
+                dialled.add(address);
+                return (Link) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Link.class}, (_, _, _) -> null);
+            }
+        };
+        DepotLinks lost = new DepotLinks(env, seeds, Seen.in(new HashMap<>()), new SlowCode(), _ -> {}, () -> {});
+
+        lost.start(1);
+        while (dialled.size() < seeds.size()) {
+            lost.beat(0);
+        }
+
+        assertThat(dialled).containsExactlyInAnyOrderElementsOf(seeds);
+    }
+
     private void activate(long version, long bundle) {
         links.heard(null, new DepotFrame.Redistricted(new District(version, 1, List.of(), bundle, List.of(), false)));
     }
@@ -55,7 +84,7 @@ class DepotLinksTest {
         }
     }
 
-    private static final class AtOnce implements Env {
+    private static class AtOnce implements Env {
         @Override
         public void execute(Runnable task) {
             task.run();
