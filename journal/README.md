@@ -19,6 +19,14 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Locked devices](locked-devices.md) |
 | | [The steady clock](steady-clock.md) |
 | | [One loop reviews changed agents](one-review-loop.md) |
+| | [Moving hosts between districts](moving-hosts.md)
+| | [Bulletins of arrivals](bulletins.md)
+| | [Backlog goes to a file that is only a cache](spill-file.md)
+| | [Pressure falls where work enters](pressure-at-the-source.md)
+| | [Retired names on disk](retired-names.md)
+| | [Groups of four and six](even-groups.md)
+| | [Repairing a lost region](lost-regions.md)
+| | [Near quorums](near-quorums.md)
 | | [The control plane](control-plane.md) |
 | **Trade-offs, measured on both sides** | [District size](district-size.md) |
 | | [Spreading load over servers](load-spreading.md) |
@@ -29,6 +37,11 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Overload](overload.md) |
 | | [A server's memory budget](memory-budget.md) |
 | | [What a message costs](cost-of-a-message.md) |
+| | [Typed state that costs what changed](typed-state.md)
+| | [One clocked loop for a light server](clocked-loop.md)
+| | [Fewer disk bytes](disk-bytes.md)
+| | [Finding agents without walking them](agent-directory.md)
+| | [A full restart](full-restart.md)
 | | [What a host costs](host-cost.md) |
 | | [A turn's path through a busy host](host-path.md) |
 | | [The optimising compiler on a small host](host-compiler.md) |

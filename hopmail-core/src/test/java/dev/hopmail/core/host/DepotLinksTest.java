@@ -1,7 +1,5 @@
 package dev.hopmail.core.host;
 
-import java.lang.reflect.Proxy;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Agent;
@@ -10,9 +8,11 @@ import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.uplink.DepotFrame;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Random;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
@@ -50,7 +50,8 @@ class DepotLinksTest {
             @Override
             public Link connect(String server, String address, int group) {
                 dialled.add(address);
-                return (Link) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Link.class}, (_, _, _) -> null);
+                return (Link) Proxy.newProxyInstance(
+                        getClass().getClassLoader(), new Class<?>[] {Link.class}, (_, _, _) -> null);
             }
         };
         DepotLinks lost = new DepotLinks(env, seeds, Seen.in(new HashMap<>()), new SlowCode(), _ -> {}, () -> {});

@@ -1,0 +1,19 @@
+# Typed state that costs what changed
+
+**Problem.** `get` decodes a whole value, and `set` encodes and logs all of it. The bench's agents patch raw bytes, so no workload showed that. A probe did: an agent that changes one of 36 readings in a 4 KiB record cost five times the raw agent's CPU and disk.
+
+| Option | Saves | Fault |
+|---|---|---|
+| **A map whose entries are keys** | CPU and bytes | The agent's code must change |
+| **A delta against the old bytes** | Bytes, with no change of code | The JSON's CPU stays |
+| A common prefix and suffix, in place of a delta | Bytes, for one change | A counter at the start and an entry in the middle log half the value, and a sliding list all of it |
+| Keep the decoded object between turns | The decoding | A handler could change it without `set`, and its host would then differ from its depot |
+| A compression library with the old value as its dictionary | Bytes | `Deflater` looks back only 32 KiB, and the stored format would depend on a library's |
+
+The last three were not built.
+
+**The delta** indexes the old value's 16-byte blocks and copies ranges in any order. It is used from 256 bytes, if it saves half. Limits and windows count it as the whole value, since each member still builds that. A faulty host's delta always gives a value of the stated length. If it did nothing instead, a turn could claim to shrink a value and so pass the limit on state.
+
+**What went wrong.** Many tests made large turns by writing the same zeros again. Eight failed, and the others would have passed while testing less. They now write new bytes.
+
+**What is left.** With the quick compiler, which small hosts use, reading one small record takes 2.2 µs, or 4.7 with an `Instant` and a `double`. Writing it takes 0.6 to 1.4.
