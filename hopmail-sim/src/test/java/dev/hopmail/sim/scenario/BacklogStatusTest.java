@@ -89,4 +89,12 @@ class BacklogStatusTest {
                 .hasSize(200)
                 .doesNotHaveDuplicates();
     }
+
+    @Test
+    void theTimeLeftIsThatOfTheMemberWithLeastRoom() {
+        rig.leaderOf(depot).quota(4 * QUOTA);
+        sendFor(40, "asset-9");
+
+        assertThat(status().backlog().secondsLeft()).isBetween(QUOTA * 3 / 4 / 14_000, QUOTA * 3 / 4 / 9_500);
+    }
 }

@@ -5,7 +5,6 @@ import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.MailStore;
-import dev.hopmail.core.node.SpillDisk;
 import java.util.List;
 
 /**
@@ -96,8 +95,7 @@ public final class Survey {
         if (waiting.perSecond() <= 0) {
             return BacklogStatus.NEVER;
         }
-        SpillDisk disk = context.env().spill();
-        long room = disk.quotaBytes() / 4 * 3 - disk.usedBytes();
+        long room = context.headroom().disk().roomAbove(4);
         // The server's other depots fill the same quota, and none does until its cache is full.
         return Math.max(0, room) / Math.max(waiting.perSecond(), spilled.perSecond());
     }
