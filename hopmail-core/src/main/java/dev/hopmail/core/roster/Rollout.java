@@ -11,6 +11,9 @@ final class Rollout {
     /** How long a silent depot, or the slower half of the hosts, is waited for at least. */
     private static final long GRACE_NANOS = 5_000_000_000L;
 
+    /** How long most of the fleet is waited for. After a power cut, hosts come back later than servers, with the old jar. */
+    private static final long RETURN_NANOS = 20_000_000_000L;
+
     private static final long MOST_NANOS = 120_000_000_000L;
 
     private final GroupContext<RosterRecord> context;
@@ -53,6 +56,9 @@ final class Rollout {
         int ready =
                 answers.values().stream().mapToInt(RosterFrame.Fetched::ready).sum();
         int live = answers.values().stream().mapToInt(RosterFrame.Fetched::live).sum();
+        if (2 * live < context.topology().map().hosts().size() && elapsed < RETURN_NANOS) {
+            return null;
+        }
         if (halfNanos == null && 2 * ready >= live) {
             halfNanos = elapsed;
         }

@@ -37,6 +37,7 @@ public final class SimHost {
     private Era era = Era.NONE;
     private boolean blockingAllowed;
     private CompletableFuture<?> codeFetched = CompletableFuture.completedFuture(null);
+    private long keptBundle = -1;
     private int coreSharers = 1;
     private long heapBytes = Long.MAX_VALUE;
     private @Nullable Host host;
@@ -108,6 +109,11 @@ public final class SimHost {
     /** Bundles that are deployed from now on reach it only then. */
     public void holdCodeUntil(CompletableFuture<?> fetched) {
         codeFetched = fetched;
+    }
+
+    /** That version is on its disk, so it is never held. */
+    public void keepBundle(long version) {
+        keptBundle = version;
     }
 
     /** What a real host does when the handler on this thread calls {@code System.exit}. */
@@ -206,7 +212,11 @@ public final class SimHost {
     private final class Types implements Code {
         @Override
         public void require(long bundle, Runnable ready) {
-            var _ = codeFetched.thenRun(ready);
+            if (bundle == keptBundle) {
+                ready.run();
+            } else {
+                var _ = codeFetched.thenRun(ready);
+            }
         }
 
         @Override

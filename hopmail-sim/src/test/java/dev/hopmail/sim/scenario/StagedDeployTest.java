@@ -131,4 +131,25 @@ class StagedDeployTest {
         assertThat(activeAndStaged()).containsExactly(1L, 2L);
         assertThat(rig.hostOf("a")).isEqualTo("host-1");
     }
+
+    @Test
+    void aVersionStaysStagedWhileHostsComeBackFromAPowerCut() {
+        List<String> hosts = allHosts();
+        deployWhileFetching(hosts);
+        hosts.forEach(host -> rig.machine(host).kill());
+        rig.cluster.servers().forEach(server -> server.machine().kill());
+        rig.cluster.servers().forEach(server -> rig.cluster.restart(server.machine()));
+        assertThat(activeAndStaged()).containsExactly(0L, 1L);
+        rig.runSeconds(8);
+        for (String host : hosts) {
+            rig.cluster.host(host).keepBundle(0);
+            rig.cluster.restart(rig.machine(host));
+        }
+        rig.runSeconds(30);
+        assertThat(activeAndStaged()).containsExactly(0L, 1L);
+
+        fetched.complete(null);
+        rig.runSeconds(2);
+        assertThat(activeAndStaged()).containsExactly(1L, 0L);
+    }
 }
