@@ -378,8 +378,9 @@ public record ClusterMap(
      *
      * @param from the depot that it is leaving
      * @param version of the map that began it, which tells it from the host's other moves
+     * @param optional the roster began it by itself, and calls it off if it gets stuck
      */
-    public record Move(int from, long version) {}
+    public record Move(int from, long version, boolean optional) {}
 
     /** A process that runs agents, in the district of one depot. {@code move} is null once it has all its agents there. */
     public record Host(
@@ -394,8 +395,8 @@ public record ClusterMap(
             this(name, region, machine, depot, draining, null);
         }
 
-        public Host movingTo(int newDepot, long mapVersion) {
-            return new Host(name, region, machine, newDepot, draining, new Move(depot, mapVersion));
+        public Host movingTo(int newDepot, long mapVersion, boolean optional) {
+            return new Host(name, region, machine, newDepot, draining, new Move(depot, mapVersion, optional));
         }
 
         /** The depot that it is leaving, or 0. */

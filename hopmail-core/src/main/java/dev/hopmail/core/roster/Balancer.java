@@ -23,8 +23,6 @@ final class Balancer {
     private final Map<String, Long> resting = new HashMap<>();
     /** By depot, until when it is given no hosts, since one could not move there. */
     private final Map<Integer, Long> shunned = new HashMap<>();
-    /** By host, the version of the last move that this leader began. */
-    private final Map<String, Long> begun = new HashMap<>();
 
     Balancer(Env env) {
         this.env = env;
@@ -75,14 +73,14 @@ final class Balancer {
                 decision.records.add(new RosterRecord.Filling(depot, false));
             }
         }
-        return begin(decision, changes, shares.moves(), "an added server takes its share");
+        return begin(changes, shares.moves(), "an added server takes its share");
     }
 
     private boolean shed(Decision decision, Topology topology, Shedding shedding, HostChanges changes) {
         for (int depot : topology.depots()) {
             Map<Host, Integer> moves = loads.known(depot) && loads.hot(depot) ? shedding.relieve(depot) : Map.of();
             if (!moves.isEmpty()) {
-                begin(decision, changes, moves, "the leader was " + loads.busy(depot) + "% busy");
+                begin(changes, moves, "the leader was " + loads.busy(depot) + "% busy");
                 moves.forEach((host, target) -> {
                     int lender = decision.state.balance.lent.getOrDefault(host.name(), depot);
                     decision.records.add(new RosterRecord.Lent(host.name(), lender == target ? 0 : lender));
@@ -106,15 +104,12 @@ final class Balancer {
                 moves.put(host, lender);
             }
         });
-        begin(decision, changes, moves, "the load has passed");
+        begin(changes, moves, "the load has passed");
     }
 
-    private boolean begin(Decision decision, HostChanges changes, Map<Host, Integer> moves, String why) {
-        changes.begin(moves, List.of(), ", since " + why);
-        moves.forEach((host, target) -> {
-            noteMove(host.name(), host.depot(), target);
-            begun.put(host.name(), decision.state.version() + 1);
-        });
+    private boolean begin(HostChanges changes, Map<Host, Integer> moves, String why) {
+        changes.begin(moves, List.of(), ", since " + why, true);
+        moves.forEach((host, target) -> noteMove(host.name(), host.depot(), target));
         return !moves.isEmpty();
     }
 
@@ -124,12 +119,13 @@ final class Balancer {
         loads.changing(to);
     }
 
-    /** Calls off a move of its own that cannot begin. An operator's waits for the operator. */
+    /** Calls off a move that any leader of the roster began, if it cannot go on. An operator's waits for the operator. */
     void callOff(Decision decision, Set<String> up, DistrictFrame.Stuck stuck) {
         Host host = new Topology(decision.state.map()).host(stuck.host());
-        if (host != null && host.moveVersion() == stuck.version() && begun.remove(host.name(), stuck.version())) {
+        if (host != null && host.move() != null && host.move().optional() && host.moveVersion() == stuck.version()) {
             shunned.put(host.depot(), env.nanos() + SHUNNED_NANOS);
-            new HostChanges(decision, up).begin(Map.of(host, host.movingFrom()), List.of(), ", since " + stuck.why());
+            new HostChanges(decision, up)
+                    .begin(Map.of(host, host.movingFrom()), List.of(), ", since " + stuck.why(), false);
         }
     }
 }

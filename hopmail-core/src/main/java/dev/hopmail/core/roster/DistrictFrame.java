@@ -13,7 +13,7 @@ public sealed interface DistrictFrame extends Frame {
     @Tag(190)
     record Claim(String host, long version, boolean heard) implements DistrictFrame, Control {}
 
-    /** The answer while the old depot still serves the host. {@code queued} says that it only waits its turn. */
+    /** The answer while the host, or an agent of it, is held back. {@code queued} says that it only waits its turn. */
     @Tag(191)
     record NotYet(String host, long version, String why, boolean queued) implements DistrictFrame, Control {}
 

@@ -145,19 +145,19 @@ final class HostChanges {
             int target = depot != 0 ? depot : addDepot(added, movers.getFirst().region());
             Map<Host, Integer> moves = new LinkedHashMap<>();
             movers.forEach(host -> moves.put(host, target));
-            begin(moves, added, "");
+            begin(moves, added, "", false);
         }
     }
 
     /** Starts moving each host to its depot, which may be among those to be added. None is owed back to another any longer. */
-    void begin(Map<Host, Integer> moves, List<Group> added, String why) {
+    void begin(Map<Host, Integer> moves, List<Group> added, String why, boolean optional) {
         if (moves.isEmpty()) {
             return;
         }
         List<Host> moving = new ArrayList<>();
         Map<String, List<String>> byRoute = new LinkedHashMap<>();
         moves.forEach((host, depot) -> {
-            moving.add(host.movingTo(depot, map.version() + 1));
+            moving.add(host.movingTo(depot, map.version() + 1, optional));
             byRoute.computeIfAbsent("depot " + host.depot() + " to depot " + depot, _ -> new ArrayList<>())
                     .add(host.name());
             if (decision.state.balance.lent.containsKey(host.name())) {

@@ -34,6 +34,7 @@ final class HostShares {
     static List<Host> within(Topology topology, String region) {
         return topology.map().hosts().stream()
                 .filter(host -> host.region().equals(region) || !host.region().equals(topology.regionOf(host.depot())))
+                .filter(host -> MovePlan.mayBeLedFrom(topology, host, region))
                 .toList();
     }
 

@@ -4,6 +4,7 @@ import dev.hopmail.core.cluster.ClusterMap.Host;
 import dev.hopmail.core.cluster.Topology;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 
@@ -17,6 +18,18 @@ final class MovePlan {
     MovePlan(Topology topology, ToLongFunction<Host> weight) {
         this.topology = topology;
         this.weight = weight;
+    }
+
+    /** A near quorum ties a district's fate to one region, so only an operator moves hosts into or out of that region. */
+    static boolean mayBeLedFrom(Topology topology, Host host, String region) {
+        List<String> near = topology.map().quorums().near();
+        return host.region().equals(region) || !(near.contains(region) || near.contains(host.region()));
+    }
+
+    /** The same for a depot, whose quorum follows its hosts' region. */
+    boolean mayJoin(Host host, int depot) {
+        return mayBeLedFrom(topology, host, topology.regionOf(depot))
+                && topology.district(depot).stream().allMatch(other -> mayBeLedFrom(topology, host, other.region()));
     }
 
     long weight(Host host) {

@@ -67,6 +67,7 @@ final class Shedding {
             }
             double adds = plan.weight(host) * busyPerWork;
             targets.stream()
+                    .filter(target -> plan.mayJoin(host, target))
                     .filter(target ->
                             plan.evensOut(host, target) && busy.getOrDefault(target, 0.0) + adds < DistrictLoads.HOT)
                     .min(Comparator.comparingLong(plan::total))

@@ -80,6 +80,22 @@ class BalancingTest {
         assertThat(districtSizes()).containsExactly(6, 6, 6);
     }
 
+    /** Its agents would then stall, or be lost, with a region that they are not in. */
+    @Test
+    void noHostIsShedToAnotherRegionsNearQuorum() {
+        Fleet near = new Fleet(6, 18, 6, Fleet.CAPACITY.slower(2));
+        near.cluster.administrator().setNear(true);
+        near.world.runUntil(near.cluster.administrator()::idle, 60 * World.SECOND);
+        near.team("crowd", 200, crowded).rate(0, 2_400).rate(10, 0);
+        near.start();
+        near.runTo(10);
+
+        Topology topology = near.cluster.topology();
+        assertThat(topology.map().quorums().near()).hasSize(3);
+        assertThat(topology.map().hosts()).allMatch(host -> host.region().equals(topology.regionOf(host.depot())));
+        assertThat(near.traffic.goodput(5, 10)).isLessThan(2_300);
+    }
+
     @Test
     void noHostMovesWhileEveryLeaderIsOverloadedOrAsTheyRecover() {
         fleet.team("all", 360, fleet.hosts).rate(0, 5_000).rate(12, 0);

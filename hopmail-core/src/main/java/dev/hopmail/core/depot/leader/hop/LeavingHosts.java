@@ -6,6 +6,7 @@ import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.leader.host.Uplinks;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.parcel.Outbound;
 import dev.hopmail.core.parcel.Shipper;
@@ -48,6 +49,9 @@ public final class LeavingHosts {
         /** The number of the last parcel that can hold one of its agents, once they have all left. */
         @Nullable
         Long lastParcel;
+
+        /** How many of its agents had yet to follow it at the last claim. */
+        int left;
 
         boolean emptied;
 
@@ -93,7 +97,11 @@ public final class LeavingHosts {
         advance(session, host, leaver);
         if (leaver.stage == Stage.CEDED) {
             tellCeded(host, leaver);
-        } else if (leaver.stage == Stage.SERVED) {
+            // The room may have gone since it was counted, and those that are left have no host here.
+            leaver.waitsFor = session.agents.size() == leaver.left ? whyLeftBehind(session, depot) : "";
+            leaver.left = session.agents.size();
+        }
+        if (!leaver.waitsFor.isEmpty()) {
             context.send(
                     depot,
                     new DistrictFrame.NotYet(
@@ -170,7 +178,7 @@ public final class LeavingHosts {
         } else if (standingStill(host.depot()) >= AGENTS_AT_ONCE) {
             return QUEUED;
         }
-        return fits(session, host.depot()) ? "" : "its new depot has no memory for its agents";
+        return shortage(session.agents, host.depot());
     }
 
     private static boolean isHeard(HostSession session) {
@@ -188,10 +196,28 @@ public final class LeavingHosts {
         return agents;
     }
 
-    private boolean fits(HostSession session, int target) {
-        long room = context.grantFrom(target).largestParcel();
-        return room >= AMPLE_BYTES
-                || session.agents.stream().mapToLong(Resident::parcelFootprint).sum() <= room;
+    /** They go one by one, so only an agent that does not fit alone is stuck. */
+    private String whyLeftBehind(HostSession session, int target) {
+        return session.agents.stream()
+                .map(agent -> shortage(List.of(agent), target))
+                .filter(why -> !why.isEmpty())
+                .findFirst()
+                .orElse("");
+    }
+
+    /** What that depot lacks to take all those agents, or empty. */
+    private String shortage(Iterable<Resident> agents, int target) {
+        long heap = 0;
+        long all = 0;
+        for (Resident agent : agents) {
+            heap += agent.parcelFootprint();
+            all += agent.footprint();
+        }
+        Grant grant = context.grantFrom(target);
+        if (heap > grant.largestParcel() && grant.largestParcel() < AMPLE_BYTES) {
+            return "its new depot has no memory for its agents";
+        }
+        return all - heap > grant.largestBacklog() ? "its new depot has no disk for its agents' mail" : "";
     }
 
     private boolean allLanded(HostSession session, int target, Leaver leaver) {

@@ -1,0 +1,191 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.group.GroupFrame;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.roster.DistrictFrame;
+import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A host's move to another district meets a full disk, a lost frame or a lost leader. */
+class HinderedMoveTest {
+    private static final String HOST = "host-1";
+    private static final int MIB = 1 << 20;
+
+    private final Rig rig = Rig.forBacklogs();
+    private final int oldDepot = rig.depotOf(HOST);
+    private final int newDepot = rig.depotOf("host-3");
+
+    private void order() {
+        rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.MoveHosts(List.of(HOST), newDepot)));
+    }
+
+    private List<ClusterMap.Host> moving() {
+        return rig.cluster.topology().movingHosts();
+    }
+
+    private static Frame bare(Frame frame) {
+        return frame instanceof GroupFrame.Marked marked ? marked.frame() : frame;
+    }
+
+    /** Its outbox has 24 MiB for names that do not exist. */
+    private void createLaden(String agent, String host) {
+        rig.create(agent, host);
+        for (String receiver : Rig.numbered("absent-", 12)) {
+            rig.on(
+                    receiver,
+                    (turn, _) ->
+                            Rig.numbered("x".repeat(16 << 10), 128).forEach(letter -> turn.send(receiver, letter)));
+            rig.await(rig.sender.ask(agent, receiver));
+        }
+    }
+
+    private void leaveLittleDisk() {
+        rig.cluster.servers().forEach(server -> server.quota(server.spill().usedBytes() + 16 * MIB));
+    }
+
+    private void addServer() {
+        rig.cluster.administrator().addBeside(rig.leaderOf(oldDepot));
+    }
+
+    private void assertAnswers(String agent) {
+        var answer = rig.sender.ask(agent, "are you there");
+        rig.runSeconds(2);
+        assertThat(answer).isCompleted();
+    }
+
+    @Test
+    void aHostKeepsWorkingUntilItsNewDepotHasDiskForItsBacklog() {
+        createLaden("a", HOST);
+        leaveLittleDisk();
+        rig.runSeconds(3);
+
+        order();
+        rig.runSeconds(12);
+        assertAnswers("a");
+        assertThat(rig.alerts()).contains("move-waits " + HOST);
+
+        rig.cluster.servers().forEach(server -> server.quota(1L << 40));
+        rig.until(() -> moving().isEmpty());
+        assertAnswers("a");
+    }
+
+    @Test
+    void anAutomaticMoveIsCalledOffIfTheDiskFillsOnceTheHostHasGone() {
+        createLaden("a", HOST);
+        createLaden("b", "host-2");
+        rig.drop(frame -> {
+            if (bare(frame) instanceof DepotFrame.Farewell) {
+                leaveLittleDisk();
+                return true;
+            }
+            return false;
+        });
+
+        addServer();
+        rig.until(() -> !moving().isEmpty());
+        rig.runSeconds(15);
+
+        assertThat(moving()).isEmpty();
+        assertAnswers("a");
+        assertAnswers("b");
+    }
+
+    /** Leaders keep their places too, or one that does hear the hosts would take over. */
+    private void cutHostsOffFrom(String server) {
+        rig.network.tap((from, to, frame, _) -> !(frame instanceof GroupFrame.Hearing
+                || (from.name().startsWith("host-") && to.name().equals(server))));
+    }
+
+    @Test
+    void theNextLeaderOfTheRosterCallsOffAMoveThatTheLastBegan() {
+        cutHostsOffFrom("server-4");
+        addServer();
+        rig.until(() -> !moving().isEmpty());
+
+        SimMachine leader = rig.leaderOf(ClusterMap.ROSTER).machine();
+        leader.kill();
+        rig.cluster.restart(leader);
+        rig.runSeconds(20);
+
+        assertThat(rig.cluster.topology().map().hosts())
+                .isEqualTo(rig.cluster.founding().map().hosts());
+    }
+
+    @KnownIssue
+    void anElectionDoesNotSendAHostToALeaderThatItCannotReach() {
+        rig.create("a", HOST);
+        List<String> arrivals = new ArrayList<>();
+        rig.on("arrival", (turn, _) -> arrivals.add(turn.host()));
+        cutHostsOffFrom("server-4");
+        addServer();
+        rig.until(() -> !moving().isEmpty());
+        assertThat(moving().getFirst().name()).isEqualTo(HOST);
+
+        SimMachine leader = rig.leaderOf(oldDepot).machine();
+        leader.kill();
+        rig.cluster.restart(leader);
+        rig.runSeconds(20);
+
+        ExpectedFailure.rightBehaviour(() -> assertThat(arrivals).isEmpty());
+    }
+
+    /** They land in the order of their sizes, so each gets the attachment number that the other had. */
+    @Test
+    void twoAgentsThatLandBeforeTheWelcomeDoNotSwapCopies() {
+        List<String> ran = new ArrayList<>();
+        rig.on("who", (turn, _) -> ran.add(turn.self()));
+        rig.runSeconds(3);
+        rig.create("large", HOST);
+        rig.create("small", HOST);
+        rig.await(rig.sender.ask("small", "x"));
+        rig.await(rig.sender.ask("large", "x".repeat(MIB / 2)));
+        Runnable pass = rig.drop(frame -> bare(frame) instanceof DistrictFrame.Ceded);
+
+        order();
+        rig.runSeconds(2);
+        assertThat(rig.inspect("large").location().depot()).isEqualTo(newDepot);
+        pass.run();
+        rig.until(() -> moving().isEmpty());
+
+        rig.await(rig.sender.ask("small", "who"));
+        assertThat(ran).containsExactly("small");
+    }
+
+    @Test
+    void aDepotWhoseServerDiesAsItIsFoundedFormsWhenThatReturns() {
+        SimMachine added = loseAnAddedServerAsItsDepotIsFounded();
+        assertAnswers("a");
+        rig.create("b", "host-3");
+
+        rig.cluster.restart(added);
+        rig.until(() -> rig.cluster.topology().district(oldDepot).size() == 1 && moving().isEmpty());
+        assertAnswers("a");
+    }
+
+    @KnownIssue
+    void anAddedServerThatDiesAsItsDepotIsFoundedHoldsUpNoQuery() {
+        loseAnAddedServerAsItsDepotIsFounded();
+
+        var audit = rig.newClient().audit();
+        rig.runSeconds(10);
+        ExpectedFailure.rightBehaviour(() -> assertThat(audit).isCompleted());
+    }
+
+    private SimMachine loseAnAddedServerAsItsDepotIsFounded() {
+        rig.create("a", HOST);
+        addServer();
+        rig.world.runUntil(() -> rig.cluster.topology().depots().size() == 4, 30 * World.SECOND);
+        SimMachine added = rig.cluster.servers().getLast().machine();
+        added.cutPower();
+        rig.runSeconds(10);
+        return added;
+    }
+}
