@@ -209,23 +209,7 @@ public final class Mailbox {
     }
 
     public @Nullable StoredEntry entry(Name sender, long seq) {
-        return firstFrom(sender, entry -> entry.seq() == seq);
-    }
-
-    public @Nullable StoredEntry nextUnsentFrom(Name sender) {
-        return firstFrom(sender, entry -> !entry.isSent());
-    }
-
-    public @Nullable StoredEntry nextUnsentFrom(Predicate<String> sender) {
-        return first(StoredEntry.ALL_MARKS, entry -> !entry.isSent() && sender.test(entry.peer()));
-    }
-
-    private @Nullable StoredEntry firstFrom(Name sender, Predicate<StoredEntry> wanted) {
-        return first(StoredEntry.markOf(sender), entry -> entry.hasPeer(sender) && wanted.test(entry));
-    }
-
-    private @Nullable StoredEntry first(long marks, Predicate<StoredEntry> wanted) {
-        int address = find(agent, marks, wanted);
+        int address = find(agent, StoredEntry.markOf(sender), entry -> entry.hasPeer(sender) && entry.seq() == seq);
         return address == NONE ? null : at(agent, address);
     }
 

@@ -14,8 +14,6 @@ public abstract class AgentHeader extends MailHeader {
     public long attachment;
 
     public long turns;
-    /** Whether the message that created it is still in its mailbox. Never set for a creation before format 4. */
-    public boolean firstWaits;
 
     public Health health = Health.FINE;
     /** From its own request for a hop until it next has a host of its choice. */

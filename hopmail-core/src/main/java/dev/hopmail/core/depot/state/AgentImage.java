@@ -55,6 +55,7 @@ public record AgentImage(
         @Since(4) long ordersJudged,
         @Since(4) boolean retryOvertaken,
         @Since(4) @Nullable Ring ring,
+        // Format 4 stored it, and nothing reads it.
         @Since(4) boolean firstWaits)
         implements Cargo {
 

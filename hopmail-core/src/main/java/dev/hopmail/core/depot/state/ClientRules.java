@@ -330,7 +330,6 @@ public final class ClientRules {
                     return agent.name + " is running; pause it first, and look at what would be dropped";
                 }
                 agent.mailbox().purge(rules.follows(OldRule.PURGE_DROPS_RETURNS));
-                agent.firstWaits = false;
                 agent.outside.values().forEach(OutsideLane::skipAllWaiting);
             }
             case RETIRE -> {

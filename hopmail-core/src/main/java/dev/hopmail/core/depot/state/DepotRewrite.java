@@ -41,12 +41,7 @@ public final class DepotRewrite {
 
     /** Takes a parcel that was on its way here. */
     public void land(Cargo cargo) {
-        if (cargo instanceof Newborn newborn) {
-            Resident agent = state.add(AgentImage.of(newborn, rules.micros));
-            agent.firstWaits = agent.mailbox().size() > 0;
-        } else {
-            state.add((AgentImage) cargo);
-        }
+        state.add(cargo instanceof Newborn newborn ? AgentImage.of(newborn, rules.micros) : (AgentImage) cargo);
     }
 
     /** Copies the backlog of an agent that has landed without it, from the state of its source. */

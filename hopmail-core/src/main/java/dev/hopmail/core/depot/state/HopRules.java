@@ -184,8 +184,6 @@ final class HopRules {
         state.recount(agent);
         agent.effects.retime(sent, rules.steady);
         if (cargo instanceof Newborn) {
-            agent.firstWaits = !rules.follows(OldRule.CREATIONS_UNMARKED)
-                    && agent.mailbox().size() > 0;
             rules.placed(agent);
         }
         rules.events.landed(agent);

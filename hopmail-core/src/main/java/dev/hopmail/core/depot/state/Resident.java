@@ -134,7 +134,6 @@ public final class Resident extends AgentHeader {
         hopRequest = image.hopRequest();
         putOff = image.putOff();
         ring = image.ring();
-        firstWaits = image.firstWaits();
         effectsBeforeHop = image.effectsBeforeHop();
         closedLanes = image.closedLanes().isEmpty() ? Map.of() : new LinkedHashMap<>(image.closedLanes());
         chain = image.chain();
@@ -223,7 +222,7 @@ public final class Resident extends AgentHeader {
                 ordersJudged,
                 retryOvertaken,
                 ring,
-                firstWaits);
+                /* firstWaits= */ false);
     }
 
     /** Roughly its encoded size, without its outbox. It is among a parcel's bytes, so its formula is part of the format. */
@@ -398,7 +397,6 @@ public final class Resident extends AgentHeader {
     StoredEntry consume(Input.Kind kind, Name key) {
         switch (kind) {
             case ENTRY -> {
-                firstWaits = false;
                 return mailbox().takeOldestFrom(key);
             }
             case TIMER -> memory().cancel(key);

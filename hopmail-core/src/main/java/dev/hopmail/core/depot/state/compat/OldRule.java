@@ -59,7 +59,7 @@ public enum OldRule {
     /** The replies that lanes remember had no bound in bytes. */
     REPLIES_UNBOUNDED(1, 3),
 
-    /** A creation did not note where its turn's mail ended, nor a new agent that its message waited. */
+    /** A creation did not note where its turn's mail ended. */
     CREATIONS_UNMARKED(1, 3),
 
     /** A host's death counted against each of its agents, whatever that had to run. */
