@@ -21,9 +21,9 @@ public record Slowness(long lineNanos, long stallNanos, long diskNanos, long hos
         return against(other) <= other.totalNanos() * 3 / 2 + RETURN_MARGIN_NANOS;
     }
 
-    /** A line is no handicap as far as the hosts would have to cross it to reach the other. */
+    /** A line is no handicap as far as the other is further from the hosts. */
     private long against(Slowness other) {
-        return totalNanos() - Math.min(lineNanos, other.hostsNanos);
+        return totalNanos() - Math.clamp(other.hostsNanos - hostsNanos, 0, lineNanos);
     }
 
     private long totalNanos() {

@@ -13,6 +13,7 @@ final class SlownessGauge {
     private static final long PUNCTUAL_NANOS = GroupContext.TICK_NANOS * 5 / 4;
     // Commits do without a leader's own disk, and a shared disk holds up one writer and not another for this long.
     private static final long FORGIVEN_DISK_NANOS = 30_000_000;
+    private static final long BUSY_LEADER_NANOS = 5_000_000;
     // An idle log cannot show that its disk has been mended.
     private static final int FORGETTING_TICKS = 1_000;
 
@@ -77,25 +78,27 @@ final class SlownessGauge {
     }
 
     Slowness strict() {
-        return of(lines.strict(), diskNanos(1));
+        // Until a host has answered, it may be at any distance.
+        boolean depot = context.group() != ClusterMap.ROSTER
+                && !context.topology().homes().contains(context.group());
+        return of(lines.strict(), diskNanos(1), depot && hostTrips.isEmpty() ? Long.MAX_VALUE : hostTrips.quantile(0.5));
     }
 
     Slowness lenient() {
-        return of(lines.lenient(), Math.max(0, diskNanos(0) - FORGIVEN_DISK_NANOS));
+        // Its hosts' frames pass the queue that its line is forgiven, and wait for a busy leader to read them.
+        long forgiven = Math.max(0, lineNanos(lines.strict()) - lineNanos(lines.lenient())) + BUSY_LEADER_NANOS;
+        return of(lines.lenient(), Math.max(0, diskNanos(0) - FORGIVEN_DISK_NANOS), Math.max(0, hostTrips.quantile(0) - forgiven));
     }
 
     private long diskNanos(double quantile) {
         return Math.max(syncs.quantile(quantile), waitedNanos());
     }
 
-    private Slowness of(LineQuality.Reading reading, long diskNanos) {
-        // Until a host has answered, it may be at any distance.
-        boolean depot = context.group() != ClusterMap.ROSTER
-                && !context.topology().homes().contains(context.group());
-        return new Slowness(
-                reading.majorityNanos(context.topology().members(context.group())),
-                reading.stallNanos(),
-                diskNanos,
-                depot && hostTrips.isEmpty() ? Long.MAX_VALUE : hostTrips.quantile(0.5));
+    private long lineNanos(LineQuality.Reading reading) {
+        return reading.majorityNanos(context.topology().members(context.group()));
+    }
+
+    private Slowness of(LineQuality.Reading reading, long diskNanos, long hostsNanos) {
+        return new Slowness(lineNanos(reading), reading.stallNanos(), diskNanos, hostsNanos);
     }
 }
