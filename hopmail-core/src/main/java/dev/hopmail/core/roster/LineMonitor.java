@@ -79,7 +79,7 @@ final class LineMonitor {
                     surge.excuses()
                             ? trips.usualNanos()
                             : (trips.muchLonger(nanos) ? nanos : trips.usualNanos()) + repeat);
-            strict.put(name, nanos + (trips.losses.any() ? Losses.REPEAT_NANOS : 0));
+            strict.put(name, nanos + (trips.losses.any(now) ? Losses.REPEAT_NANOS : 0));
         }));
         members.linesMeasured(new LineQuality(
                 fellows.entrySet().stream()

@@ -1,6 +1,7 @@
 package dev.hopmail.core.roster;
 
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The packets that one line has lost. A stream sends a lost ping again, so it shows as one late answer between quick ones,
@@ -20,11 +21,16 @@ final class Losses {
     private long worstNanos;
     private boolean stalled;
     private int fellowsCount;
+    /** When either end last knew of a recent loss. */
+    private @Nullable Long lossyAt;
 
     /** {@code excessNanos} is how much longer than usual the answer took, and {@code stallNanos} either end's worst of late. */
     void answered(long excessNanos, long stallNanos, int fellowsLately, long now) {
         fellowsCount = fellowsLately;
-        times.removeIf(at -> now - at > MEMORY_NANOS);
+        times.removeIf(at -> now - at > LATELY_NANOS);
+        if (lately(now) > 0) {
+            lossyAt = now;
+        }
         stalled |= stallNanos > LATE_NANOS / 2;
         if (excessNanos > QUICK_NANOS) {
             lateAnswers++;
@@ -50,7 +56,8 @@ final class Losses {
         return ownLately(now) + fellowsCount;
     }
 
-    boolean any() {
-        return !times.isEmpty() || fellowsCount > 0;
+    /** By one end's pings alone, a line that loses a packet in a hundred would too often seem sound for a minute. */
+    boolean any(long now) {
+        return lossyAt != null && now - lossyAt <= MEMORY_NANOS;
     }
 }
