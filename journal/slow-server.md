@@ -112,6 +112,8 @@ In the simulator, with five servers, seven groups and one seed, over 120 s:
 | Every line begins to lose 1% | 2, all in the first 40 s |
 | All are starved, and mend a second apart | 2, all in the first 40 s |
 
+Later, at 1%, an election came after the first minute too. Of twenty lines, one soon goes a minute with no loss among one end's pings, and then seems sound. Both ends' losses are now remembered for that long.
+
 A host's death could cost an election too. One report of a follower, from just before it, served for two reviews, so the leader seemed deaf. A report now counts once (`ReturnTest`).
 
 ## Limits

@@ -78,14 +78,20 @@ But under overload a source gets more done than it did before, and on a slower p
 
 `DelayWindowTest` replays both cases. `SlowerPathTest` has 614 ms for disks, as before, and 449 for lines. A usual rate that was averaged over 5 s, and not 1, failed the second, since it remembered the idle time before the load.
 
-On real processes there is one short run of each. `overload.toml` and `weak-region.toml` had 0.4.0 beside them.
+On real processes there are two short runs of each, the second an hour's commits later and on a slower machine. All but the first of `narrow-links.toml` had 0.4.0 beside them.
 
 | Workload | Measure | 0.4.0 | With the change |
 |---|---|---|---|
-| `overload.toml` | Commands' p99; their worst | 161; 354 | 190; 675 |
-| | p99 at the end | 25 | 23 |
-| `narrow-links.toml` | Commands' p99; p99.9 | As above | 412; 17,400 |
-| `weak-region.toml` | p99.9; the weak region's p99 | 52; 42 | 63; 103 |
+| `overload.toml` | Commands' p99 | 161, 195 | 190, 198 |
+| | Their worst | 354, 401 | 675, 369 |
+| | p99 at the end. The second run's backlog outlasted it | 25, 3,375 | 23, 3,240 |
+| `narrow-links.toml` | Commands' p99 | Not run, 392 | 412, 337 |
+| | p99.9 | Not run, 16,335 | 17,400, 17,285 |
 
-`weak-region.toml` has another cause. Its leaders left about 3 s later than in 0.4.0, once their line was full, and the depot's went back after 15 s, against 33. The line is excused by the other members' distance from
-its hosts, although it is as far from them itself. Excusing only the difference ended the early return, and gave the weak region a p99 of 41. But leaders left no sooner, and p99.9 was 64. That trial was not kept, since the other cases were not run with it.
+## The weak region had other causes
+
+| Cause | How it showed | Change |
+|---|---|---|
+| A leader's line was excused by the other members' distance from its hosts, although it was as far from them itself | It went back after 15 s, while the line was still thin. The weak region's p99 was 103, against 42 on 0.4.0 | Only the difference is excused. It went back after 33 s, as on 0.4.0, and that p99 was 41 and 47, against 42 and 47 |
+| [Weak votes move](weak-votes.md) about 5 s into the fault | The worst second's p99 there was 92 and 111, and 24 with those moves switched off | None |
+| Probably [shedding](moving-hosts.md), which came later. Cold JVMs make leaders look saturated, and hosts go to the weak region's idle depot | A p99 of 3.4 to 3.9 s in the second when the line turns thin, in four runs of four. In the one that was examined, the fault hit 1,450 agents for 1,156, and twice as many hops changed depot | None |

@@ -114,6 +114,6 @@ So goodput fell with no server stopped. Each hop carried a witness's whole histo
 A hot agent hears of that late, behind its backlog, and is still asked to hop faster than it can.
 
 The first run also called seven expiries early. Of the five that it printed, four were commands that had waited through a blackout, which the judge did not know of, and one [was a read](bugs/follower-takes-a-stopped-clock.md).
-The last two broke only "Faults cost only time". The third's backup ran in a JVM without the second compiler, which ciphers and checksums need. `verify` now has it, but the depots' copies still kept starting again. A guess is that members, which keep nothing for a backup, replace their snapshots sooner than a copy catches up.
+The last two broke only "Faults cost only time". The third's backup ran in a JVM without the second compiler, which ciphers and checksums need. `verify` now has it, but the depots' copies still kept starting again. In a fifth, shorter run, each got about 20 MB a second, with one read of 5 MiB under way, and stayed about 2,000 entries behind until its member dropped them. Reads that overlap were not tried.
 
 In the first and third, under the floods, an added server that was killed meanwhile had its share in about 36 s, and was removed in under 11 s.

@@ -81,13 +81,17 @@ final class SlownessGauge {
         // Until a host has answered, it may be at any distance.
         boolean depot = context.group() != ClusterMap.ROSTER
                 && !context.topology().homes().contains(context.group());
-        return of(lines.strict(), diskNanos(1), depot && hostTrips.isEmpty() ? Long.MAX_VALUE : hostTrips.quantile(0.5));
+        return of(
+                lines.strict(), diskNanos(1), depot && hostTrips.isEmpty() ? Long.MAX_VALUE : hostTrips.quantile(0.5));
     }
 
     Slowness lenient() {
         // Its hosts' frames pass the queue that its line is forgiven, and wait for a busy leader to read them.
         long forgiven = Math.max(0, lineNanos(lines.strict()) - lineNanos(lines.lenient())) + BUSY_LEADER_NANOS;
-        return of(lines.lenient(), Math.max(0, diskNanos(0) - FORGIVEN_DISK_NANOS), Math.max(0, hostTrips.quantile(0) - forgiven));
+        return of(
+                lines.lenient(),
+                Math.max(0, diskNanos(0) - FORGIVEN_DISK_NANOS),
+                Math.max(0, hostTrips.quantile(0) - forgiven));
     }
 
     private long diskNanos(double quantile) {
