@@ -117,6 +117,21 @@ class BackpressureTest {
     }
 
     @Test
+    void aDepotThatWentAwayBeforeAnyMailHoldsNoTimersThoughTheSenderChangesDistrict() {
+        rig.onDisksOf(rig.depotOf("host-3"), disk -> disk.fail("input/output error"));
+        var _ = rig.sender.send("sink", "from outside");
+        rig.runSeconds(5);
+        pump("sink", "reading");
+        rig.runSeconds(5);
+        assertThat(ticksIn(3)).isGreaterThan(55);
+        rig.move("pump", "host-5");
+        rig.runSeconds(5);
+        assertThat(ticksIn(3)).isGreaterThan(55);
+        rig.onDisksOf(rig.depotOf("host-3"), disk -> disk.fail(""));
+        expectAllHandled();
+    }
+
+    @Test
     void aSlowReceiverSlowsItsSenderHoweverOftenItHops() {
         handlerMillis = 200;
         pump("sink", "reading");

@@ -229,6 +229,10 @@ class BlameTest {
 
         assertThat(paused("writer")).isFalse();
         assertThat(rig.diary("writer")).containsExactly("fill");
+        assertThat(rig.alerts()).contains("memory-held writer");
+
+        WaitsEndTest.limitMemory(rig, 32 << 20);
+        assertThat(rig.awaitDiary("writer", 2)).containsExactly("fill", "one more");
     }
 
     @ParameterizedTest

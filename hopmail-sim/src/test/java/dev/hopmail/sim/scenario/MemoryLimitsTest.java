@@ -14,7 +14,7 @@ class MemoryLimitsTest {
     private static final int MIB = 1 << 20;
     private static final int BUDGET = 32 * MIB;
 
-    private static long heldBy(SimServer server) {
+    static long heldBy(SimServer server) {
         return server.members().values().stream()
                 .mapToLong(member -> member.service().footprint())
                 .sum();

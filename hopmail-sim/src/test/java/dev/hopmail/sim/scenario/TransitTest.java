@@ -244,6 +244,7 @@ class TransitTest {
 
         assertThat(rig.alerts()).contains("memory-held a");
         assertThat(rig.inspect("a").outbox()).isBetween(60, 100);
+        assertThat(rig.cluster.servers()).allMatch(server -> server.spill().usedBytes() <= 80 * MIB);
         rig.await(rig.client.recall("a", null, true));
         rig.until(() -> rig.inspect("a").mailbox() == 0);
     }

@@ -99,6 +99,9 @@ public final class Deliveries {
 
     static void feed(HostSession host, Resident agent) {
         AgentSession stay = AgentSession.of(agent);
+        if (stay.holds != null && stay.holds.timersFirst) {
+            return;
+        }
         while (stay.delivered < AGENT_ENTRIES && stay.deliveredBytes < AGENT_BYTES) {
             StoredEntry next = agent.mailbox().nextUnsent();
             if (next == null) {

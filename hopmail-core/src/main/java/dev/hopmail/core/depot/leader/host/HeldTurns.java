@@ -5,9 +5,11 @@ import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.group.Headroom;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.store.Footprint;
+import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.Input;
@@ -31,6 +33,9 @@ public final class HeldTurns {
     /** More than the turns of one agent that are proposed at once can add. */
     private static final long UNCOMMITTED_BYTES = 64 << 20;
 
+    /** So that agents which only write to each other never wait, whoever else has filled the heap. */
+    private static final int FREE_QUEUES = 64;
+
     private static final int REVIEWS_PER_TICK = 64;
 
     private final GroupContext<DepotRecord> context;
@@ -38,6 +43,7 @@ public final class HeldTurns {
     private final MemoryGuard memory;
     private final EarlyDelivery earlyDelivery;
     private final GrowthPace pace;
+    private final TimersFirst timersFirst;
     private final ArrayDeque<Hold> holds = new ArrayDeque<>();
     /** Rises with each shortage, so that an agent's growth is counted from the start of this one. */
     private int shortages = 1;
@@ -53,6 +59,7 @@ public final class HeldTurns {
         this.state = state;
         this.memory = memory;
         this.pace = new GrowthPace(context);
+        this.timersFirst = new TimersFirst(context.env());
     }
 
     /** Says whether the turn may be proposed, and otherwise holds it. */
@@ -75,6 +82,7 @@ public final class HeldTurns {
                 input.kind() == Input.Kind.TIMER,
                 stateGrowth(agent, actions, input),
                 sent(actions) - consumed(agent, turn),
+                opensQueue(agent, actions),
                 fullestNeighbour(actions),
                 bundle());
         if (fits(hold, false)) {
@@ -85,6 +93,7 @@ public final class HeldTurns {
         }
         keep(hold);
         stay.holds().heldAttachment = turn.attachment();
+        stay.holds().heldAtNanos = context.env().nanos();
         stay.holds().awaitedBytes = hold.state();
         stay.holds().waitEndNanos = pace.waitEndNanos();
         context.propose(
@@ -151,6 +160,12 @@ public final class HeldTurns {
         return sent;
     }
 
+    private static boolean opensQueue(Resident agent, List<Action> actions) {
+        return actions.stream()
+                .anyMatch(action ->
+                        action instanceof Action.Send send && !agent.outbox().hasMailFor(Name.of(send.receiver())));
+    }
+
     /** A host runs ahead of its commits, so this need not be its sender's oldest entry, or even be saved. */
     private long consumed(Resident agent, TurnBytes turn) {
         if (turn.kind() != Input.Kind.ENTRY) {
@@ -180,8 +195,16 @@ public final class HeldTurns {
 
     /** @param again whether it has waited. Without a margin then, each flicker of room would reload every held agent */
     private boolean fits(Hold hold, boolean again) {
-        return stateFits(hold, again ? context.headroom().budget() / 32 : 0)
-                && mailFits(hold, again ? memory.margin() : 0);
+        long heapMargin = again ? context.headroom().budget() / 32 : 0;
+        return stateFits(hold, heapMargin) && queueFits(hold, heapMargin) && mailFits(hold, again ? memory.margin() : 0);
+    }
+
+    /** A queue takes heap, which a message that is consumed from disk does not free. */
+    private boolean queueFits(Hold hold, long margin) {
+        Headroom headroom = context.headroom();
+        return !hold.opensQueue()
+                || headroom.left() - headroom.budget() / MemoryGuard.HANDLING_RESERVE >= margin
+                || hold.agent().outbox().existingQueues().size() < FREE_QUEUES;
     }
 
     private boolean stateFits(Hold hold, long margin) {
@@ -224,13 +247,14 @@ public final class HeldTurns {
 
     public void tick() {
         pace.tick();
+        timersFirst.tick();
         if (memory.isShort() != wasShort) {
             wasShort = !wasShort;
             shortages += wasShort ? 1 : 0;
         }
         for (int left = Math.min(holds.size(), REVIEWS_PER_TICK); left > 0; left--) {
             Hold hold = holds.remove();
-            if (current(hold) && !mayRun(hold)) {
+            if (current(hold) && !mayRun(hold) && !timersFirst.begin(hold)) {
                 holds.add(hold);
             } else if (current(hold)) {
                 release(hold);

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param timer whether it ran on a timer, so that its agent still handles mail
  * @param state what it adds to its agent's values, timers and effects
  * @param mail what it sends and replies, less the message that it consumes
+ * @param opensQueue whether it writes to a receiver for which its agent has no mail waiting
  * @param neighbour the receiver in this depot with the fullest mailbox, which the turn's own commit would add to
  */
 public record Hold(
@@ -17,9 +18,10 @@ public record Hold(
         boolean timer,
         long state,
         long mail,
+        boolean opensQueue,
         @Nullable Resident neighbour,
         long bundle) {
     Hold withState(long growth) {
-        return new Hold(agent, attachment, timer, growth, mail, neighbour, bundle);
+        return new Hold(agent, attachment, timer, growth, mail, opensQueue, neighbour, bundle);
     }
 }

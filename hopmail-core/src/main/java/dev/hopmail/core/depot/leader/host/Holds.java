@@ -9,6 +9,10 @@ final class Holds {
     Hold hold;
     /** The last attachment on which a turn was held, which fences the turns behind that. */
     long heldAttachment;
+
+    long heldAtNanos;
+    /** Whether {@link TimersFirst} keeps its mail from its host. */
+    boolean timersFirst;
     /** When its last held turn may have the room that {@link GrowthPace} withholds. */
     long waitEndNanos;
     /** How much growth it has waited for, and not yet had. */
