@@ -186,10 +186,14 @@ public final class SpillFile {
         }
     }
 
-    /** Moves a few runs out of sparse segments, while over a third of the file is unused. Otherwise one old run could keep each. */
+    /**
+     * Moves a few runs out of sparse segments, while over a third of the file is unused. Otherwise one old run could keep each.
+     * Past half the quota a ninth is enough, since unused bytes count against that and would hold back those who drain the file.
+     */
     public void tidy() {
         untidiedBytes = 0;
-        if (segmentBytes - liveBytes <= liveBytes / 2 + disk.sizes().segmentBytes()) {
+        int livePerUnused = disk.usedBytes() > disk.quotaBytes() / 2 ? 8 : 2;
+        if (segmentBytes - liveBytes <= liveBytes / livePerUnused + disk.sizes().segmentBytes()) {
             return;
         }
         for (int seen = 0, moved = 0; seen < TIDIED_RUNS && moved < TIDIED_BYTES; seen++) {
@@ -199,7 +203,7 @@ public final class SpillFile {
                 return;
             }
             Segment from = segment(run);
-            if (from.liveBytes < from.size / 3 * 2) {
+            if (from.liveBytes < from.size / (livePerUnused + 1) * livePerUnused) {
                 seal(from);
                 Segment to = append(read(run), 0, length(run));
                 if (to == null) {

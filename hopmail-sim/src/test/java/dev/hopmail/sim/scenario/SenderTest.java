@@ -107,7 +107,7 @@ class SenderTest {
     @Test
     void aServerThatFindsItsPeerAgainDoesNotRepeatARefusedMessage() {
         Lane lane = rig.await(rig.client.openLane("ops/lane", "a"));
-        rig.await(rig.client.pause("a"));
+        Runnable release = rig.block("a");
         for (int i = 0; i < Limits.QUEUE_BYTES / Limits.MESSAGE_BYTES; i++) {
             rig.await(rig.sender.send("a", new Payload("", new byte[Limits.MESSAGE_BYTES])));
         }
@@ -117,6 +117,8 @@ class SenderTest {
         rig.runSeconds(2.7);
 
         Receipt receipt = rig.await(stranger.post(lane, 1, Payload.of("trip"), null));
+        rig.await(rig.client.pause("a"));
+        release.run();
         rig.await(rig.client.purge("a"));
         mend.run();
         rig.runSeconds(2);

@@ -7,7 +7,6 @@ import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Turn;
 import dev.hopmail.core.call.Counter;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -74,7 +73,9 @@ class ShortHeapTest {
 
     @Test
     void aTimerThatFreesItsAgentsStateFiresWhileAMessageWaitsForThatRoom() {
-        rig.on("timer flush", (turn, _) -> Rig.numbered("page ", 20).forEach(page -> turn.remove(StateKey.bytes(page))));
+        rig.on(
+                "timer flush",
+                (turn, _) -> Rig.numbered("page ", 20).forEach(page -> turn.remove(StateKey.bytes(page))));
         holdCollector(Duration.ofSeconds(20));
         assertThat(rig.alerts()).contains("memory-held collector");
 

@@ -196,7 +196,9 @@ public final class HeldTurns {
     /** @param again whether it has waited. Without a margin then, each flicker of room would reload every held agent */
     private boolean fits(Hold hold, boolean again) {
         long heapMargin = again ? context.headroom().budget() / 32 : 0;
-        return stateFits(hold, heapMargin) && queueFits(hold, heapMargin) && mailFits(hold, again ? memory.margin() : 0);
+        return stateFits(hold, heapMargin)
+                && queueFits(hold, heapMargin)
+                && mailFits(hold, again ? memory.margin() : 0);
     }
 
     /** A queue takes heap, which a message that is consumed from disk does not free. */
@@ -229,16 +231,14 @@ public final class HeldTurns {
 
     /** An agent whose mail leaves is no cause of a shortage, and may be draining the backlog that is. So it may go further. */
     private boolean mailFits(Hold hold, long margin) {
-        int reserve = hold.timer() ? MemoryGuard.NEW_WORK_RESERVE : MemoryGuard.HANDLING_RESERVE;
+        long room = hold.timer() ? memory.roomForTimers() : context.headroom().roomAbove(MemoryGuard.HANDLING_RESERVE);
         long needed = hold.mail() + uncommittedMail * pace.depots();
-        if (hold.mail() <= 0 || needed + margin <= context.headroom().roomAbove(reserve)) {
+        if (hold.mail() <= 0 || needed + margin <= room) {
             return true;
         }
         long waiting = MemoryGuard.waitingMail(hold.agent(), hold.neighbour())
                 + AgentSession.of(hold.agent()).holds().uncommittedMail;
-        return waiting <= memory.share()
-                && (hold.mail() <= memory.share()
-                        || needed <= context.headroom().roomAbove(MemoryGuard.LAST_RESERVE));
+        return waiting <= memory.share() && (hold.mail() <= memory.share() || needed <= memory.lastRoom());
     }
 
     private long bundle() {

@@ -17,8 +17,10 @@ public final class MemoryGuard {
     static final int NEW_WORK_RESERVE = 4;
     /** Turns on work that is in the cluster already leave the last eighth. */
     static final int HANDLING_RESERVE = 8;
-    /** Agents whose mail is being taken leave the last sixteenth, which is for shares alone. */
-    static final int LAST_RESERVE = 16;
+    /** Agents whose mail is being taken leave the last sixteenth of the heap, which is for shares alone. */
+    private static final int LAST_RESERVE = 16;
+    /** Of the disk they leave less: shares need none, and cached mail goes on spilling after its producers have stopped. */
+    private static final int LAST_DISK_RESERVE = 64;
 
     private static final long LEAST_SHARE = 4 << 10;
 
@@ -36,6 +38,20 @@ public final class MemoryGuard {
     /** Negative while the heap or the disk is short. */
     public long roomForNewWork() {
         return headroom.roomAbove(NEW_WORK_RESERVE);
+    }
+
+    /** Timers stop a margin past the disk's line, so that the shortage is reported for as long as they wait. */
+    long roomForTimers() {
+        return Math.min(
+                headroom.left() - headroom.budget() / NEW_WORK_RESERVE,
+                headroom.disk().roomAbove(NEW_WORK_RESERVE) + margin());
+    }
+
+    /** For an agent whose mail is being taken. */
+    long lastRoom() {
+        return Math.min(
+                headroom.left() - headroom.budget() / LAST_RESERVE,
+                headroom.disk().roomAbove(LAST_DISK_RESERVE));
     }
 
     /** What must be spare before waiting mail is let go, so that it does not start with each flicker of room. */

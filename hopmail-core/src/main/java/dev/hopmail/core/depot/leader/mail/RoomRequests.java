@@ -84,8 +84,10 @@ public final class RoomRequests implements Reviewer {
         }
         int parts = Math.max(waiting.size(), context.topology().depots().size());
         long free = MailboxRoom.free(agent);
-        int messages = Math.clamp(
-                (isShort ? memory.share() / Footprint.ENTRY : free / Limits.QUEUE_BYTES) / parts, 1, MOST_MESSAGES);
+        // An agent that still has plenty to do gains nothing from a full lot.
+        int most = free < MailboxRoom.CAP / 2 ? MOST_MESSAGES / 2 : MOST_MESSAGES;
+        int messages =
+                Math.clamp((isShort ? memory.share() / Footprint.ENTRY : free / Limits.QUEUE_BYTES) / parts, 1, most);
         long bytes = Math.max(1, (isShort ? memory.share() : free / Limits.MAILBOX_MESSAGES) / parts);
         noteCall(agent);
         for (Asker asker : List.copyOf(waiting.keySet())) {
