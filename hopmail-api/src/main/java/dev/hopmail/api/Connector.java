@@ -51,7 +51,7 @@ public interface Connector {
 
     /** Room in a host's heap for the value of one read. */
     interface Room {
-        /** Completes when a value of that size fits, on a thread that must not be blocked. The room is kept until the read has ended. */
+        /** Completes when a value of that size fits, on a thread that must not be blocked. The room is kept until the read has ended, and a later call only widens it. */
         CompletableFuture<Void> reserve(int bytes);
     }
 

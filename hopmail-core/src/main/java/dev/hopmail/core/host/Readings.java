@@ -12,12 +12,10 @@ final class Readings {
     /** With those that wait for their depot. */
     static final long MOST_BYTES = 32 << 20;
 
-    private record Ask(Lease lease, long bytes, CompletableFuture<Void> granted) {}
-
     private final Executor hostThread;
     private final BytePool pool;
     private final BytePool.Account account;
-    private final ArrayDeque<Ask> asks = new ArrayDeque<>();
+    private final ArrayDeque<Lease> line = new ArrayDeque<>();
 
     Readings(Executor hostThread, BytePool pool) {
         this.hostThread = hostThread;
@@ -31,39 +29,49 @@ final class Readings {
 
     /** Called in each burst. */
     void proceed() {
-        for (Ask ask = asks.peek(); ask != null && ask.lease().grow(ask.bytes()); ask = asks.peek()) {
-            asks.remove().granted().complete(null);
+        while (!line.isEmpty() && line.element().take()) {
+            line.remove().granted.complete(null);
         }
     }
 
-    /** One attempt's. */
+    /** One attempt's, for the largest size that it has named. It waits only once, since a wait while it holds room could last for ever. */
     final class Lease implements Connector.Room {
-        private long bytes;
+        private final CompletableFuture<Void> granted = new CompletableFuture<>();
+        private long wanted;
+        private long held;
         private boolean ended;
 
         @Override
-        public CompletableFuture<Void> reserve(int more) {
-            Ask ask = new Ask(this, Math.clamp(more, 0, Limits.MESSAGE_BYTES), new CompletableFuture<>());
+        public CompletableFuture<Void> reserve(int bytes) {
             hostThread.execute(() -> {
-                asks.add(ask);
+                if (wanted == 0) {
+                    line.add(this);
+                }
+                wanted = Math.max(wanted, Math.clamp(bytes, 1, Limits.MESSAGE_BYTES));
+                if (held > 0) {
+                    hold(wanted);
+                }
                 proceed();
             });
-            return ask.granted();
+            return granted.copy();
         }
 
-        private boolean grow(long more) {
-            if (ended) {
-                return true;
+        private boolean take() {
+            if (!ended && account.tryTake(wanted, Math.min(MOST_BYTES, pool.capacity() / 16))) {
+                held = wanted;
             }
-            boolean taken = account.tryTake(more, Math.min(MOST_BYTES, pool.capacity() / 16));
-            bytes += taken ? more : 0;
-            return taken;
+            return ended || held > 0;
+        }
+
+        private void hold(long bytes) {
+            account.add(bytes - held);
+            held = bytes;
         }
 
         /** On the host's thread, once the reading has been passed on. */
         void end() {
             ended = true;
-            account.add(-bytes);
+            hold(0);
             proceed();
         }
     }
