@@ -32,7 +32,12 @@ public final class DiskRoom {
 
     /** What may be added before only one such part of the quota is left. */
     public long roomAbove(int part) {
-        return quota - quota / part - used - proposed.getAsLong();
+        return reportedRoomAbove(part) - proposed.getAsLong();
+    }
+
+    /** The same without what has only been proposed, which changes with each entry. */
+    public long reportedRoomAbove(int part) {
+        return quota - quota / part - used;
     }
 
     public boolean isShort() {

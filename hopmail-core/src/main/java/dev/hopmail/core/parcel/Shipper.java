@@ -127,10 +127,11 @@ public final class Shipper {
                 || context.grantFrom(context.group()).hops() <= granted;
     }
 
-    /** As {@link Grant#largestBacklog}, for that group. In steps, since each change is announced. */
+    /** As {@link Grant#largestBacklog}, by that group's tightest member. In steps, since each change is announced. */
     public static long largestBacklog(GroupContext<?> context) {
-        SpillDisk disk = context.env().spill();
-        long room = Math.max(0, disk.quotaBytes() / 8 * 7 - disk.usedBytes());
+        // Members report a least quota, however full their disks are.
+        SpillDisk own = context.env().spill();
+        long room = Math.max(0, Math.min(own.quotaBytes() / 8 * 7 - own.usedBytes(), context.headroom().disk().reportedRoomAbove(8)));
         return room & -(Long.highestOneBit(room) / 4);
     }
 

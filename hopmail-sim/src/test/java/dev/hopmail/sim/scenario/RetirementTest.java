@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.core.route.Body;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class RetirementTest {
@@ -39,6 +40,19 @@ class RetirementTest {
 
         rig.cluster.servers().forEach(server -> server.machine().kill());
         rig.cluster.servers().forEach(server -> rig.cluster.restart(server.machine()));
+        expectTaken(rig, names);
+    }
+
+    @Test
+    void aRetiredNameStaysTakenThoughEverySpillFileIsDamaged() {
+        Rig rig = Rig.brisk();
+        List<String> names = Rig.numbered("incident-", 2_000);
+        createAndRetire(rig, names.subList(0, 1_500));
+        assertThat(rig.cluster.servers()).allMatch(server -> server.spill().usedBytes() > 0);
+
+        rig.cluster.servers().forEach(server -> server.spill().damage(new Random(1), 1_000));
+        expectTaken(rig, names.subList(0, 1_500));
+        createAndRetire(rig, names.subList(1_500, 2_000));
         expectTaken(rig, names);
     }
 

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** An agent takes any backlog to another depot, a piece at a time, whatever fails meanwhile. */
@@ -44,7 +45,9 @@ class StreamedParcelTest {
         SOURCE_LEADER,
         TARGET_LEADER,
         ALL_LOSE_POWER,
-        SPILL_DAMAGED
+        ALL_START_FROM_SNAPSHOTS,
+        SPILL_DAMAGED,
+        EVERY_SPILL_DAMAGED
     }
 
     private final Rig rig = new Rig();
@@ -72,6 +75,8 @@ class StreamedParcelTest {
                 "store",
                 (turn, _) -> IntStream.range(0, VALUES).forEach(i -> turn.set(StateKey.bytes("value " + i), value(i))));
         rig.create("a", "host-1");
+        rig.create("bystander-" + source, "host-2");
+        rig.create("bystander-" + target, "host-4");
         rig.await(rig.sender.ask("a", "store"));
         for (String receiver : receivers) {
             rig.on(receiver, (turn, _) -> IntStream.range(0, LETTERS).forEach(i -> turn.send(receiver, letter(i))));
@@ -183,6 +188,17 @@ class StreamedParcelTest {
         servers.forEach(server -> rig.cluster.restart(server.machine()));
     }
 
+    /** Afterwards no member would replay any entry about the parcel so far. */
+    private void snapshotBothEnds() {
+        for (int depot : List.of(source, target)) {
+            long applied = rig.leaderOf(depot).members().get(depot).member().logStatus().appliedIndex();
+            rig.onDisksOf(depot, disk -> disk.snapshotEvery(1));
+            rig.send("bystander-" + depot, "note");
+            rig.onDisksOf(depot, disk -> rig.until(() -> disk.durable().snapshot().index() >= applied));
+            rig.onDisksOf(depot, disk -> disk.snapshotEvery(16 * MIB));
+        }
+    }
+
     static Stream<Arguments> stepsAndFaults() {
         return Stream.of(Step.values())
                 .flatMap(step -> Stream.of(Fault.values()).map(fault -> Arguments.of(step, fault)));
@@ -197,6 +213,11 @@ class StreamedParcelTest {
             case SOURCE_LEADER -> crash(List.of(rig.leaderOf(source)));
             case TARGET_LEADER -> crash(List.of(rig.leaderOf(target)));
             case ALL_LOSE_POWER -> crash(rig.cluster.servers());
+            case ALL_START_FROM_SNAPSHOTS -> {
+                snapshotBothEnds();
+                crash(rig.cluster.servers());
+            }
+            case EVERY_SPILL_DAMAGED -> rig.cluster.servers().forEach(server -> server.spill().damage(new Random(1), 1_000));
             case SPILL_DAMAGED -> rig.leaderOf(source).spill().damage(new Random(1), 1_000);
         }
         sentBytes = 0;
@@ -286,9 +307,32 @@ class StreamedParcelTest {
     }
 
     @Test
-    void aRestoreLandsOneThatWasHalfWay() {
+    void itStaysWhileOnlyAFollowerOfItsTargetLacksDisk() {
+        shrinkServers();
+        createLaden(10);
+        SimServer tight = rig.cluster.servers().stream()
+                .filter(server -> !server.equals(rig.leaderOf(target)))
+                .findFirst()
+                .orElseThrow();
+        tight.quota(tight.spill().usedBytes() + 16 * MIB);
+        rig.runSeconds(3);
+        beginMove();
+        rig.runSeconds(5);
+        assertThat(isIn(source)).isTrue();
+
+        tight.quota(1L << 40);
+        rig.until(() -> isIn(target));
+        assertAllIsThereOnceAndInOrder();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"FIRST_PIECE, false", "INSIDE_A_LETTER, false", "INSIDE_A_LETTER, true", "LANDED, false", "LANDED, true"})
+    void aRestoreLandsOneThatWasOnItsWay(Step step, boolean fromSnapshots) {
         createLaden(3);
-        Runnable goOn = stopAt(Step.INSIDE_A_LETTER);
+        Runnable goOn = stopAt(step);
+        if (fromSnapshots) {
+            snapshotBothEnds();
+        }
         Backup backup = new Backup(rig.cluster);
         goOn.run();
 
