@@ -12,6 +12,7 @@ import java.util.List;
  * @param waitingFor why the group cannot commit, naming the members, or empty
  * @param knownLoss why this unverified member is known to lack what it may have promised, or empty
  * @param unheard the voters that a leader has not heard lately
+ * @param behind itself while it replays from its disk, or else the members that lack what a leader has had for seconds
  * @param halt why the group serves nothing until a restore, naming the witness, or empty
  * @param boot differs each time that the member starts on a disk
  */
@@ -29,6 +30,7 @@ public record LogStatus(
         String waitingFor,
         String knownLoss,
         List<String> unheard,
+        List<String> behind,
         String halt,
         long boot) {
     static final String HALTED = "halted until a restore, since ";

@@ -41,6 +41,7 @@ final class Replica {
     // False while the disk is a copy, old or damaged, and no committed roll names this boot.
     private boolean vouched;
 
+    private final long lastIndexAtStart;
     private final Voter voter = new Voter(this);
     private Role role;
     private int attempts;
@@ -61,6 +62,7 @@ final class Replica {
         damage = disk.damage();
         lastTickNanos = env.nanos();
         log = new LocalLog(storage, disk, founders, () -> role().synced());
+        lastIndexAtStart = log.lastIndex();
         applier = new Applier(log, setup, new ReplayPace(this), () -> role().applied());
         snapshots = new Snapshots(log, applier, setup);
         copied = storage.copied() || log.roll().held();
@@ -250,6 +252,11 @@ final class Replica {
         return log.rollAt(log.commit()).halt();
     }
 
+    /** Just after its start it does not know how much of its log has committed. */
+    private boolean replays() {
+        return applier.replaying() && applier.applied() < Math.max(log.commit(), lastIndexAtStart);
+    }
+
     LogStatus status() {
         String fault = storage.fault();
         return new LogStatus(
@@ -266,6 +273,7 @@ final class Replica {
                 fault.isEmpty() ? role.waitingFor() : self + LogStatus.DISK_FAILS + fault,
                 knownLoss(),
                 role.unheard(),
+                replays() ? List.of(self) : role.farBehind(),
                 halt(),
                 boot);
     }

@@ -20,6 +20,11 @@ sealed interface Role permits Follower, Candidate, Leader {
     /** As {@link LogStatus#waitingFor}. */
     String waitingFor();
 
+    /** The other members in {@link LogStatus#behind}. */
+    default List<String> farBehind() {
+        return List.of();
+    }
+
     /** As {@link LogStatus#unheard}. */
     default List<String> unheard() {
         return List.of();

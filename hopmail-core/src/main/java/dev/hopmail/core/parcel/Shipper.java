@@ -131,7 +131,11 @@ public final class Shipper {
     public static long largestBacklog(GroupContext<?> context) {
         // Members report a least quota, however full their disks are.
         SpillDisk own = context.env().spill();
-        long room = Math.max(0, Math.min(own.quotaBytes() / 8 * 7 - own.usedBytes(), context.headroom().disk().reportedRoomAbove(8)));
+        long room = Math.max(
+                0,
+                Math.min(
+                        own.quotaBytes() / 8 * 7 - own.usedBytes(),
+                        context.headroom().disk().reportedRoomAbove(8)));
         return room & -(Long.highestOneBit(room) / 4);
     }
 

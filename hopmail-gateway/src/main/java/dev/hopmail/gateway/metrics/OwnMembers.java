@@ -49,7 +49,7 @@ public record OwnMembers(@Nullable ClusterMap map, List<Member> members, Instant
         for (Member member : members) {
             String obstacle = member.status() == null
                     ? "it does not answer"
-                    : obstacle(member.status().log());
+                    : obstacle(member.status().server(), member.status().log());
             if (!obstacle.isEmpty()) {
                 obstacles.add(member.group().label() + ": " + obstacle);
             }
@@ -57,13 +57,16 @@ public record OwnMembers(@Nullable ClusterMap map, List<Member> members, Instant
         return obstacles;
     }
 
-    private static String obstacle(LogStatus log) {
+    private static String obstacle(String server, LogStatus log) {
         if (!log.waitingFor().isEmpty()) {
             return log.waitingFor();
         }
         if (log.leader().isEmpty()) {
             return "it knows of no leader";
         }
-        return log.verified() ? "" : "it is not verified yet";
+        if (!log.verified()) {
+            return "it is not verified yet";
+        }
+        return log.behind().contains(server) ? "it is still replaying its log" : "";
     }
 }

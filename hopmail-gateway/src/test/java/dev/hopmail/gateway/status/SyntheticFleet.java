@@ -59,7 +59,22 @@ public final class SyntheticFleet {
         for (ClusterMap.Group group : topology.map().groups()) {
             String leader = group.members().getFirst();
             LogStatus log = new LogStatus(
-                    1, leader, true, group.members(), false, List.of(), 1, 9, 9, 0, "", "", List.of(), "", 1);
+                    1,
+                    leader,
+                    true,
+                    group.members(),
+                    false,
+                    List.of(),
+                    1,
+                    9,
+                    9,
+                    0,
+                    "",
+                    "",
+                    List.of(),
+                    List.of(),
+                    "",
+                    1);
             for (String server : group.members()) {
                 boolean busy = server.equals(leader) && group.kind() == ClusterMap.Kind.DEPOT;
                 Map<String, Long> counters = busy

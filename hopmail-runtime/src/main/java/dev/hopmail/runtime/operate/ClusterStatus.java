@@ -45,7 +45,7 @@ public record ClusterStatus(
         boolean balancingOff,
         List<DepotStatus.Alert> alerts,
         List<String> cannotSurvive) {
-    /** A member counts as caught up while it is no further than this behind its leader, in log entries. */
+    /** A member counts as caught up only while it is no further than this behind its leader, in log entries. */
     private static final long LAG_ENTRIES = 5_000;
 
     private static final Comparator<BacklogStatus> MOST_URGENT_FIRST = Comparator.comparing(
@@ -323,9 +323,14 @@ public record ClusterStatus(
         if (!member.log().verified()) {
             return State.UNVERIFIED;
         }
-        boolean lags =
-                leader != null && leader.log().appliedIndex() - member.log().appliedIndex() > LAG_ENTRIES;
+        boolean lags = leader != null && (lags(member, member.log()) || lags(member, leader.log()));
         return lags || !whyOut(member, leader).isEmpty() ? State.BEHIND : State.OK;
+    }
+
+    /** A count alone would not do, since a few entries can hold gigabytes. */
+    private static boolean lags(MemberStatus member, LogStatus account) {
+        return account.behind().contains(member.server())
+                || account.appliedIndex() - member.log().appliedIndex() > LAG_ENTRIES;
     }
 
     /** Why a member that answers could not help its leader to commit, or empty. */

@@ -42,7 +42,28 @@ class ClusterStatusTest {
 
     private static LogStatus log(long term, String leader, String waitingFor, String... unheard) {
         return new LogStatus(
-                term, leader, true, SERVERS, false, List.of(), 1, 9, 9, 0, waitingFor, "", List.of(unheard), "", 1);
+                term,
+                leader,
+                true,
+                SERVERS,
+                false,
+                List.of(),
+                1,
+                9,
+                9,
+                0,
+                waitingFor,
+                "",
+                List.of(unheard),
+                List.of(),
+                "",
+                1);
+    }
+
+    private static MemberStatus knowingBehind(String name, String behind) {
+        LogStatus log = new LogStatus(
+                1, "a", true, SERVERS, false, List.of(), 1, 9, 9, 0, "", "", List.of(), List.of(behind), "", 1);
+        return new MemberStatus(1, name, name.equals("a"), log, Map.of(), 0, null);
     }
 
     private static ClusterStatus status(MemberStatus... accounts) {
@@ -95,6 +116,16 @@ class ClusterStatusTest {
         assertThat(status.unwell().getFirst().waitingFor())
                 .startsWith("b has stopped")
                 .contains("c has stopped");
+    }
+
+    @Test
+    void aMemberThatCatchesUpFromADiskIsBehindHoweverFewEntriesItLacks() {
+        assertThat(List.of(
+                        status(leader(true), follower("b"), knowingBehind("c", "c")),
+                        status(knowingBehind("a", "c"), follower("b"), follower("c"))))
+                .allSatisfy(status -> assertThat(status.unwell())
+                        .map(ClusterStatus.Group::trouble)
+                        .containsExactly("c is behind"));
     }
 
     @Test

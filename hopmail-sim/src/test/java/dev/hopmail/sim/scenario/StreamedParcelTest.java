@@ -191,10 +191,16 @@ class StreamedParcelTest {
     /** Afterwards no member would replay any entry about the parcel so far. */
     private void snapshotBothEnds() {
         for (int depot : List.of(source, target)) {
-            long applied = rig.leaderOf(depot).members().get(depot).member().logStatus().appliedIndex();
+            long applied = rig.leaderOf(depot)
+                    .members()
+                    .get(depot)
+                    .member()
+                    .logStatus()
+                    .appliedIndex();
             rig.onDisksOf(depot, disk -> disk.snapshotEvery(1));
             rig.send("bystander-" + depot, "note");
-            rig.onDisksOf(depot, disk -> rig.until(() -> disk.durable().snapshot().index() >= applied));
+            rig.onDisksOf(
+                    depot, disk -> rig.until(() -> disk.durable().snapshot().index() >= applied));
             rig.onDisksOf(depot, disk -> disk.snapshotEvery(16 * MIB));
         }
     }
@@ -217,7 +223,8 @@ class StreamedParcelTest {
                 snapshotBothEnds();
                 crash(rig.cluster.servers());
             }
-            case EVERY_SPILL_DAMAGED -> rig.cluster.servers().forEach(server -> server.spill().damage(new Random(1), 1_000));
+            case EVERY_SPILL_DAMAGED ->
+                rig.cluster.servers().forEach(server -> server.spill().damage(new Random(1), 1_000));
             case SPILL_DAMAGED -> rig.leaderOf(source).spill().damage(new Random(1), 1_000);
         }
         sentBytes = 0;
@@ -326,7 +333,8 @@ class StreamedParcelTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"FIRST_PIECE, false", "INSIDE_A_LETTER, false", "INSIDE_A_LETTER, true", "LANDED, false", "LANDED, true"})
+    @CsvSource({"FIRST_PIECE, false", "INSIDE_A_LETTER, false", "INSIDE_A_LETTER, true", "LANDED, false", "LANDED, true"
+    })
     void aRestoreLandsOneThatWasOnItsWay(Step step, boolean fromSnapshots) {
         createLaden(3);
         Runnable goOn = stopAt(step);
