@@ -95,3 +95,5 @@ On real processes there are two short runs of each, the second an hour's commits
 | A leader's line was excused by the other members' distance from its hosts, although it was as far from them itself | It went back after 15 s, while the line was still thin. The weak region's p99 was 103, against 42 on 0.4.0 | Only the difference is excused. It went back after 33 s, as on 0.4.0, and that p99 was 41 and 47, against 42 and 47 |
 | [Weak votes move](weak-votes.md) about 5 s into the fault | The worst second's p99 there was 92 and 111, and 24 with those moves switched off | None |
 | Probably [shedding](moving-hosts.md), which came later. Cold JVMs make leaders look saturated, and hosts go to the weak region's idle depot | A p99 of 3.4 to 3.9 s in the second when the line turns thin, in four runs of four. In the one that was examined, the fault hit 1,450 agents for 1,156, and twice as many hops changed depot | None |
+
+`thin-line.toml` then ran twice, on five cores with no start cache. One run missed two bounds, with p99s of 14.7 and 10.9 s, and kept no logs. The other held them all, and its log shows a host of the town in the thin region's depot.
