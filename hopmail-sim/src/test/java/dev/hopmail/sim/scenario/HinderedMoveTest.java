@@ -3,16 +3,21 @@ package dev.hopmail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Placement;
 import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.DistrictFrame;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.sim.cluster.Administrator;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A host's move to another district meets a full disk, a lost frame or a lost leader. */
 class HinderedMoveTest {
@@ -157,6 +162,31 @@ class HinderedMoveTest {
 
         rig.await(rig.sender.ask("small", "who"));
         assertThat(ran).containsExactly("small");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, true", "4, false", "6, false"})
+    void anAddedServersDepotGetsAHostAndTheShapeOfTheOthers(int groupSize, boolean near) {
+        Rig wide = new Rig(6, 6, 2, Tuning.DEFAULT);
+        Administrator administrator = wide.cluster.administrator();
+        if (near) {
+            administrator.setNear(true);
+        } else {
+            administrator.resize(groupSize);
+        }
+        wide.until(administrator::idle);
+
+        administrator.addBeside(wide.leaderOf(wide.depotOf(HOST)));
+        wide.until(administrator::idle);
+        wide.runSeconds(15);
+
+        ClusterMap map = wide.cluster.topology().map();
+        ClusterMap.Group founded = map.groups().getLast();
+        assertThat(wide.cluster.founding().depots()).doesNotContain(founded.id());
+        assertThat(wide.cluster.topology().district(founded.id())).hasSize(1);
+        assertThat(founded.members()).hasSize(groupSize);
+        assertThat(new Placement(map).misplaced(founded.id(), founded.members()))
+                .isZero();
     }
 
     @Test
