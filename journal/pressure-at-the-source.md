@@ -41,3 +41,26 @@ Once long queues could lie on disk, the caps protected nothing that a disk quota
 - Work that must hold more than that at once still waits for room.
 - While a turn waits for the heap, no other sender's mail passes it. A message that would shrink that agent waits too.
 - `OutboxFullException` is never thrown, so a handler cannot shed load by catching it.
+
+## Runs on real processes
+
+Each is one run, with three servers and three hosts on three cores that two or three other clusters shared. They show what goes on, and not how fast it can.
+
+**One dead receiver** (`a10bf067`, heaps of 1 GiB). A dispatcher had one timer that wrote to 200 healthy agents, and one that offered up to 20,000 messages of 256 bytes a second to an agent whose host was off.
+
+| Host off for | Sent to the dark agent | Sent to the healthy |
+|---|---|---|
+| 16 s | 153,000 | 1,540 |
+| 36 s | 395,000 | 2,940 |
+| 64 s | 675,000 | 4,640 |
+| 91 s | 1,002,000 | 6,530 |
+| The end | 1,668,000 | 10,220 |
+
+The healthy agents' mail kept to about 70 a second throughout, of at most 100. Near the end a server had 78 MiB of live heap and 1.4 GiB on disk.
+All the mail had been handled about 140 s after the host was started.
+
+**A region that is off** (`e668c976`, heaps of 512 MiB). Its 2,000 agents were sent 2,000 messages of 1 KiB a second for nearly four minutes, until 465 MiB waited. A server then had 65 MiB of live heap.
+No send was refused, and all 37,400 questions to bystanders were answered. In one round of four, the client that creates agents heard no server within its 3 s.
+The drain was slow: nearly two minutes after the host's start, when the run ended, 399,686 of 503,918 messages had been handled, and a bystander had waited up to 7.9 s.
+
+**Short of cores.** `ring-of-three-jams` finished only 40 of its 512 orders in time on those shared cores, and passed when it had them to itself.
