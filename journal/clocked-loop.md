@@ -30,9 +30,19 @@ Each row is a single run of `sparse.toml` on 16 cores of a slow virtual machine,
 
 So sharing among followers and homes gains about a fifth, and the leaders' joining the clock another fifth. `experiments/speed/clock-settings.patch` has the losing settings.
 
-That is 0.60 of 0.4.0's CPU, where the target was 0.55. No run on free cores has shown whether p99 stays under 12 ms.
+Beside those runs, `chains.toml` took 34.6 µs a message against 39.1, with some followers sharing. Its depots are now too large to share. Its peak has not been measured since.
 
-Beside those runs, `chains.toml` took 34.6 µs a message against 39.1, with some followers sharing. Its depots are now too large to share, and neither that nor its peak has been measured since.
+Later, `d7989d90` and `b132236d` ran in turn on a quiet machine of 32 cores, three times each. The second has every change up to it, and not only the loop.
+
+| | 0.4.0 | `b132236d` | Ratio of medians | Target |
+|---|---|---|---|---|
+| `sparse.toml`: servers' cores | 5.15, 4.82, 4.93 | 2.93, 2.85, 3.06 | 0.59 | 0.55 |
+| Its hosts' cores | 3.07, 2.79, 2.93 | 3.10, 3.03, 3.30 | 1.06 | |
+| Its p50, ms | 4.2, 3.8, 4.0 | 7.6, 7.5, 7.8 | 1.9 | |
+| Its p99 | 6.7, 6.1, 6.7 | 11.3, 11.1, 11.8 | | Under 12 |
+| Its p99.9 | 9.3, 8.4, 33.2 | 13.6, 13.5, 14.8 | | |
+| `chains.toml`, on 16 cores beside another cluster: µs a message | 36.3, 33.3, 32.7 | 28.7, 28.7, 27.4 | 0.86 | 0.67 |
+| Its p99 | 22.9, 17.8, 18.3 | 21.7, 22.2, 20.4 | | |
 
 ## What it costs
 
@@ -44,7 +54,7 @@ Three servers and six hosts carried 4,800 messages a second on five cores of a b
 | A leader's server is killed, and returns | 2.67, 2.29 | 6.8, 8.0 | 65, 79 | 346, 207 | 654, 498 |
 | Beside a 16 MiB agent that hops every 4 s | 2.66, 2.08 | 6.8, 9.0 | 28, 19 | 87, 76 | |
 
-The price is one to three milliseconds at the median, since a message waits for about seven ticks.
+The price is one to four milliseconds at the median, since a message waits for about seven ticks.
 
 ## What is left
 

@@ -53,3 +53,8 @@ before that, so the likely cause is the 15 s for which a depot that has been beh
 
 - After an overload of the whole cluster, the first leader to recover was given a host of the last. That is why those 15 s are there.
 - The roster did not answer the reports, so each leader gave its links up every 4 s and dialled again.
+
+## A cold start is not a crowd
+
+In `weak-region.toml`, leaders that had just started looked saturated while their code was compiled. Hosts went to the weak region's idle depot for ten minutes, and [stalled when its line turned thin](slower-paths.md#the-weak-region-had-other-causes).
+So a server now reports itself as no more than 45% busy for its first 45 s, which is neither hot nor calm. Giving such hosts back as soon as their lender has room would cover other passing loads too. It was not built.

@@ -17,3 +17,16 @@ The last three were not built.
 **What went wrong.** Many tests made large turns by writing the same zeros again. Eight failed, and the others would have passed while testing less. They now write new bytes.
 
 **What is left.** With the quick compiler, which small hosts use, reading one small record takes 2.2 µs, or 4.7 with an `Instant` and a `double`. Writing it takes 0.6 to 1.4.
+
+## Runs
+
+`experiments/typed-state/run`, at 20,000 messages a second on 16 cores, in turn. Disk bytes a message, for all replicas:
+
+| Agent | `d7989d90` | `b132236d` |
+|---|---|---|
+| Patches raw bytes | 2,316, 2,316, 2,333 | 2,183, 2,142, 2,176 |
+| Sets a 4 KiB record | 13,472, 13,621, 13,593 | 1,842, 1,674, 1,587 |
+| Uses a state map | | 1,981, 1,911, 1,806 |
+
+So the delta leaves 0.12 of the bytes. That was before copied bytes counted toward snapshots, which adds a little.
+These runs' CPU figures were void: the probe summed the threads that were alive, so a worker's end made its figure fall, even below zero.

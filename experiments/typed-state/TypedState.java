@@ -5,7 +5,12 @@ import dev.hopmail.runtime.Hopmail;
 /** What a message costs for each way to keep typed state. CPU leaves out the compilers' threads. */
 Client client;
 
-record Gauges(double messages, double serverNanos, double hostNanos, double diskBytes, long nanos) {}
+/** CPU is kept by thread, since a total would fall when an idle worker ends. */
+record Gauges(double messages, Map<File, Long> servers, Map<File, Long> hosts, double diskBytes, long nanos) {}
+
+double spent(Map<File, Long> from, Map<File, Long> to) {
+    return to.keySet().stream().mapToLong(task -> Math.max(0, to.get(task) - from.getOrDefault(task, 0L))).sum();
+}
 
 void main(String[] args) throws Exception {
     client = Hopmail.connect(List.of("127.0.0.1:" + args[0]), Path.of(args[1]));
@@ -29,8 +34,8 @@ void measure(String type, String prefix) throws Exception {
     IO.println("%s: %.0f a second, us on servers %.1f, on hosts %.1f, disk %.0f B".formatted(
             type,
             messages * 1e9 / (to.nanos - from.nanos),
-            (to.serverNanos - from.serverNanos) / messages / 1e3,
-            (to.hostNanos - from.hostNanos) / messages / 1e3,
+            spent(from.servers, to.servers) / messages / 1e3,
+            spent(from.hosts, to.hosts) / messages / 1e3,
             (to.diskBytes - from.diskBytes) / messages));
     Thread.sleep(2_000);
 }
@@ -40,20 +45,21 @@ Gauges gauges(String prefix) throws IOException {
             .mapToLong(peek -> 10 * peek.join().get(StateKey.of("count", Long.class)).orElse(0L))
             .sum();
     long nanos = System.nanoTime();
-    double[] cpu = new double[2];
+    Map<File, Long> servers = new HashMap<>();
+    Map<File, Long> hosts = new HashMap<>();
     double disk = 0;
     for (ProcessHandle process : ProcessHandle.of(Long.getLong("cluster")).orElseThrow().descendants().toList()) {
         Path proc = Path.of("/proc/" + process.pid());
         boolean server = Files.readString(proc.resolve("cmdline")).contains("\0server\0");
         for (File task : proc.resolve("task").toFile().listFiles()) {
-            cpu[server ? 0 : 1] += cpuNanos(task.toPath());
+            (server ? servers : hosts).put(task, cpuNanos(task.toPath()));
         }
         disk += Files.readAllLines(proc.resolve("io")).stream()
                 .filter(line -> line.startsWith("write_bytes"))
                 .mapToLong(line -> Long.parseLong(line.split(" ")[1]))
                 .sum();
     }
-    return new Gauges(messages, cpu[0], cpu[1], disk, nanos);
+    return new Gauges(messages, servers, hosts, disk, nanos);
 }
 
 long cpuNanos(Path task) {

@@ -16,6 +16,11 @@ public interface Env extends Executor {
         return 0;
     }
 
+    /** Whether its process is so young that its code may not be compiled yet, and its work takes far longer than it will. */
+    default boolean warmingUp() {
+        return false;
+    }
+
     /** The time between bursts while its thread runs by a clock, and otherwise 0. */
     default long tickNanos() {
         return 0;

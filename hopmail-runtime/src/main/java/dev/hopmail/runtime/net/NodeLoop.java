@@ -37,6 +37,8 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
 
     private static final long SECOND = 1_000_000_000;
 
+    private static final long WARM_AT = System.nanoTime() + 45 * SECOND;
+
     private record Timer(long due, long order, Runnable task) implements Comparable<Timer> {
         @Override
         public int compareTo(Timer other) {
@@ -201,6 +203,11 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
     @Override
     public long busyNanos() {
         return load.busyNanos();
+    }
+
+    @Override
+    public boolean warmingUp() {
+        return System.nanoTime() - WARM_AT < 0;
     }
 
     @Override

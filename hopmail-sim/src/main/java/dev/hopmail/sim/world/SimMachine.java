@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What outlives a process: a name, a place on the network, and a wall clock that can be wrong. */
 public final class SimMachine {
+    boolean warmingUp;
+
     private static final long START_MICROS =
             Instant.parse("2030-01-01T00:00:00Z").toEpochMilli() * 1_000;
 
@@ -124,5 +126,10 @@ public final class SimMachine {
 
     public long micros() {
         return trueMicros(world) + skewMicros;
+    }
+
+    /** Sets what its nodes' {@code Env.warmingUp} says. */
+    public void warmingUp(boolean cold) {
+        warmingUp = cold;
     }
 }

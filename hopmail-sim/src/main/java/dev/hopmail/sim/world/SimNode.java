@@ -230,6 +230,11 @@ public final class SimNode implements LinkOwner {
     }
 
     @Override
+    public boolean warmingUp() {
+        return process.machine().warmingUp;
+    }
+
+    @Override
     public long busyNanos() {
         return busyNanos;
     }

@@ -97,6 +97,19 @@ class BalancingTest {
     }
 
     @Test
+    void aServerThatHasJustStartedShedsNothingUntilItIsWarm() {
+        fleet.team("crowd", 200, crowded).rate(2, 2_400).rate(20, 0);
+        fleet.cluster.servers().forEach(server -> server.machine().warmingUp(true));
+        fleet.start();
+        fleet.runTo(12);
+        assertThat(audited("move hosts")).isEmpty();
+
+        fleet.cluster.servers().forEach(server -> server.machine().warmingUp(false));
+        fleet.runTo(20);
+        assertThat(audited("move hosts")).isNotEmpty();
+    }
+
+    @Test
     void noHostMovesWhileEveryLeaderIsOverloadedOrAsTheyRecover() {
         fleet.team("all", 360, fleet.hosts).rate(0, 5_000).rate(12, 0);
         fleet.start();

@@ -40,8 +40,10 @@ public final class WorkReports {
         long worked = context.env().busyNanos() - busyNanos;
         readNanos += elapsed;
         busyNanos += worked;
+        // A cold server's load will pass by itself, so it is at most too busy to be given hosts.
+        int most = context.env().warmingUp() ? DistrictFrame.Work.CALM : 100;
         DistrictFrame.Work work =
-                new DistrictFrame.Work(Math.clamp(100 * worked / elapsed, 0, 100), behind, readHosts(elapsed));
+                new DistrictFrame.Work(Math.clamp(100 * worked / elapsed, 0, most), behind, readHosts(elapsed));
         if (mapVersion != context.topology().map().version()) {
             mapVersion = context.topology().map().version();
             eager = INTERVALS_AFTER_A_NEW_MAP;
