@@ -62,5 +62,7 @@ All the mail had been handled about 140 s after the host was started.
 **A region that is off** (`e668c976`, heaps of 512 MiB). Its 2,000 agents were sent 2,000 messages of 1 KiB a second for nearly four minutes, until 465 MiB waited. A server then had 65 MiB of live heap.
 No send was refused, and all 37,400 questions to bystanders were answered. In one round of four, the client that creates agents heard no server within its 3 s.
 The drain was slow: nearly two minutes after the host's start, when the run ended, 399,686 of 503,918 messages had been handled, and a bystander had waited up to 7.9 s.
+A shorter run had a share of twelve cores. There 180 MiB waited, nothing failed, and all 168,580 messages had been handled at the first look, some 10 s after the host's start.
 
-**Short of cores.** `ring-of-three-jams` finished only 40 of its 512 orders in time on those shared cores, and passed when it had them to itself.
+**Short of cores.** `ring-of-three-jams` finished only 40 of its 512 orders in time on those shared cores, and `largest-turns-kill-servers` 62 of its 90 turns as one of up to nine clusters on twelve cores.
+Each passed when it had three cores to itself.
