@@ -169,6 +169,12 @@ def unknown_long_before_an_election(excused):
                                               dict(t="skew", begin=1000, end=4000, offsets={"server-1" if excused else "server-2": 7200})]
 
 
+@breaks(judge.EFFECTS, "a retry was refused")
+def unknown_at_an_election_in_a_depot_that_its_host_had_left(excused):
+    left = dict(t="look", how="locate", agent="a-0", inc=1, host="host-0", depot=2, **span(3500 if excused else 1500))
+    return unknown_refusal(fx("k", "ids")) + [left, dict(t="elected", depot=1, server="server-1", wall=3000)]
+
+
 def expires_early(why, at):
     """It has a minute."""
     return agent("a-0", dict(outs=[["fx", "k", "k", "ids", "d0", 62_000, ""]]), dict(kind="outcome", id="k", src="EXPIRED", info=why, at=at))
