@@ -387,12 +387,21 @@ class VerdictTest {
         assertThat(brokenByEarlyExpiry(Verb.OPERATE, new Span(2_200, 2_800))).containsExactly(DEADLINES);
     }
 
+    @Test
+    void anEarlyExpiryMustSayThatItsDepotHasRestarted() {
+        assertThat(brokenByEarlyExpiry(Verb.OPERATE, new Span(1_200, 1_800), "")).containsExactly(DEADLINES);
+    }
+
     private static List<Promise> brokenByEarlyExpiry(Verb verb, Span blackout) {
+        return brokenByEarlyExpiry(verb, blackout, verb == Verb.READ ? "" : Step.UNTIMED);
+    }
+
+    private static List<Promise> brokenByEarlyExpiry(Verb verb, Span blackout, String why) {
         SampleRun run = new SampleRun();
         run.blackouts.add(blackout);
         Asked asked = run.ask(verb, "d", 5_000);
         run.millis = 2_000;
-        run.end(asked, "EXPIRED");
+        run.end(asked, "EXPIRED" + why);
         return List.copyOf(with(Result.BROKEN, run.evidence()));
     }
 

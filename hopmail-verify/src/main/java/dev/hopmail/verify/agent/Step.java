@@ -28,6 +28,9 @@ public record Step(
         String detail,
         List<Act> acts,
         @Nullable Step copy) {
+    /** Follows the status of an outcome that gave this cause. */
+    public static final String UNTIMED = ": its depot has restarted";
+
     public enum Cause {
         MAIL,
         TIMER,
@@ -47,6 +50,11 @@ public record Step(
      * @param setAt when that was set, by the machine's clock, which no fault moves and Hopmail does not supply
      */
     public record Act(Errand.Verb verb, String target, String effect, long due, long setAt) {}
+
+    /** How its command or read ended. */
+    public String ending() {
+        return detail.replace(UNTIMED, "");
+    }
 
     /** The id on whatever the act with that index puts out. */
     public String token(String agent, int act) {

@@ -114,7 +114,8 @@ public final class Witness implements Agent {
 
     @Override
     public void onOutcome(Turn turn, Outcome outcome) {
-        note(turn, Cause.OUTCOME, outcome.id(), outcome.status().name());
+        String why = outcome.detail().contains(Step.UNTIMED) ? Step.UNTIMED : "";
+        note(turn, Cause.OUTCOME, outcome.id(), outcome.status().name() + why);
     }
 
     @Override

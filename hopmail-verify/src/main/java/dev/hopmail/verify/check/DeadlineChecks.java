@@ -2,6 +2,7 @@ package dev.hopmail.verify.check;
 
 import dev.hopmail.api.Outcome.Status;
 import dev.hopmail.verify.agent.Errand.Verb;
+import dev.hopmail.verify.agent.Step;
 import dev.hopmail.verify.check.Ledger.Output;
 import dev.hopmail.verify.evidence.Evidence.Guard;
 import dev.hopmail.verify.evidence.Evidence.Operation;
@@ -89,9 +90,10 @@ final class DeadlineChecks {
         return !overlaps(ledger.evidence.wrongClocks(), from, until);
     }
 
-    /** Nobody times a blackout, so a command that waited through one ends as if its deadline had passed. A read goes on. */
+    /** Nobody times a blackout, so a command that waited through one ends as if its deadline had passed, and says so. A read goes on. */
     private static boolean lostItsAge(Ledger ledger, Output effect, long heard) {
         return effect.act().verb() != Verb.READ
+                && ledger.endings(effect).getFirst().detail().endsWith(Step.UNTIMED)
                 && overlaps(ledger.evidence.blackouts(), effect.act().setAt(), heard);
     }
 

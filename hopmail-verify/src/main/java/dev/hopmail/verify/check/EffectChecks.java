@@ -82,7 +82,7 @@ final class EffectChecks {
 
     private static List<Status> outcomes(Ledger ledger, Output effect) {
         return ledger.steps(Cause.OUTCOME, effect.act().effect()).stream()
-                .map(taken -> Status.valueOf(taken.step().detail()))
+                .map(taken -> Status.valueOf(taken.step().ending()))
                 .toList();
     }
 

@@ -109,7 +109,7 @@ final class Ledger {
     }
 
     boolean endedAs(Output act, Enum<?> status) {
-        return !endings(act).isEmpty() && endings(act).getFirst().detail().equals(status.name());
+        return !endings(act).isEmpty() && endings(act).getFirst().ending().equals(status.name());
     }
 
     List<Step> history(String agent) {
