@@ -75,3 +75,32 @@ to that very host. Both were performed there. That is the host that they were bo
 
 In `wide` five servers and six hosts shared four cores. The first agent that the stall named was running and hopping about once a second, with 1,932 messages waiting, like [earlier stalls](bugs/record-check-passes-broken-records.md#stalls).
 The judge also called one creation's host unasked for. That was its own mistake: the run had ended three turns before the creator's was read. It now passes over such a creation in a stalled run.
+
+## Groups of four, moves, backlogs and differences
+
+A model that had written none of the code added the layout `four` and the episodes `power_cut` and `backlog`. Every other deploy is now staged, and each turn edits a map and a value that is saved by difference.
+It also read the changes that builders had made to both outside checks.
+
+| Change | Verdict |
+|---|---|
+| An election excuses an unknown refusal in any depot that the host was in around then | Needed, since hosts move. But its plant had been moved to a depot that does not exist. It is now in every other real depot, and a test has a depot that the host had left |
+| `flood`, `late_copy` and `verify --overload` fill a mailbox by a slow handler | Needed, since a paused agent's has no cap. Both episodes still get their refusals: 178 of 180 knocks in one `flood` |
+| `verify` excuses an early expiry after a blackout | Too wide. The outcome must now give that cause |
+| Under overload, witnesses forget what `verify` has copied | As strict, since a digest proves the copy. But the load is lighter, so goodput cannot be compared with earlier runs |
+
+A builder's run of `grow_shrink` had stalled and broken the line "one incarnation", and its record was not kept. The check could cause that false alarm itself: the Java client buffered its record, and a stall kills it.
+A passing record that was cut short without the client's last 90 lines showed "mail that no client sent", as it would have at 161 of 999 moments. The client now writes each line at once.
+That is the likely cause, and is not proved. The stall is unexplained, and did not recur in the four such episodes below.
+
+| Seed | Layout | Episodes | Result | Acknowledged | Slowest recovery |
+|---|---|---|---|---|---|
+| 5101 | `default` | 11 from the deck, before these additions | Passed | 74,679 | 19 s |
+| 5102 | `four` | `power_cut`, `grow_shrink`, `clock_jump`, `flood`, `deploy`, `old_disk`, `move_hosts`, `backlog` | Passed | 153,590 | 116 s |
+| 5103 | `default` | `late_copy`, `grow_shrink` three times, a staged `deploy` | Passed | 93,143 | 27 s |
+
+Each ran once, on eight cores of a busy machine. The 116 s, of 120 allowed, were those of an agent that hopped 1.3 times a second with up to 981 messages waiting. The one whose mail had spilled answered in 11 s.
+
+### Verify with four and six members
+
+`hopmail verify --group-size 4 --district-size 0 --seed 5104` dealt every fault on those cores, and then **its backup timed out**. The two hot witnesses had fallen behind, with over 5,000 messages each, and took four or five turns for each hop.
+A hop carries its agent's mail through the log, and one server was seen to write 190 MB a second after the load had stopped. The run was stopped after four more minutes, when they still had 4,199 and 2,639 messages, so loss was not judged.

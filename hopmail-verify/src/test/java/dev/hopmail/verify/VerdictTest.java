@@ -389,7 +389,8 @@ class VerdictTest {
 
     @Test
     void anEarlyExpiryMustSayThatItsDepotHasRestarted() {
-        assertThat(brokenByEarlyExpiry(Verb.OPERATE, new Span(1_200, 1_800), "")).containsExactly(DEADLINES);
+        assertThat(brokenByEarlyExpiry(Verb.OPERATE, new Span(1_200, 1_800), ""))
+                .containsExactly(DEADLINES);
     }
 
     private static List<Promise> brokenByEarlyExpiry(Verb verb, Span blackout) {
