@@ -47,7 +47,7 @@ final class Balancer {
         topology.movingHosts().forEach(host -> noteMove(host.name(), host.movingFrom(), host.depot()));
         if (decision.state.balance.on) {
             HostChanges changes = new HostChanges(decision, up);
-            Shedding shedding = new Shedding(topology, loads, this::movable, this::takesHosts);
+            Shedding shedding = new Shedding(topology, loads, this::rested, this::takesHosts);
             if (!fill(decision, topology, changes) && !shed(decision, topology, shedding, changes)) {
                 giveBack(decision, topology, shedding, changes);
             }
@@ -56,10 +56,12 @@ final class Balancer {
 
     private boolean movable(Host host) {
         // A drained host would cease to be safe to switch off.
-        return host.move() == null
-                && !host.draining()
-                && !resting.containsKey(host.name())
-                && loads.known(host.depot());
+        return host.move() == null && !host.draining() && loads.known(host.depot());
+    }
+
+    /** Only moves that follow the load could flap. An added server takes its share once, and need not wait. */
+    private boolean rested(Host host) {
+        return movable(host) && !resting.containsKey(host.name());
     }
 
     private boolean takesHosts(int depot) {

@@ -122,12 +122,12 @@ class BalancingTest {
 
     @Test
     void aHostThatWouldOverloadAnyLeaderIsNotPassedRound() {
-        fleet.team("crowd", 200, List.of("host-1")).rate(0, 2_000).rate(15, 0);
+        fleet.team("crowd", 200, List.of("host-1")).rate(0, 2_400).rate(15, 0);
         fleet.team("all", 90, fleet.hosts).rate(0, 90).rate(15, 0);
         fleet.start();
         fleet.runTo(20);
 
-        assertThat(fleet.traffic.goodput(5, 15)).isLessThan(1_800);
+        assertThat(fleet.traffic.goodput(5, 15)).isLessThan(2_160);
         assertThat(audited("move hosts")).isEmpty();
     }
 
