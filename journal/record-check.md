@@ -97,6 +97,7 @@ That is the likely cause, and is not proved. The stall is unexplained, and did n
 | 5101 | `default` | 11 from the deck, before these additions | Passed | 74,679 | 19 s |
 | 5102 | `four` | `power_cut`, `grow_shrink`, `clock_jump`, `flood`, `deploy`, `old_disk`, `move_hosts`, `backlog` | Passed | 153,590 | 116 s |
 | 5103 | `default` | `late_copy`, `grow_shrink` three times, a staged `deploy` | Passed | 93,143 | 27 s |
+| 5105 | `default` | Drawn from the deck, on `5aee681d`: `spare_takes_over`, `drain`, `backlog` | Passed | 52,302 | 15 s |
 
 Each ran once, on eight cores of a busy machine. The 116 s, of 120 allowed, were those of an agent that hopped 1.3 times a second with up to 981 messages waiting. The one whose mail had spilled answered in 11 s.
 
@@ -104,3 +105,5 @@ Each ran once, on eight cores of a busy machine. The 116 s, of 120 allowed, were
 
 `hopmail verify --group-size 4 --district-size 0 --seed 5104` dealt every fault on those cores, and then **its backup timed out**. The two hot witnesses had fallen behind, with over 5,000 messages each, and took four or five turns for each hop.
 A hop carries its agent's mail through the log, and one server was seen to write 190 MB a second after the load had stopped. The run was stopped after four more minutes, when they still had 4,199 and 2,639 messages, so loss was not judged.
+
+Shorter runs, with `--faults POWER_CUT_EVERYTHING,OLD_DISK --duration 30s`, held every promise: one with four members (18,860 saved) and one with six (25,189). No run with three was made for comparison.
