@@ -37,6 +37,8 @@ public final class HeldTurns {
     private static final int FREE_QUEUES = 64;
 
     private static final int REVIEWS_PER_TICK = 64;
+    /** About how long members take to apply mail, spill it, and report their disks. */
+    private static final long REPORT_NANOS = 100_000_000;
 
     private final GroupContext<DepotRecord> context;
     private final DepotState state;
@@ -51,6 +53,8 @@ public final class HeldTurns {
     private boolean wasShort;
     private long uncommittedGrowth;
     private long uncommittedMail;
+    /** Admitted so lately, while a disk was short, that its count may lack it. */
+    private long unreportedMail;
 
     public HeldTurns(
             GroupContext<DepotRecord> context, DepotState state, MemoryGuard memory, EarlyDelivery earlyDelivery) {
@@ -113,6 +117,10 @@ public final class HeldTurns {
     private void countUntilCommitted(Hold turn, boolean uncovered) {
         long mail = Math.max(0, turn.mail());
         long growth = uncovered ? Math.max(0, turn.state()) + mail : 0;
+        if (mail > 0 && context.headroom().disk().isShort()) {
+            unreportedMail += mail;
+            context.env().schedule(REPORT_NANOS, () -> unreportedMail -= mail);
+        }
         if (mail > 0 || growth > 0) {
             Holds own = AgentSession.of(turn.agent()).holds();
             own.uncommittedMail += mail;
@@ -231,7 +239,7 @@ public final class HeldTurns {
 
     /** An agent whose mail leaves is no cause of a shortage, and may be draining the backlog that is. So it may go further. */
     private boolean mailFits(Hold hold, long margin) {
-        long room = hold.timer() ? memory.roomForTimers() : context.headroom().roomAbove(MemoryGuard.HANDLING_RESERVE);
+        long room = hold.timer() ? memory.roomForTimers() : context.headroom().roomAbove(MemoryGuard.HANDLING_RESERVE) - unreportedMail;
         long needed = hold.mail() + uncommittedMail * pace.depots();
         if (hold.mail() <= 0 || needed + margin <= room) {
             return true;

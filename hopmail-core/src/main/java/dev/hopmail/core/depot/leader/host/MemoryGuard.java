@@ -40,11 +40,11 @@ public final class MemoryGuard {
         return headroom.roomAbove(NEW_WORK_RESERVE);
     }
 
-    /** Timers stop a margin past the disk's line, so that the shortage is reported for as long as they wait. */
+    /** Timers stop two margins past the disk's line and go on at one, so that the shortage is reported for as long as they wait. */
     long roomForTimers() {
         return Math.min(
                 headroom.left() - headroom.budget() / NEW_WORK_RESERVE,
-                headroom.disk().roomAbove(NEW_WORK_RESERVE) + margin());
+                headroom.disk().roomAbove(NEW_WORK_RESERVE) + 2 * margin());
     }
 
     /** For an agent whose mail is being taken. */
