@@ -239,7 +239,9 @@ public final class HeldTurns {
 
     /** An agent whose mail leaves is no cause of a shortage, and may be draining the backlog that is. So it may go further. */
     private boolean mailFits(Hold hold, long margin) {
-        long room = hold.timer() ? memory.roomForTimers() : context.headroom().roomAbove(MemoryGuard.HANDLING_RESERVE) - unreportedMail;
+        long room = hold.timer()
+                ? memory.roomForTimers()
+                : context.headroom().roomAbove(MemoryGuard.HANDLING_RESERVE) - unreportedMail;
         long needed = hold.mail() + uncommittedMail * pace.depots();
         if (hold.mail() <= 0 || needed + margin <= room) {
             return true;
