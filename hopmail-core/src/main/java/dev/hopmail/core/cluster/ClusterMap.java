@@ -39,7 +39,8 @@ public record ClusterMap(
         int replaceAfterSeconds,
         @Since(5) long era,
         @Since(5) List<Restore> restores,
-        @Since(5) Quorums quorums) {
+        @Since(5) Quorums quorums,
+        @Since(5) List<CreationGrant> grants) {
     public static final int ROSTER = 0;
     public static final int DEFAULT_REPLACE_AFTER_SECONDS = 600;
 
@@ -68,7 +69,8 @@ public record ClusterMap(
                 replaceAfterSeconds,
                 Era.FIRST,
                 List.of(),
-                Quorums.AS_PLACED);
+                Quorums.AS_PLACED,
+                List.of());
     }
 
     /** A map in which nothing is retiring or revoked. */
@@ -155,7 +157,8 @@ public record ClusterMap(
                 replaceAfterSeconds,
                 era,
                 restores,
-                quorums);
+                quorums,
+                grants);
     }
 
     /** This map with another {@link #replaceAfterSeconds}. */
@@ -173,7 +176,8 @@ public record ClusterMap(
                 seconds,
                 era,
                 restores,
-                quorums);
+                quorums,
+                grants);
     }
 
     /** This map with another goal for its groups. */
@@ -191,7 +195,27 @@ public record ClusterMap(
                 replaceAfterSeconds,
                 era,
                 restores,
-                wanted);
+                wanted,
+                grants);
+    }
+
+    /** This map with other grants. */
+    public ClusterMap granting(List<CreationGrant> granted) {
+        return new ClusterMap(
+                cluster,
+                version,
+                servers,
+                groups,
+                hosts,
+                agentTypes,
+                bundle,
+                retiring,
+                revoked,
+                replaceAfterSeconds,
+                era,
+                restores,
+                quorums,
+                granted);
     }
 
     /** How many members each group has, or will have once a change of size has ended. */
@@ -217,7 +241,8 @@ public record ClusterMap(
                 replaceAfterSeconds,
                 era,
                 restores,
-                quorums);
+                quorums,
+                grants);
     }
 
     /** This map with another active bundle. */
@@ -235,7 +260,8 @@ public record ClusterMap(
                 replaceAfterSeconds,
                 era,
                 restores,
-                quorums);
+                quorums,
+                grants);
     }
 
     /** Above any count that the future which the last restore took back can have reached. 0 if there was no restore. */
@@ -260,7 +286,8 @@ public record ClusterMap(
                 replaceAfterSeconds,
                 newEra,
                 ancestry,
-                quorums);
+                quorums,
+                grants);
     }
 
     /**

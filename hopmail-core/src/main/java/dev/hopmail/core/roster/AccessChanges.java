@@ -5,12 +5,15 @@ import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.node.Identity;
+import java.util.ArrayList;
 import java.util.List;
 
-/** Decides revocations and the use of join tokens. */
+/** Decides revocations, grants and the use of join tokens. */
 final class AccessChanges {
     private static final int MOST_TOKENS = 20_000;
+    private static final int MOST_GRANTS = 10_000;
     private static final int SEALED_BYTES = 1 << 20;
 
     private final Decision decision;
@@ -40,6 +43,32 @@ final class AccessChanges {
         }
         decision.records.add(RosterRecord.Edited.ofRevoked(List.of(entry)));
         decision.audit("revoke", entry, "");
+    }
+
+    void allow(CreationGrant grant, boolean allowed) {
+        List<CreationGrant> grants = new ArrayList<>(state.map().grants());
+        if (!allowed && !grants.remove(grant)) {
+            throw new HopmailException(Problem.CONFLICT, "there is no such grant; list them with: hopmail allow");
+        }
+        if (allowed) {
+            Limits.checkName("a sender's", grant.sender());
+            Limits.checkText("a type's", grant.type());
+            if (!grant.prefix().isEmpty()) {
+                Limits.checkName("an agent's", grant.prefix());
+            }
+            if (grants.contains(grant)) {
+                return;
+            }
+            if (grants.size() >= MOST_GRANTS) {
+                throw new HopmailException(Problem.CONFLICT, "the cluster has its limit of " + MOST_GRANTS + " grants");
+            }
+            grants.add(grant);
+        }
+        decision.records.add(new RosterRecord.Granted(grants));
+        decision.audit(
+                allowed ? "allow" : "disallow",
+                grant.sender(),
+                "create " + grant.type() + " as " + grant.prefix() + "*");
     }
 
     void put(RosterRequest.PutToken token) {

@@ -261,6 +261,7 @@ public final class Roster implements Service<RosterRecord> {
                 new HostChanges(decision, watchers.up()).drain(drain.hosts(), drain.draining());
             case RosterRequest.AssignDevices assign -> new DeviceChanges(decision).assign(assign);
             case RosterRequest.UnassignDevices unassign -> new DeviceChanges(decision).unassign(unassign.devices());
+            case RosterRequest.Allow allow -> new AccessChanges(decision).allow(allow.grant(), allow.allowed());
             case RosterRequest.PutToken token -> new AccessChanges(decision).put(token);
             case RosterRequest.Unlock unlock -> LockDesk.unlock(decision, unlock);
             case RosterRequest.Decline decline -> throw new HopmailException(decline.problem(), decline.detail());

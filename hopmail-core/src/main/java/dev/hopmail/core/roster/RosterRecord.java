@@ -2,6 +2,7 @@ package dev.hopmail.core.roster;
 
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.codec.Tag;
@@ -91,6 +92,10 @@ public sealed interface RosterRecord {
     /** A new goal for the groups' size and nearness. */
     @Tag(70)
     record QuorumsChosen(Quorums quorums) implements RosterRecord {}
+
+    /** All that sources may create from now on. */
+    @Tag(110)
+    record Granted(List<CreationGrant> grants) implements RosterRecord {}
 
     /** Whether hosts change district by themselves. */
     @Tag(90)

@@ -3,6 +3,7 @@ package dev.hopmail.core.roster;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.lock.Target;
 import dev.hopmail.core.node.Identity;
@@ -127,6 +128,10 @@ public sealed interface RosterRequest extends Request {
             return Identity.Role.READ;
         }
     }
+
+    /** Adds that grant to the map, or takes it off. */
+    @Tag(210)
+    record Allow(CreationGrant grant, boolean allowed) implements Change {}
 
     /** Adds an entry to {@link ClusterMap#revoked}. */
     @Tag(55)

@@ -90,6 +90,8 @@ final class RosterState {
                 map = map().inEra(taken.era(), List.of()).numbered(map().version() + 1);
             case RosterRecord.QuorumsChosen chosen ->
                 map = map().with(chosen.quorums()).numbered(map().version() + 1);
+            case RosterRecord.Granted granted ->
+                map = map().granting(granted.grants()).numbered(map().version() + 1);
             case RosterRecord.Locking locking -> locks.apply(locking.record(), this);
             case RosterRecord.Edited edit -> {
                 locks.noteAdded(edit.hosts(), map());
@@ -165,7 +167,8 @@ final class RosterState {
                 old.replaceAfterSeconds(),
                 old.era(),
                 old.restores(),
-                old.quorums());
+                old.quorums(),
+                old.grants());
         shelf.trim(version, previousBundle);
         unstage(version);
     }
@@ -193,7 +196,8 @@ final class RosterState {
                 old.replaceAfterSeconds(),
                 old.era(),
                 old.restores(),
-                old.quorums());
+                old.quorums(),
+                old.grants());
     }
 
     static String revocationOfServer(String name) {

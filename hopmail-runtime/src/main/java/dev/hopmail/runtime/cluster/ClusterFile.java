@@ -75,7 +75,8 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors, List<S
                 replaceAfterSeconds(root),
                 root.has("era") ? root.text("era", ClusterFile::era) : 0,
                 List.of(),
-                new Quorums(0, root.has("near") ? root.texts("near", Names::checkRegion) : List.of()));
+                new Quorums(0, root.has("near") ? root.texts("near", Names::checkRegion) : List.of()),
+                List.of());
         Map<String, String> connectors = root.settings("connectors");
         List<String> lastingSeeds = lastingSeeds(root);
         return root.whole(() -> {
