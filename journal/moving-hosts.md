@@ -39,7 +39,7 @@ each and a p99 under 500 ms (`BalancingTest`).
 ### A crowd of one and a half leaders
 
 Without moves, one leader carried about 130,000 messages a second of the crowd's mail, and at 150,000 the crowd's p99 was 16 s. Three servers could not take that rate even before
-the crowd gathered, since mail costs about three times as much when it crosses districts. So `workloads/hot-district.toml` has 195,000 a second and seven servers.
+the crowd gathered, since mail costs about three times as much when it crosses districts. So `workloads/outgrown-district.toml` has 195,000 a second and seven servers.
 
 | p99, ms | First run: calm | From 15 s after | Second run: calm | From 15 s after |
 |---|---|---|---|---|

@@ -58,7 +58,7 @@ All but the last had this change alone.
 A later run of `half-speed-server` had a p99.9 of 75 steady, 74 at 70% and 56 at 92%. The run before it shared its cores with tests and gave no verdict:
 its steady p99.9 was 143, and then the server that was being frozen did not start, and printed nothing. The cause is not known.
 
-`server-faults.toml` at `f5382e7a`, in one run on six cores that were 90% busy. The five checks held. Its bounds are 250 ms for p99 and 2,000 for the worst wait.
+`faulty-servers.toml` at `f5382e7a`, in one run on six cores that were 90% busy. The five checks held. Its bounds are 250 ms for p99 and 2,000 for the worst wait.
 
 | Fault | p99 | Worst wait | |
 |---|---|---|---|
@@ -71,7 +71,7 @@ its steady p99.9 was 143, and then the server that was being frozen did not star
 
 ## With cores to spare
 
-One later run of `server-faults.toml`, on eight cores of a virtual machine whose others ran three more clusters:
+One later run of `faulty-servers.toml`, on eight cores of a virtual machine whose others ran three more clusters:
 
 | Fault | p99 | Worst wait |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 ## The problem
 
-In `server-faults.toml`, 100 ms is added to a majority's syncs. On 0.4.0 goodput fell from 18,200 to 3,500 a second and p99 was 6.9 s, with the cores idle. A load window aims for
+In `faulty-servers.toml`, 100 ms is added to a majority's syncs. On 0.4.0 goodput fell from 18,200 to 3,500 a second and p99 was 6.9 s, with the cores idle. A load window aims for
 the quickest delay that it has seen plus 18 ms. It halved to its least size, took the new delay as its base only there, and then grew by 18% in each round trip, while
 the jitter of the syncs kept cutting it again.
 
@@ -28,11 +28,11 @@ can keep a queue long after timers have stopped.
 | Every server is 20 ms further away | 2,658 | 354 |
 | Every server is frozen 92% of the time | 348 | 348 |
 
-In one run of `server-faults.toml` on six cores, p99 over the fault's 20 s was 798 ms, the median that followed about 295, and the worst wait 1,403.
+In one run of `faulty-servers.toml` on six cores, p99 over the fault's 20 s was 798 ms, the median that followed about 295, and the worst wait 1,403.
 
 ## One uneven interval spoiled the proof
 
-A second run of `server-faults.toml`, at `f5382e7a` on a busier machine, had a p99 of 11,100 ms there and a worst wait of 13,156. A host's delay jumps between one sync and two.
+A second run of `faulty-servers.toml`, at `f5382e7a` on a busier machine, had a p99 of 11,100 ms there and a worst wait of 13,156. A host's delay jumps between one sync and two.
 If the interval with most under way had 160 ms and the next ones 126, the delay seemed to follow the load. That host's window went to its least, and took 10 s to grow back.
 
 Each row is one run of that fault alone, for 10 to 12 s:
