@@ -32,6 +32,7 @@ public final class Participant implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Participant.class);
     private static final int AGENTS_PER_CLIENT = 20_000;
     private static final int MOST_CLIENTS = 6;
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
 
     private final Deployment deployment;
     private final Seating seating;
@@ -40,6 +41,7 @@ public final class Participant implements AutoCloseable {
     private final CompletableFuture<Integer> finished = new CompletableFuture<>();
     private final ClusterFolder folder;
     private final Noticeboard board;
+    private final Workspace workspace;
     private final Spool spool;
     private final Participants crew;
     private final Courier courier;
@@ -52,7 +54,7 @@ public final class Participant implements AutoCloseable {
         this.deployment = deployment;
         this.seating = seating;
         try {
-            Workspace workspace = own(new Workspace(deployment, seating));
+            workspace = own(new Workspace(deployment, seating));
             folder = workspace.openCluster(deployment, seating.prepared());
             board = Noticeboard.create(workspace.noticeboard(), deployment.workload());
             spool = own(new Spool(workspace.spool()));
@@ -137,6 +139,7 @@ public final class Participant implements AutoCloseable {
                         throw new IllegalStateException("it was started with another workload, machine list or flags");
                     }
                 });
+            case Task.BackUp() -> done(this::backUp);
             case Task.Halt() -> done(processes::halt);
             case Task.Start() -> done(processes::start);
             case Task.SetZero(long wallMicros) -> done(() -> board.setZero(wallMicros));
@@ -158,6 +161,13 @@ public final class Participant implements AutoCloseable {
     private static Reply done(Work work) throws IOException, InterruptedException {
         work.run();
         return new Reply.Done();
+    }
+
+    private void backUp() throws IOException {
+        String authority = Credentials.load(folder.credentials(ClusterFolder.ADMIN)).authorityId();
+        try (Clients clients = admins(0, CALL_TIMEOUT)) {
+            Backups.take(clients.get(0), authority, workspace.backup());
+        }
     }
 
     private boolean checks(int bucket) {

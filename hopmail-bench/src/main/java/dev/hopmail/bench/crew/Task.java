@@ -59,6 +59,10 @@ public sealed interface Task {
     @Tag(12)
     record Halt() implements Task {}
 
+    /** Takes a backup into this machine's workspace, and waits until it is durable. */
+    @Tag(13)
+    record BackUp() implements Task {}
+
     /** Something done to processes. Names of processes on other machines are passed over. */
     sealed interface Fault extends Task {}
 

@@ -71,6 +71,10 @@ final class Workspace implements AutoCloseable {
         return scratch.resolve("noticeboard");
     }
 
+    Path backup() {
+ return root.resolve("backup");
+}
+
     Path oldDisk(String server) {
         return root.resolve("old").resolve(server);
     }

@@ -19,6 +19,8 @@ public record BenchMachine(String name, int region, Role role, String address, i
     /** What a machine runs. */
     public enum Role {
         SERVER,
+        /** Nothing, until an event adds a server in its region. */
+        SPARE,
         HOST,
         DRIVER
     }

@@ -169,13 +169,19 @@ public record Deployment(Workload workload, DeploymentChoices choices, List<Benc
         return (drivers.isEmpty() ? withRole(BenchMachine.Role.HOST) : drivers).getFirst();
     }
 
+    /** The participant that takes backups: the last driver, so that they need not share the external clients' line. */
+    public int archivist() {
+        List<Integer> drivers = withRole(BenchMachine.Role.DRIVER);
+        return drivers.isEmpty() ? coordinator() : drivers.getLast();
+    }
+
     public List<Integer> everyone() {
         return IntStream.range(0, sites.size()).boxed().toList();
     }
 
     /** The participants that read servers' traces. */
     public List<Integer> tracers() {
-        return sites.size() == 1 ? everyone() : withRole(BenchMachine.Role.SERVER);
+        return sites.size() == 1 ? everyone() : withRole(BenchMachine.Role.SERVER, BenchMachine.Role.SPARE);
     }
 
     /** The participants among which the record is split. */
@@ -187,9 +193,9 @@ public record Deployment(Workload workload, DeploymentChoices choices, List<Benc
         return RecordChecker.buckets(workload, checkers().size());
     }
 
-    private List<Integer> withRole(BenchMachine.Role role) {
+    private List<Integer> withRole(BenchMachine.Role... roles) {
         return everyone().stream()
-                .filter(index -> sites.get(index).role() == role)
+                .filter(index -> List.of(roles).contains(sites.get(index).role()))
                 .toList();
     }
 

@@ -1,5 +1,7 @@
 package dev.hopmail.bench.event;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import dev.hopmail.bench.agent.Cue;
 import dev.hopmail.bench.agent.KeyedRandom;
 import dev.hopmail.bench.agent.Naming;
@@ -44,13 +46,15 @@ final class Actions {
     private final Roll roll;
     private final BreakerRoute breaker;
     private final List<Occurrence> all;
+    private final Consumer<String> progress;
     private final Sender cues;
 
-    Actions(RunContext stage, Roll roll, BreakerRoute breaker, List<Occurrence> all) {
+    Actions(RunContext stage, Roll roll, BreakerRoute breaker, List<Occurrence> all, Consumer<String> progress) {
         this.stage = stage;
         this.roll = roll;
         this.breaker = breaker;
         this.all = all;
+        this.progress = progress;
         cues = stage.admin().sender(ClusterFolder.ADMIN + "/events");
     }
 
@@ -71,6 +75,7 @@ final class Actions {
                 }
                 yield () -> {};
             }
+            case BACKUP -> backUp(occurrence);
             case DRAIN -> {
                 drain(occurrence, true);
                 yield () -> drain(occurrence, false);
@@ -108,6 +113,13 @@ final class Actions {
                         new Task.Starve(
                                 occurrence.number(), victims, occurrence.event().frozen()));
         return () -> stage.crew().tell(told, new Task.Heal(occurrence.number()));
+    }
+
+    private Ending backUp(Occurrence occurrence) {
+        CompletableFuture<?> taken = stage.crew()
+                .ask(stage.deployment().archivist(), new Task.BackUp())
+                .thenRun(() -> progress.accept("the backup took " + (stage.board().now() - occurrence.landed()) / 1_000 + " ms"));
+        return () -> Futures.await("the backup", Duration.ZERO, taken);
     }
 
     private void replace(List<String> lost) throws InterruptedException {

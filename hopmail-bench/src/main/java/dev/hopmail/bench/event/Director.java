@@ -40,7 +40,7 @@ public final class Director {
         Roll roll = new Roll(stage.deployment());
         chooser = new Chooser(stage, roll);
         ambush = new Ambush(stage, chooser);
-        actions = new Actions(stage, roll, breaker, occurrences);
+        actions = new Actions(stage, roll, breaker, occurrences, progress);
         stage.census().onLanding(landing -> begun.forEach(occurrence -> occurrence.saw(landing)));
     }
 

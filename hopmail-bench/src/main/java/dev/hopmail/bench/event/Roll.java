@@ -95,23 +95,28 @@ final class Roll {
         processes.forEach(stopped::remove);
     }
 
-    /** Plans a new server in another's region and on its machine. */
+    /** Plans a new server in another's region: on a spare machine if one is free, or else on the other's. */
     synchronized ClusterMap.Server spareFor(String lost) throws IOException {
         ClusterMap.Server like = servers.stream()
                 .filter(server -> server.name().equals(lost))
                 .findFirst()
                 .orElseThrow();
-        int participant = participantsOf(List.of(lost)).iterator().next();
-        int neighbours = (int) servers.stream()
-                .filter(server -> server.machine().equals(like.machine()))
-                .count();
-        String address = deployment.sites().size() == 1
-                ? Ports.free(1).getFirst()
-                : deployment.sites().get(participant).serverAddress(neighbours);
+        List<BenchMachine> sites = deployment.sites();
+        BenchMachine site = sites.stream()
+                .filter(other -> other.role() == BenchMachine.Role.SPARE
+                        && Deployment.region(other.region()).equals(like.region())
+                        && serversOn(other) == 0)
+                .findFirst()
+                .orElse(sites.get(Objects.requireNonNull(participants.get(lost))));
+        String address = sites.size() == 1 ? Ports.free(1).getFirst() : site.serverAddress(serversOn(site));
         ClusterMap.Server spare =
-                new ClusterMap.Server("server-" + servers.size(), address, like.region(), like.machine());
+                new ClusterMap.Server("server-" + servers.size(), address, like.region(), site.name());
         servers.add(spare);
-        participants.put(spare.name(), participant);
+        participants.put(spare.name(), sites.indexOf(site));
         return spare;
+    }
+
+    private int serversOn(BenchMachine site) {
+        return (int) servers.stream().filter(server -> server.machine().equals(site.name())).count();
     }
 }

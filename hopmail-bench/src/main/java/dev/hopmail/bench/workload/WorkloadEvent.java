@@ -38,7 +38,8 @@ public record WorkloadEvent(
         CLOCK,
         DRAIN,
         FAULT,
-        ADD_SERVER;
+        ADD_SERVER,
+        BACKUP;
 
         public boolean stops() {
             return this == KILL || this == BLACKOUT || this == PAUSE;
@@ -57,6 +58,9 @@ public record WorkloadEvent(
     }
 
     public String describe() {
+        if (action == Action.BACKUP) {
+ return Units.word(action);
+}
         return Units.word(action) + " " + on.text() + (disk == Disk.INTACT ? "" : " (" + Units.word(disk) + " disk)");
     }
 }

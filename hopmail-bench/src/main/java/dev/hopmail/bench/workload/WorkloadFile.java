@@ -212,7 +212,7 @@ public final class WorkloadFile {
         Action action = table.text("do", "kill", text -> Units.choice(Action.class, text));
         Selector on = selector(table, "on", "any:1");
         int group = groupIndex(table, "agents");
-        int size = groups.get(group).agents().size();
+        int size = action == Action.ADD_SERVER ? Integer.MAX_VALUE : groups.get(group).agents().size();
         WorkloadEvent event = new WorkloadEvent(
                 action,
                 on,
@@ -229,7 +229,7 @@ public final class WorkloadFile {
                 table.number("frozen", USUALLY_FROZEN, 0.01, 0.99),
                 timing(table));
         table.finish();
-        onlyFor(table, event, "count", event.count() != size, Action.FAULT);
+        onlyFor(table, event, "count", event.count() != size, Action.FAULT, Action.ADD_SERVER);
         onlyFor(table, event, "disk", event.disk() != WorkloadEvent.Disk.INTACT, Action.KILL, Action.BLACKOUT);
         onlyFor(table, event, "peer", event.peer() != null, Action.PARTITION, Action.ONE_WAY, Action.LINK);
         onlyFor(table, event, "delay", event.delay() != 0, Action.LINK, Action.SLOW_DISK);
@@ -242,6 +242,7 @@ public final class WorkloadFile {
                 action != Action.ADD_SERVER || on.kind().maySelectServers(),
                 "on",
                 "add_server adds one beside each selected server, and " + on.text() + " selects only hosts");
+        table.require(action != Action.BACKUP || !table.has("on"), "on", "has no effect on backup, which copies all groups");
         onlyFor(table, event, "drift", event.drift().value() != 0, Action.CLOCK);
         table.require(
                 on.kind().selectsHosts() || (action != Action.DRAIN && action != Action.FAULT),
