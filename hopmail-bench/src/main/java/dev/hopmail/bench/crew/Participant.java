@@ -164,7 +164,8 @@ public final class Participant implements AutoCloseable {
     }
 
     private void backUp() throws IOException {
-        String authority = Credentials.load(folder.credentials(ClusterFolder.ADMIN)).authorityId();
+        String authority =
+                Credentials.load(folder.credentials(ClusterFolder.ADMIN)).authorityId();
         try (Clients clients = admins(0, CALL_TIMEOUT)) {
             Backups.take(clients.get(0), authority, workspace.backup());
         }

@@ -72,8 +72,8 @@ final class Workspace implements AutoCloseable {
     }
 
     Path backup() {
- return root.resolve("backup");
-}
+        return root.resolve("backup");
+    }
 
     Path oldDisk(String server) {
         return root.resolve("old").resolve(server);

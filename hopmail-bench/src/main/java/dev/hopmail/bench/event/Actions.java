@@ -1,7 +1,5 @@
 package dev.hopmail.bench.event;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import dev.hopmail.bench.agent.Cue;
 import dev.hopmail.bench.agent.KeyedRandom;
 import dev.hopmail.bench.agent.Naming;
@@ -27,6 +25,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -118,8 +118,9 @@ final class Actions {
     private Ending backUp(Occurrence occurrence) {
         CompletableFuture<?> taken = stage.crew()
                 .ask(stage.deployment().archivist(), new Task.BackUp())
-                .thenRun(() -> progress.accept("the backup took " + (stage.board().now() - occurrence.landed()) / 1_000 + " ms"));
-        return () -> Futures.await("the backup", Duration.ZERO, taken);
+                .thenRun(() -> progress.accept(
+                        "the backup took " + (stage.board().now() - occurrence.landed()) / 1_000 + " ms"));
+        return () -> Futures.await("the backup", ROSTER_WAIT, taken);
     }
 
     private void replace(List<String> lost) throws InterruptedException {

@@ -21,11 +21,12 @@ final class Chooser {
 
     EventTarget choose(WorkloadEvent event, KeyedRandom dice) throws InterruptedException {
         if (event.action() == WorkloadEvent.Action.BACKUP) {
- return new EventTarget(List.of(), "it hits nobody");
-}
+            return new EventTarget(List.of(), "it hits nobody");
+        }
         EventTarget selected = select(event, dice);
         if (event.action() == WorkloadEvent.Action.ADD_SERVER) {
-            return new EventTarget(selected.servers().stream().limit(event.count()).toList(), selected.detail());
+            return new EventTarget(
+                    selected.servers().stream().limit(event.count()).toList(), selected.detail());
         }
         return selected;
     }

@@ -117,6 +117,8 @@ final class Roll {
     }
 
     private int serversOn(BenchMachine site) {
-        return (int) servers.stream().filter(server -> server.machine().equals(site.name())).count();
+        return (int) servers.stream()
+                .filter(server -> server.machine().equals(site.name()))
+                .count();
     }
 }

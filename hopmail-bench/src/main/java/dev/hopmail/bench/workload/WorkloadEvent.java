@@ -59,8 +59,8 @@ public record WorkloadEvent(
 
     public String describe() {
         if (action == Action.BACKUP) {
- return Units.word(action);
-}
+            return Units.word(action);
+        }
         return Units.word(action) + " " + on.text() + (disk == Disk.INTACT ? "" : " (" + Units.word(disk) + " disk)");
     }
 }

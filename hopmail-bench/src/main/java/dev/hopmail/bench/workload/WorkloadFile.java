@@ -212,7 +212,9 @@ public final class WorkloadFile {
         Action action = table.text("do", "kill", text -> Units.choice(Action.class, text));
         Selector on = selector(table, "on", "any:1");
         int group = groupIndex(table, "agents");
-        int size = action == Action.ADD_SERVER ? Integer.MAX_VALUE : groups.get(group).agents().size();
+        int size = action == Action.ADD_SERVER
+                ? Integer.MAX_VALUE
+                : groups.get(group).agents().size();
         WorkloadEvent event = new WorkloadEvent(
                 action,
                 on,
@@ -242,7 +244,8 @@ public final class WorkloadFile {
                 action != Action.ADD_SERVER || on.kind().maySelectServers(),
                 "on",
                 "add_server adds one beside each selected server, and " + on.text() + " selects only hosts");
-        table.require(action != Action.BACKUP || !table.has("on"), "on", "has no effect on backup, which copies all groups");
+        table.require(
+                action != Action.BACKUP || !table.has("on"), "on", "has no effect on backup, which copies all groups");
         onlyFor(table, event, "drift", event.drift().value() != 0, Action.CLOCK);
         table.require(
                 on.kind().selectsHosts() || (action != Action.DRAIN && action != Action.FAULT),

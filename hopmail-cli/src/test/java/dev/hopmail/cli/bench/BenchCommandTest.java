@@ -84,10 +84,13 @@ class BenchCommandTest {
                 [[event]]
                 at = "1s"
                 on = "depot:leader"
+                [[event]]
+                at = "0s"
+                do = "backup"
                 [[expect]]
                 drain = "1s"
                 """);
-        List<String> roles = List.of("server", "server", "server", "host", "host");
+        List<String> roles = List.of("server", "server", "server", "host", "host", "spare");
         // Each participant needs the ports from its own to a spare server's.
         int first = Ports.freeRange(5 * roles.size());
         String machines = write(
@@ -108,7 +111,7 @@ class BenchCommandTest {
         String report = all.get(3).output();
         assertThat(all).as("%s", all).extracting(Ran::status).containsOnly(1);
         assertThat(report)
-                .contains("5 machines", "FAIL drain (all, 0 to 6 s): none", "ok   check 1")
+                .contains("6 machines", "the backup took", "FAIL drain (all, 0 to 6 s): none", "ok   check 1")
                 .doesNotContain("FAIL check");
     }
 
