@@ -76,6 +76,11 @@ public final class Fuse implements Node {
     }
 
     @Override
+    public boolean mayShareThread() {
+        return node.mayShareThread();
+    }
+
+    @Override
     public long paceNanos() {
         return node.paceNanos();
     }
