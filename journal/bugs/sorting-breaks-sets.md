@@ -11,6 +11,7 @@ so a repeat could be called other content.
 **Fix.** The set's own writer makes the keys, once for each level, with maps in order. Only the JDK's unordered sets are sorted. The read-back check
 pairs members that have no `equals` in an unsorted copy.
 
-**Left.** A user's own ordered set inside `Collections.unmodifiableSet` looks like a wrapped `Set.of`, and is sorted unless its spliterator says `ORDERED`.
+**Again.** That still sorted any JDK class whose spliterator did not say `ORDERED`: a view of a user's own set, the keys of a user's own map, and an `EnumMap`'s.
+A set is now sorted only if the set behind its views is one of the JDK's hash tables (`SetOrder`).
 
 **Test.** `SortedSetsTest`.

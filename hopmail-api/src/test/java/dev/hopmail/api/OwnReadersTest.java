@@ -1,5 +1,7 @@
 package dev.hopmail.api;
 
+import tools.jackson.databind.JsonNode;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -167,5 +169,101 @@ class OwnReadersTest {
 
         assertThat(new String(stored, UTF_8)).contains("open").doesNotContain("next");
         assertThat(Values.read(stored, Order.class)).isInstanceOf(Open.class);
+    }
+
+    static final class Plain implements Meter {
+        @JsonIgnore
+        int raw;
+
+        static Plain of(int volts) {
+            Plain meter = new Plain();
+            meter.raw = volts;
+            return meter;
+        }
+
+        @Override
+        public int getVolts() {
+            return raw;
+        }
+
+        static final class Reader extends ValueDeserializer<Plain> {
+            @Override
+            public Plain deserialize(JsonParser in, DeserializationContext context) {
+                return of(context.readTree(in).path("volts").asInt());
+            }
+        }
+    }
+
+    interface Holder {
+        Plain meter();
+    }
+
+    record ByComponent(@JsonDeserialize(using = Plain.Reader.class) Plain meter) implements Holder {}
+
+    static final class ByField implements Holder {
+        @JsonDeserialize(contentUsing = Plain.Reader.class)
+        List<Plain> meters = List.of(Plain.of(230));
+
+        @Override
+        public Plain meter() {
+            return meters.getFirst();
+        }
+    }
+
+    static final class BySetter implements Holder {
+        private Plain meter = Plain.of(230);
+
+        @JsonDeserialize(using = Plain.Reader.class)
+        public void setMeter(Plain meter) {
+            this.meter = meter;
+        }
+
+        @Override
+        public Plain meter() {
+            return meter;
+        }
+    }
+
+    static final class ByTree implements Holder {
+        private Plain meter = Plain.of(230);
+
+        public void setMeter(JsonNode tree) {
+            meter = Plain.of(tree.path("volts").asInt());
+        }
+
+        @Override
+        public Plain meter() {
+            return meter;
+        }
+    }
+
+    record ByClass(Plain meter) implements Holder {
+        @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+        static ByClass of(JsonNode tree) {
+            return new ByClass(Plain.of(tree.path("meter").path("volts").asInt()));
+        }
+    }
+
+    static Stream<Holder> holders() {
+        return Stream.of(
+                new ByComponent(Plain.of(230)), new ByField(), new BySetter(), new ByTree(), new ByClass(Plain.of(230)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("holders")
+    void aValueThatItsHoldersReaderTakesIsStored(Holder holder) {
+        byte[] stored = Values.writeState(holder, holder.getClass(), "holder");
+
+        assertThat(((Holder) Values.read(stored, holder.getClass())).meter().getVolts()).isEqualTo(230);
+    }
+
+    record Pair(@JsonDeserialize(using = Plain.Reader.class) Plain first, Plain second) {}
+
+    @Test
+    void aFieldBesideOneWithAReaderStoresNoGetter() {
+        assertThat(Values.writeState(new Pair(Plain.of(230), Plain.of(110)), Pair.class, "pair"))
+                .asString(UTF_8)
+                .contains("230")
+                .doesNotContain("110");
     }
 }

@@ -1,5 +1,8 @@
 package dev.hopmail.api;
 
+import static java.util.stream.Collectors.toCollection;
+import java.util.EnumMap;
+import java.util.AbstractMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
@@ -73,7 +76,9 @@ class SortedSetsTest {
 
     @Test
     void aSetWithNoOrderOfItsOwnIsSorted() {
-        assertThat(List.of(Set.copyOf(NAMES), new HashSet<>(NAMES), Collections.unmodifiableSet(Set.copyOf(NAMES))))
+        assertThat(List.of(Set.copyOf(NAMES), new HashSet<>(NAMES), Collections.unmodifiableSet(Set.copyOf(NAMES)),
+ Map.copyOf(mapOf(NAMES)).keySet(), Collections.synchronizedMap(new HashMap<>(mapOf(NAMES))).keySet(),
+ NAMES.stream().collect(toCollection(() -> Collections.<String>newSetFromMap(new HashMap<>())))))
                 .allSatisfy(set -> assertThat(names(set)).isEqualTo(plain(NAMES)));
         assertThat(List.of(
                         new HashSet<>(MONTHS),
@@ -345,8 +350,21 @@ class SortedSetsTest {
             }
         };
 
+        Map<String, Integer> ownMap = new AbstractMap<>() {
+            @Override
+            public Set<Entry<String, Integer>> entrySet() {
+                return mapOf(order).entrySet();
+            }
+        };
+
+        assertThat(List.of(Collections.unmodifiableSet(EnumSet.copyOf(MONTHS)), new EnumMap<>(mapOf(MONTHS)).keySet()))
+                .allSatisfy(set -> assertThat(months(set)).isEqualTo(plain(MONTHS)));
         assertThat(List.of(
                         own,
+                        Collections.unmodifiableSet(own),
+                        Collections.synchronizedSet(Collections.checkedSet(own, String.class)),
+                        ownMap.keySet(),
+                        Collections.unmodifiableMap(ownMap).keySet(),
                         new CopyOnWriteArraySet<>(order),
                         Collections.unmodifiableSet(new CopyOnWriteArraySet<>(order))))
                 .allSatisfy(set -> assertThat(names(set)).isEqualTo(plain(order)));
