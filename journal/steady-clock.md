@@ -31,6 +31,19 @@ That replaced the leader's table of ages, the host's memory of an earlier attemp
 | Log the age with each release | It loses the time since the last one, and a command that was never released has none |
 | Judge by the steady clock alone | Nothing would expire when most clocks jump ahead. But a monotonic clock stops while its machine is suspended, and a deadline from outside must hold once slow clocks are mended. So the later of the two times counts |
 
+## Clocks that jump ahead
+
+A command ends early if most of its depot's clocks jump past its deadline. No rule avoids that and never acts late. Let every clock show 12:00 when a command is recorded, with a deadline
+of 12:01. Then two of the three servers' clocks step to 12:02.
+
+1. All were right, and those two have jumped. The command should act.
+2. All were two minutes slow, the deadline came from outside, and those two are the first to be mended. It must not act.
+3. All were right, and every machine was suspended for two minutes, which stops monotonic clocks. Those two are the first to learn the time. It must not act, even if its deadline was counted from `turn.now()`.
+
+Every clock, disk and frame is the same in all three. So a rule that acts in the first acts late in the others, and waiting for the third server does not help, since it may be mended at any later time.
+An early `EXPIRED` is true, and the agent can record the command again, but a late action cannot be undone. So the promises [state this as an assumption](../docs/promises.md#what-they-assume).
+`SteadyClockTest.aDeadlineFromOutsideHoldsOnceMostSlowClocksAreMended` is the second run.
+
 ## What it costs, and what is left
 
 A restart of a whole depot expires its waiting commands early. So does a restart of most of it while the rest cannot be reached.

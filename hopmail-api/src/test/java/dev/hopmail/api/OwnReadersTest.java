@@ -1,7 +1,5 @@
 package dev.hopmail.api;
 
-import tools.jackson.databind.JsonNode;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -13,6 +11,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.hopmail.api.json.Values;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -20,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.annotation.JsonDeserialize;
 
@@ -198,7 +198,8 @@ class OwnReadersTest {
         Plain meter();
     }
 
-    record ByComponent(@JsonDeserialize(using = Plain.Reader.class) Plain meter) implements Holder {}
+    record ByComponent(
+            @JsonDeserialize(using = Plain.Reader.class) Plain meter) implements Holder {}
 
     static final class ByField implements Holder {
         @JsonDeserialize(contentUsing = Plain.Reader.class)
@@ -246,7 +247,11 @@ class OwnReadersTest {
 
     static Stream<Holder> holders() {
         return Stream.of(
-                new ByComponent(Plain.of(230)), new ByField(), new BySetter(), new ByTree(), new ByClass(Plain.of(230)));
+                new ByComponent(Plain.of(230)),
+                new ByField(),
+                new BySetter(),
+                new ByTree(),
+                new ByClass(Plain.of(230)));
     }
 
     @ParameterizedTest
@@ -254,7 +259,8 @@ class OwnReadersTest {
     void aValueThatItsHoldersReaderTakesIsStored(Holder holder) {
         byte[] stored = Values.writeState(holder, holder.getClass(), "holder");
 
-        assertThat(((Holder) Values.read(stored, holder.getClass())).meter().getVolts()).isEqualTo(230);
+        assertThat(((Holder) Values.read(stored, holder.getClass())).meter().getVolts())
+                .isEqualTo(230);
     }
 
     record Pair(@JsonDeserialize(using = Plain.Reader.class) Plain first, Plain second) {}

@@ -1,10 +1,8 @@
 package dev.hopmail.api;
 
-import static java.util.stream.Collectors.toCollection;
-import java.util.EnumMap;
-import java.util.AbstractMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -16,8 +14,10 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.ObjectIdGenerators;
 import dev.hopmail.api.json.CanonicalJson;
 import java.time.Month;
+import java.util.AbstractMap;
 import java.util.AbstractSet;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -76,9 +76,13 @@ class SortedSetsTest {
 
     @Test
     void aSetWithNoOrderOfItsOwnIsSorted() {
-        assertThat(List.of(Set.copyOf(NAMES), new HashSet<>(NAMES), Collections.unmodifiableSet(Set.copyOf(NAMES)),
- Map.copyOf(mapOf(NAMES)).keySet(), Collections.synchronizedMap(new HashMap<>(mapOf(NAMES))).keySet(),
- NAMES.stream().collect(toCollection(() -> Collections.<String>newSetFromMap(new HashMap<>())))))
+        assertThat(List.of(
+                        Set.copyOf(NAMES),
+                        new HashSet<>(NAMES),
+                        Collections.unmodifiableSet(Set.copyOf(NAMES)),
+                        Map.copyOf(mapOf(NAMES)).keySet(),
+                        Collections.synchronizedMap(new HashMap<>(mapOf(NAMES))).keySet(),
+                        NAMES.stream().collect(toCollection(() -> Collections.<String>newSetFromMap(new HashMap<>())))))
                 .allSatisfy(set -> assertThat(names(set)).isEqualTo(plain(NAMES)));
         assertThat(List.of(
                         new HashSet<>(MONTHS),

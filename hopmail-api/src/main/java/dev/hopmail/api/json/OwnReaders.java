@@ -1,19 +1,5 @@
 package dev.hopmail.api.json;
 
-import tools.jackson.databind.ser.ValueSerializerModifier;
-import tools.jackson.databind.ser.BeanPropertyWriter;
-import tools.jackson.databind.ser.AnyGetterWriter;
-import tools.jackson.databind.introspect.BeanPropertyDefinition;
-import tools.jackson.databind.introspect.AnnotatedMethod;
-import tools.jackson.databind.introspect.AnnotatedMember;
-import tools.jackson.databind.SerializationContext;
-import tools.jackson.databind.SerializationConfig;
-import tools.jackson.databind.PropertyName;
-import tools.jackson.core.JsonGenerator;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -21,10 +7,24 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Executable;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.PropertyName;
+import tools.jackson.databind.SerializationConfig;
+import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.introspect.AnnotatedMethod;
+import tools.jackson.databind.introspect.BeanPropertyDefinition;
+import tools.jackson.databind.ser.AnyGetterWriter;
+import tools.jackson.databind.ser.BeanPropertyWriter;
+import tools.jackson.databind.ser.ValueSerializerModifier;
 import tools.jackson.databind.util.Converter;
 
 /**
@@ -47,7 +47,11 @@ final class OwnReaders extends ValueSerializerModifier {
                 .filter(OwnReaders::isSetAsOtherType)
                 .map(BeanPropertyDefinition::getName)
                 .collect(Collectors.toSet());
-        writers.replaceAll(writer -> !writer.isUnwrapping() && !(writer instanceof AnyGetterWriter) && (whole || converted.contains(writer.getName()) || namesReader(writer.getAnnotation(JsonDeserialize.class)))
+        writers.replaceAll(writer -> !writer.isUnwrapping()
+                        && !(writer instanceof AnyGetterWriter)
+                        && (whole
+                                || converted.contains(writer.getName())
+                                || namesReader(writer.getAnnotation(JsonDeserialize.class)))
                 ? new Enclosing(writer)
                 : writer);
         return writers;
@@ -57,7 +61,10 @@ final class OwnReaders extends ValueSerializerModifier {
     private static boolean isSetAsOtherType(BeanPropertyDefinition property) {
         AnnotatedMember in = property.getMutator();
         AnnotatedMember out = property.getAccessor();
-        return in != null && out != null && !out.getType().equals(in instanceof AnnotatedMethod setter ? setter.getParameterType(0) : in.getType());
+        return in != null
+                && out != null
+                && !out.getType()
+                        .equals(in instanceof AnnotatedMethod setter ? setter.getParameterType(0) : in.getType());
     }
 
     static boolean mayTake(BeanDescription bean, String property) {
@@ -78,9 +85,12 @@ final class OwnReaders extends ValueSerializerModifier {
     }
 
     private static boolean namesReader(@Nullable JsonDeserialize read) {
-        return read != null && (read.builder() != Void.class
-                || read.using() != ValueDeserializer.None.class
-                || read.contentUsing() != ValueDeserializer.None.class || read.converter() != Converter.None.class || read.contentConverter() != Converter.None.class);
+        return read != null
+                && (read.builder() != Void.class
+                        || read.using() != ValueDeserializer.None.class
+                        || read.contentUsing() != ValueDeserializer.None.class
+                        || read.converter() != Converter.None.class
+                        || read.contentConverter() != Converter.None.class);
     }
 
     private static Stream<AnnotatedElement> members(Class<?> type) {

@@ -167,6 +167,64 @@ class CommandPlaceTest {
         assertThat(grid.operated).isEmpty();
     }
 
+    /** Its hop to host-2 has failed, and a drain of host-1 could now take it nowhere else. */
+    private static Substations afterAFailedHop() {
+        Substations grid = new Substations(1, 2);
+        grid.cluster.administrator().drain(List.of("host-2", "host-3", "host-4", "host-5", "host-6"), true);
+        grid.runSeconds(1);
+        grid.run(turn -> turn.hop("host-2"));
+        grid.runSeconds(3);
+        grid.cluster.administrator().drain(List.of("host-2"), false);
+        grid.runSeconds(2);
+        return grid;
+    }
+
+    @Test
+    void aDrainToTheHostOfAFailedHopLetsOnlyCommandsThatNameItAct() {
+        Substations drained = afterAFailedHop();
+        drained.cluster.administrator().drain(List.of("host-1"), true);
+        drained.runSeconds(3);
+        drained.run(turn -> {
+            turn.effect(Effect.of(UNIT, "breaker", "open"));
+            turn.effect(Effect.of(UNIT, "breaker", "close").at(turn.host()));
+        });
+        drained.runSeconds(3);
+
+        assertThat(drained.operated).containsExactly("close@host-2");
+        assertThat(drained.statuses()).containsExactly(REFUSED, CONFIRMED);
+    }
+
+    @Test
+    void aDrainDoesNotOvertakeTheRefusalOfACommandForItsDestination() {
+        Substations drained = afterAFailedHop();
+        drained.on("timer", turn -> {
+            if (turn.host().equals("host-1")) {
+                turn.effect(command("breaker").at("host-2"));
+                turn.setTimer("work", Duration.ofMillis(1));
+            }
+        });
+        drained.run(turn -> turn.setTimer("work", Duration.ZERO));
+        drained.cluster.administrator().drain(List.of("host-1"), true);
+        drained.runSeconds(3);
+
+        assertThat(drained.host()).isEqualTo("host-2");
+        assertThat(drained.statuses()).containsOnly(REFUSED);
+    }
+
+    @Test
+    void aSecondHopDoesNotOvertakeTheRefusalOfACommandForTheFirst() {
+        Substations failed = afterAFailedHop();
+        failed.on("timer", turn -> turn.hop("host-2"));
+        failed.run(turn -> {
+            turn.effect(command("breaker"));
+            turn.setTimer("again", Duration.ZERO);
+        });
+        failed.runSeconds(3);
+
+        assertThat(failed.host()).isEqualTo("host-2");
+        assertThat(failed.statuses()).containsExactly(REFUSED);
+    }
+
     @Test
     void aTimerThatIsSetWithTheHopCommandsTheDestination() {
         grid.on("timer", turn -> turn.effect(command("breaker")));

@@ -167,4 +167,22 @@ class SteadyClockTest {
 
         assertThat(grid.operated).isEmpty();
     }
+
+    /** To every node this looks just like right clocks of which most jump ahead, so those must end a command too. */
+    @Test
+    void aDeadlineFromOutsideHoldsOnceMostSlowClocksAreMended() {
+        setClocks(-120);
+        grid.runSeconds(15);
+        // By true time, that deadline passed a minute ago.
+        closeWithin(60);
+        grid.cluster.servers().stream()
+                .limit(2)
+                .forEach(server -> server.machine().skewClock(0));
+        grid.runSeconds(12);
+        grid.failure = null;
+        grid.runSeconds(30);
+
+        assertThat(grid.statuses()).containsExactly(EXPIRED);
+        assertThat(grid.operated).isEmpty();
+    }
 }

@@ -35,6 +35,7 @@ final class HopRequestRules {
                             + ", and its next commands are for that host; move it when that hop has ended,"
                             + " and pause it first if it never rests";
         }
+        Stranded.refuse(rules, agent, agent.effects.recorded());
         if (!host.equals(agent.host)) {
             want(rules, agent, host);
             return null;

@@ -49,6 +49,7 @@ final class HopRules {
             BlameRules.hostLost(rules, agent, proposed.hostAheadMicros());
         }
         rules.detach(agent);
+        Stranded.refuse(rules, agent, agent.effects.recorded());
         rules.events.unseating(agent);
         String from = agent.host;
         beginIncarnation(agent, depart);

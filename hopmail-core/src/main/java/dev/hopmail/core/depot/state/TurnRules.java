@@ -126,6 +126,7 @@ final class TurnRules {
         StoredMemory memory = agent.memory();
         Payload reply = null;
         long issuedBefore = agent.outbox().issued();
+        long effectsBefore = turn.plain ? 0 : agent.effects.recorded();
         Set<String> created = Set.of();
         for (int i = 0; i < turn.actionCount; i++) {
             ParsedAction action = turn.action(i);
@@ -143,6 +144,9 @@ final class TurnRules {
                 case NOTE -> {}
                 case OTHER -> {
                     Action decoded = window.decode(action);
+                    if (decoded instanceof Action.Hop) {
+                        Stranded.refuse(rules, agent, effectsBefore);
+                    }
                     reply = perform(agent, decoded, reply);
                     if (!rules.follows(OldRule.CREATIONS_UNMARKED)
                             && decoded instanceof Action.Send send

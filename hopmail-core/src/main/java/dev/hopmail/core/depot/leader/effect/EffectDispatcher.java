@@ -14,9 +14,9 @@ import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Effects;
 import dev.hopmail.core.depot.state.Holders;
 import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.depot.state.Stranded;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Invariant;
-import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import java.util.HashMap;
@@ -47,11 +47,6 @@ public final class EffectDispatcher implements Reviewer {
     // A connector's own timeout normally ends an attempt within these.
     private static final long OVERDUE_AFTER_DEADLINE_MICROS = 5_000_000;
     private static final long OVERDUE_AFTER_START_MICROS = 60_000_000;
-
-    private static final String FORGOTTEN = "it names no host, and an earlier release did not keep which one its agent"
-            + " means; give it one with: hopmail move";
-    private static final String AMBIGUOUS = "it names no host, and its handler looked at the one that its agent had"
-            + " asked to leave, by a hop that waited or had failed; to mean that host, write at(turn.host())";
 
     /** Takes an agent back to the host that it chose. */
     public interface WayBack {
@@ -122,8 +117,11 @@ public final class EffectDispatcher implements Reviewer {
         // All that have a deadline then start together, so that they end together and leave a gap.
         boolean lastCall = lull && heads.stream().anyMatch(effect -> cannotWait(agent, progress, effect));
         for (Effects.Pending effect : heads) {
+            String stranded = Stranded.why(agent, effect);
             if (effect.unknown() || progress.busy(effect.number())) {
                 watch(agent, progress, effect);
+            } else if (stranded != null) {
+                abandon(agent, effect, false, stranded);
             } else if (!effect.released() && mayBeLate(effect)) {
                 abandon(agent, effect, true, HostFrame.Performed.UNTIMED);
             } else if (Binding.awaitsOtherHost(agent, effect)) {
@@ -262,27 +260,9 @@ public final class EffectDispatcher implements Reviewer {
     /** Not only each device's oldest: one that waited its turn could act on some later visit to its host. */
     private void refuseStranded(Resident agent, Progress progress) {
         for (Effects.Pending effect : agent.effects.newestWhile(
-                queued -> !progress.busy(queued.number()) && whyStranded(agent, queued) != null)) {
-            abandon(agent, effect, false, Objects.requireNonNull(whyStranded(agent, effect)));
+                queued -> !progress.busy(queued.number()) && Stranded.why(agent, queued) != null)) {
+            abandon(agent, effect, false, Objects.requireNonNull(Stranded.why(agent, effect)));
         }
-    }
-
-    /** Null unless it is for a host that its agent is not on, is not going to, and will not be taken back to. */
-    private static @Nullable String whyStranded(Resident agent, Effects.Pending effect) {
-        String host = Binding.hostOf(agent, effect);
-        if (!Binding.awaitsOtherHost(agent, effect) || host.equals(agent.wantedHost)) {
-            return null;
-        } else if (host.equals(Binding.UNDECIDED)) {
-            return "it names no host, and its agent has chosen none since a hop failed";
-        } else if (host.equals(Binding.FORGOTTEN)) {
-            return FORGOTTEN;
-        } else if (host.equals(Action.Act.AMBIGUOUS)) {
-            return AMBIGUOUS;
-        } else if (host.equals(Binding.chosenHost(agent))) {
-            return null;
-        }
-        String why = host.equals(Binding.goal(agent)) ? ", but the hop failed" : "";
-        return "it is bound to " + host + why + ", and its agent is on " + agent.host;
     }
 
     /** {@code obstacles} keeps what this review has heard of the way back, since asking looks at every device. */
@@ -290,7 +270,7 @@ public final class EffectDispatcher implements Reviewer {
             Resident agent, Progress progress, Effects.Pending effect, Map<String, Optional<String>> obstacles) {
         String host = Binding.hostOf(agent, effect);
         String bound = "it is bound to " + host;
-        if (host.equals(agent.wantedHost) || whyStranded(agent, effect) != null) {
+        if (host.equals(agent.wantedHost)) {
             return;
         }
         long now = context.env().nanos();

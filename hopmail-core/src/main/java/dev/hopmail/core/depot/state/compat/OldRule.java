@@ -73,6 +73,9 @@ public enum OldRule {
     /** Mail was refused and turns were fenced as they committed, by {@link QueueCaps}. */
     QUEUES_CAPPED(1, 4),
 
+    /** A hop or a move could take an agent to the host of an effect that was about to be refused. */
+    HOPS_OVERTAKE_REFUSALS(1, 4),
+
     /** Deaths during different inputs added up. */
     STRIKES_ACROSS_INPUTS(1, 4),
 
