@@ -28,9 +28,10 @@ final class SetOrder {
 
     private static boolean isHashTable(Object part) {
         Class<?> family = part.getClass().getNestHost();
-        return family == AbstractMap.class && part instanceof Set<?> keys
-                ? new Probe().findsImmutableMap(keys)
-                : part instanceof HashSet || HASH_TABLES.contains(family.getName());
+        if (family == AbstractMap.class && part instanceof Set<?> keys) {
+            return new Probe().findsImmutableMap(keys);
+        }
+        return part instanceof HashSet || HASH_TABLES.contains(family.getName());
     }
 
     /** The keys of {@code Map.of} have the same class as those of a user's own map. A lookup shows which is behind them. */
