@@ -25,6 +25,9 @@ public final class Limits {
 
     /** The lanes to an agent that each client may have even past {@link #OUTSIDE_LANES}, so that none can shut out another. */
     public static final int RESERVED_LANES = 256;
+    /** The sources whose positions one agent keeps. Each client may have {@link #RESERVED_LANES} even past that. */
+    public static final int SOURCES = 4_096;
+
     /** The latest numbers for which an outside lane remembers a digest and a reply. */
     public static final int LANE_WINDOW = 256;
 

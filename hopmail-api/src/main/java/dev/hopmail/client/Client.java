@@ -30,6 +30,23 @@ public interface Client extends AutoCloseable {
      */
     Sender sender(String name);
 
+    /**
+     * Sends records under a source's own positions. Any number of clients may use a name at once.
+     *
+     * @param era the {@link #era} in which its earlier records were settled. In any other, records are refused as
+     *     {@link Problem#WENT_BACK}, since a restore may have lost those
+     */
+    Source source(String name, long era);
+
+    /** The number of the cluster's present life, which rises with each restore. */
+    CompletableFuture<Long> era();
+
+    /** How far an agent has got in each of its sources. */
+    CompletableFuture<List<SourcePosition>> sources(String agent);
+
+    /** Forgets an agent's positions in {@code source} and in {@code source/anything}, so that any record of theirs is new. */
+    CompletableFuture<Void> forgetSources(String agent, String source);
+
     /** Opens a lane for a caller that numbers its own mail, and fences any earlier holder. */
     CompletableFuture<Lane> openLane(String sender, String agent);
 

@@ -31,5 +31,9 @@ public enum Problem {
     /** The message was saved, but an operator skipped it, so it took no effect. */
     SKIPPED,
     /** The group has lost commits, and serves nothing until an operator restores the cluster. */
-    HALTED
+    HALTED,
+    /** Records of a feed were trimmed before this reader had them. */
+    GAP,
+    /** The cluster has been restored since the caller learned where it stood. */
+    WENT_BACK
 }

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What became of a send.
  *
- * @param number its number in the lane, or 0 if it never got one
+ * @param number its number in the lane, or 0 if it never got one. For a source's record, its position
  * @param problem the cause, unless it is acknowledged
  */
 public record Receipt(Status status, long number, @Nullable Problem problem, String detail) {
@@ -15,7 +15,7 @@ public record Receipt(Status status, long number, @Nullable Problem problem, Str
         /** An earlier attempt saved it. It takes effect exactly once. */
         DUPLICATE,
         /**
-         * Not saved. From a {@link Sender} that is final. From {@link Client#post} it covers this attempt only, so
+         * Not saved. From a {@link Sender} that is final. From {@link Client#post} or a {@link Source} it covers this attempt only, so
          * retry under the same number.
          */
         REFUSED,

@@ -10,9 +10,11 @@ import dev.hopmail.cli.agent.PurgeCommand;
 import dev.hopmail.cli.agent.RecallCommand;
 import dev.hopmail.cli.agent.RetryCommand;
 import dev.hopmail.cli.agent.SendCommand;
+import dev.hopmail.cli.agent.SourcesCommand;
 import dev.hopmail.cli.agent.SpawnCommand;
 import dev.hopmail.cli.backup.BackupCommand;
 import dev.hopmail.cli.bench.BenchCommand;
+import dev.hopmail.cli.cluster.AllowCommand;
 import dev.hopmail.cli.cluster.CredentialsCommand;
 import dev.hopmail.cli.cluster.DevicesCommand;
 import dev.hopmail.cli.cluster.DrainCommand;
@@ -67,6 +69,7 @@ public final class Main {
             RecallCommand.class,
             PurgeCommand.class,
             LanesCommand.class,
+            SourcesCommand.class,
             Orders.Retire.class,
             Orders.Resolve.class,
             Orders.Withdraw.class,
@@ -85,6 +88,7 @@ public final class Main {
             HostsCommand.class,
             DevicesCommand.class,
             CredentialsCommand.class,
+            AllowCommand.class,
             TokenCommand.class,
             JoinCommand.class,
             TrustDiskCommand.class,

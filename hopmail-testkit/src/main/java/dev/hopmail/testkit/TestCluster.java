@@ -11,6 +11,7 @@ import dev.hopmail.client.Client;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Sender;
+import dev.hopmail.client.Source;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.HostProfile;
@@ -124,6 +125,18 @@ public final class TestCluster {
             throw new HopmailException(Objects.requireNonNull(receipt.problem()), receipt.detail());
         }
         settle();
+    }
+
+    /** A source of the present era, whose messages come from {@code @ops/NAME}. Pass its futures to {@link #deliver}. */
+    public Source source(String name) {
+        return client.source("ops/" + name, await(client.era()));
+    }
+
+    /** Gives a record's receipt, once all that follows from the record at once has happened. */
+    public Receipt deliver(CompletableFuture<Receipt> sent) {
+        Receipt receipt = await(sent);
+        settle();
+        return receipt;
     }
 
     /** As {@link #send}, and gives the reply of the turn that handled it. */

@@ -52,7 +52,7 @@ public abstract class ClientCommand implements Callable<Integer> {
             case OVERLOADED -> "; try again later";
             case TIMEOUT -> "; see what the cluster waits for with: hopmail status";
             case NUMBER_REUSED -> "; give new content a new --number";
-            case INVALID, RETIRED, FENCED, OUT_OF_ORDER, TOO_OLD, CONFLICT, SKIPPED -> "";
+            case INVALID, RETIRED, FENCED, OUT_OF_ORDER, TOO_OLD, CONFLICT, SKIPPED, GAP, WENT_BACK -> "";
         };
     }
 }

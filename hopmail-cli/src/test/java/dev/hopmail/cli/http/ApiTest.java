@@ -7,10 +7,13 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.hopmail.client.Client;
+import dev.hopmail.client.Receipt;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.gateway.metrics.OwnMembers;
+import dev.hopmail.runtime.Hopmail;
 import dev.hopmail.runtime.cluster.Ports;
 import dev.hopmail.runtime.tls.Authority;
 import dev.hopmail.runtime.tls.Credentials;
@@ -30,6 +33,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -102,6 +106,63 @@ class ApiTest {
         assertThat(admin.get(agent + "/lanes").at("/lanes")).isEqualTo("[{\"sender\":\"admin\",\"last\":2}]");
         admin.order(agent + "/close-lanes", "{'sender':'admin'}").expect(204);
         assertThat(admin.get(agent + "/lanes").at("/lanes")).isEqualTo("[]");
+    }
+
+    private static String records(String era, int position, Integer after, int number) {
+        return ("{'source':'scada/log','era':%s,'createAs':'Meter','messages':[{'agent':'f-1','position':%d,'after':%d,"
+                        + "'time':'2020-01-01T00:00:00Z','kind':'Reading','value':{'number':%d}}]}")
+                .formatted(era, position, after, number);
+    }
+
+    @Test
+    void aSourceCreatesItsAgentAndTakesEffectOnce() throws Exception {
+        Caller scada = as(Identity.Role.SEND, "scada");
+        String era = scada.get("/v1/era").expect(200).at("/era");
+        String grant = "{'sender':'scada','type':'Meter','prefix':'f-'}";
+        assertThat(scada.post("/v1/mail", records(era, 10, null, 1))
+                        .expect(403, "denied")
+                        .at("/retry"))
+                .isEqualTo("true");
+        admin.order("/v1/grants/allow", grant).expect(204);
+        assertThat(scada.get("/v1/grants").at("/grants/0/prefix")).isEqualTo("f-");
+
+        scada.post("/v1/mail", records(era, 12, 10, 2)).expect(409, "out-of-order");
+        assertThat(scada.post("/v1/mail", records(era, 10, null, 1)).expect(200).at("/receipts/0/position"))
+                .isEqualTo("10");
+        scada.post("/v1/mail", records(era, 12, 10, 2)).expect(200);
+        assertThat(scada.post("/v1/mail", records(era, 10, null, 1)).expect(200).at("/receipts/0/outcome"))
+                .isEqualTo("duplicate");
+        assertThat(scada.post("/v1/mail", records(era, 10, null, 3))
+                        .expect(422, "number-reused")
+                        .at("/retry"))
+                .isEqualTo("false");
+        scada.post("/v1/mail", records("7", 13, null, 4)).expect(409, "went-back");
+        scada.post("/v1/mail", records(era, 13, null, 4).replace("'after':null,", ""))
+                .expect(400, "invalid");
+
+        assertThat(scada.get("/v1/agents/f-1/sources").at("/sources/0/position"))
+                .isEqualTo("12");
+        admin.order("/v1/agents/f-1/forget-sources", "{'source':'scada'}").expect(204);
+        scada.post("/v1/mail", records(era, 10, null, 3)).expect(200);
+        assertThat(admin.get("/v1/agents/f-1/state").at("/values/@scada~1log/value"))
+                .isEqualTo("[1,2,3]");
+        admin.order("/v1/grants/remove", grant).expect(204);
+    }
+
+    @Test
+    void closingAClientEndsARecordThatWaits() {
+        CompletableFuture<Receipt> refused = new CompletableFuture<>();
+        CompletableFuture<Receipt> sent;
+        try (Client client = Hopmail.connect(grid.folder.map().seeds(), grid.folder.credentials("admin"))) {
+            sent = client.source("admin", client.era().join())
+                    .retrying((_, failure) -> {
+                        refused.complete(failure);
+                        return true;
+                    })
+                    .send("unborn", 1, "x");
+            assertThat(refused.join().detail()).contains("no agent is named");
+        }
+        assertThat(sent.join().status()).isEqualTo(Receipt.Status.UNKNOWN);
     }
 
     @Test

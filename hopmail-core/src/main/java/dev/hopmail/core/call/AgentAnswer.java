@@ -7,7 +7,9 @@ import dev.hopmail.client.Diagnosis;
 import dev.hopmail.client.Failure;
 import dev.hopmail.client.Location;
 import dev.hopmail.client.OpenLane;
+import dev.hopmail.client.SourcePosition;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.source.Fate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +73,13 @@ public sealed interface AgentAnswer extends Answer {
 
     @Tag(47)
     record OpenLanes(List<OpenLane> lanes) implements AgentAnswer {}
+
+    /** What has become of a source's first letters. Any others are unsettled, for that {@code hindrance}. */
+    @Tag(210)
+    record Ingested(List<Fate> fates, ServerAnswer.@Nullable Refused hindrance) implements AgentAnswer {}
+
+    @Tag(211)
+    record Sources(List<SourcePosition> sources) implements AgentAnswer {}
 
     /** In place of a {@link State}: a copy of it waits at that location's depot. */
     @Tag(48)

@@ -5,6 +5,9 @@ import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.mail.Digests;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.source.SourceLetter;
+import dev.hopmail.core.source.SourceMark;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Requests about one agent. Any home or depot takes them, and routes them as it does mail. */
@@ -16,7 +19,7 @@ public sealed interface AgentRequest extends Request {
         public Identity.Role needs() {
             return switch (op) {
                 case Look _, ReadFailure _ -> Identity.Role.READ;
-                case LaneOp _ -> Identity.Role.SEND;
+                case LaneOp _, Ingest _ -> Identity.Role.SEND;
                 case Command _ -> Identity.Role.ADMIN;
             };
         }
@@ -47,7 +50,8 @@ public sealed interface AgentRequest extends Request {
         /** The state, once the mail saved so far has been handled. */
         SETTLED_STATE,
         DIAGNOSIS,
-        LANES
+        LANES,
+        SOURCES
     }
 
     /** {@code ahead} is the most mail that a settled read still waits for. It falls as the read follows its agent. */
@@ -127,7 +131,9 @@ public sealed interface AgentRequest extends Request {
         /** As RESOLVE_NOT_ACTED, with the operator's word that every host that may still send it is off. */
         RESOLVE_HOST_IS_OFF,
         /** Is always refused. It stands in for an order that a leader has refused, so that this is counted. */
-        DECLINE
+        DECLINE,
+        /** The source that is its argument, and every name under that one. */
+        FORGET_SOURCES
     }
 
     /**
@@ -161,4 +167,30 @@ public sealed interface AgentRequest extends Request {
      */
     @Tag(13)
     record Offer(String sender, long epoch, long number) implements Numbered {}
+
+    /**
+     * Records of one source, which are judged in order. Any copy may come at any time. Answered with {@link AgentAnswer.Ingested}.
+     *
+     * @param era the one in which the source's earlier records were settled
+     * @param after a position that must have been saved first, or {@link SourceMark#NONE}
+     * @param createAs the type with which to create the agent if its name is free, or empty
+     * @param byAdmin whether it needs no grant for that. The leader that takes the call sets it
+     */
+    @Tag(20)
+    record Ingest(String source, long era, long after, String createAs, boolean byAdmin, List<SourceLetter> letters)
+            implements Op {
+        public static final int MOST_LETTERS = 256;
+
+        public Ingest by(Identity caller) {
+            return new Ingest(source, era, after, createAs, caller.may(Identity.Role.ADMIN), letters);
+        }
+
+        public int bytes() {
+            int bytes = 0;
+            for (SourceLetter letter : letters) {
+                bytes += letter.bytes();
+            }
+            return bytes;
+        }
+    }
 }

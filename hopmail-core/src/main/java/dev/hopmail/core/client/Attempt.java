@@ -158,7 +158,9 @@ final class Attempt {
 
     /** Whose turn it waits for in a {@link Window}. */
     String sender() {
-        return op() instanceof AgentRequest.LaneOp op ? op.sender() : "";
+        return op() instanceof AgentRequest.LaneOp op
+                ? op.sender()
+                : op() instanceof AgentRequest.Ingest ingest ? ingest.source() : "";
     }
 
     boolean onlyReads() {
@@ -200,7 +202,7 @@ final class Attempt {
     /** The room that it takes in a {@link Window}, or 0. Reads and operators' orders never wait behind mail. */
     int weight() {
         boolean writes = switch (op()) {
-            case AgentRequest.Post _, AgentRequest.Open _, AgentRequest.Close _ -> true;
+            case AgentRequest.Post _, AgentRequest.Open _, AgentRequest.Close _, AgentRequest.Ingest _ -> true;
             case null, default -> request instanceof AgentRequest.Create;
         };
         return writes ? Window.CALL_BYTES + payloadBytes() : 0;
@@ -211,6 +213,8 @@ final class Attempt {
         if (request instanceof AgentRequest.Create create) {
             return create.first() == null ? 0 : create.first().bytes().length;
         }
-        return op() instanceof AgentRequest.Post post ? post.payload().bytes().length : 0;
+        return op() instanceof AgentRequest.Post post
+                ? post.payload().bytes().length
+                : op() instanceof AgentRequest.Ingest ingest ? ingest.bytes() : 0;
     }
 }

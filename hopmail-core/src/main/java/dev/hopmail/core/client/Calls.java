@@ -127,7 +127,7 @@ final class Calls {
         if (request instanceof AgentRequest.ToAgent(String agent, long _, AgentRequest.Post post)) {
             Objects.requireNonNull(agent);
             Objects.requireNonNull(post.sender());
-        } else {
+        } else if (!(request instanceof AgentRequest.ToAgent(String _, long _, AgentRequest.Ingest _))) {
             var _ = REQUESTS.encode(request);
         }
     }

@@ -14,6 +14,8 @@ import dev.hopmail.client.OpenLane;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Sender;
+import dev.hopmail.client.Source;
+import dev.hopmail.client.SourcePosition;
 import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
@@ -56,6 +58,7 @@ public final class ClientNode implements Node, Client {
     private final Env env;
     private final Calls calls;
     private final RosterOrders rosterOrders;
+    private final SourceWriters sources;
     private final Runnable onClose;
     private final Map<String, Map<String, LaneWriter>> senders = new HashMap<>();
     private final Object closeLock = new Object();
@@ -72,6 +75,7 @@ public final class ClientNode implements Node, Client {
         this.env = env;
         this.calls = new Calls(env, pool, seeds, onBehalfOf, timeout.toNanos());
         this.rosterOrders = new RosterOrders(env, calls);
+        this.sources = separateSources();
         this.onClose = onClose;
     }
 
@@ -244,6 +248,7 @@ public final class ClientNode implements Node, Client {
     }
 
     /** The era that its calls go to. It asks a server only if it knows none yet. */
+    @Override
     public CompletableFuture<Long> era() {
         return submit(() -> calls.era() == 0
                 ? calls.topology().thenApply(_ -> calls.era())
@@ -341,6 +346,28 @@ public final class ClientNode implements Node, Client {
     @Override
     public Sender sender(String name) {
         return new NamedSender(Limits.checkName("a sender's", name));
+    }
+
+    @Override
+    public Source source(String name, long era) {
+        return sources.open(name, era);
+    }
+
+    /** Sources that keep no order with this client's others, as for one request to a gateway. They must not be told to retry. */
+    public SourceWriters separateSources() {
+        return new SourceWriters(
+                env, (agent, ingest) -> calls.start(calls.toAgent(agent, ingest)), pool, this::handOver);
+    }
+
+    @Override
+    public CompletableFuture<List<SourcePosition>> sources(String agent) {
+        return ask(agent, new AgentRequest.Look(AgentRequest.View.SOURCES), AgentAnswer.Sources.class)
+                .thenApply(AgentAnswer.Sources::sources);
+    }
+
+    @Override
+    public CompletableFuture<Void> forgetSources(String agent, String source) {
+        return done(order(agent, AgentRequest.Verb.FORGET_SOURCES, () -> Limits.checkName("a source's", source)));
     }
 
     @Override
@@ -514,7 +541,7 @@ public final class ClientNode implements Node, Client {
     @Override
     public void close() {
         synchronized (closeLock) {
-            if (!handOver(calls::close)) {
+            if (!handOver(sources::close) || !handOver(calls::close)) {
                 return;
             }
             closed = true;

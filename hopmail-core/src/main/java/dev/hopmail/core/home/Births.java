@@ -4,6 +4,7 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
+import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -13,6 +14,7 @@ import dev.hopmail.core.parcel.Shipper;
 import dev.hopmail.core.roster.MapCheck;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,39 @@ final class Births {
     /** Calls {@code created} once the name is committed to this creator and token, now or by an earlier attempt. */
     void create(Newborn wish, long token, Consumer<HomeItem.Name> created, Consumer<Answer> refused) {
         create(wish, token, created, refused, false);
+    }
+
+    /**
+     * Creates the receiver of a source's records, and calls {@code taken} once anyone has. It gets no first message, which
+     * would have no position.
+     */
+    void createFor(AgentRequest.Ingest ingest, String caller, String agent, Runnable taken, Consumer<Answer> refused) {
+        Newborn wish = new Newborn(agent, ingest.createAs(), "", "@" + caller, null, List.of());
+        Runnable attempt = () -> create(wish, context.env().random().nextLong(), _ -> taken.run(), refusal -> {
+            if (names.isTaken(agent)) {
+                taken.run();
+            } else {
+                refused.accept(refusal);
+            }
+        });
+        if (objection(ingest, caller, wish) == null) {
+            attempt.run();
+            return;
+        }
+        mapCheck.ask(_ -> Optional.ofNullable(objection(ingest, caller, wish)).ifPresentOrElse(refused, attempt));
+    }
+
+    /** A source tries again and again, so it must not get as far as a refusal that is kept for ever. */
+    private @Nullable Answer objection(AgentRequest.Ingest ingest, String caller, Newborn wish) {
+        boolean allowed = ingest.byAdmin()
+                || context.topology().map().grants().stream()
+                        .anyMatch(grant -> grant.covers(caller, wish.type(), wish.name()));
+        return allowed
+                ? refusal(wish, anyHost())
+                : new ServerAnswer.Refused(
+                        Problem.DENIED,
+                        "%1$s may not create %2$s; an admin can let it with: hopmail allow %1$s --create %3$s"
+                                .formatted(caller, wish.name(), wish.type()));
     }
 
     private void create(

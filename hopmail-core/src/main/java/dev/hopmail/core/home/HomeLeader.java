@@ -135,6 +135,14 @@ final class HomeLeader {
             respond(envelope, mail, Body.Verdict.NO_SUCH_AGENT);
         } else if (envelope.body() instanceof Body.Bar bar) {
             barUnborn(envelope, bar);
+        } else if (envelope.body() instanceof Body.Query(Ticket ticket, AgentRequest.Ingest ingest)
+                && !ingest.createAs().isEmpty()) {
+            births.createFor(
+                    ingest,
+                    ticket.caller(),
+                    envelope.to(),
+                    () -> route(envelope),
+                    refusal -> desk.answer(ticket, refusal, Place.UNKNOWN));
         } else if (envelope.body() instanceof Body.Query query) {
             ifStillUnborn(
                     envelope,

@@ -6,17 +6,23 @@ import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer.Refused;
 import dev.hopmail.core.route.LastLane;
+import dev.hopmail.core.source.Fate;
+import dev.hopmail.core.source.SourceMark;
 import java.util.List;
+import java.util.Optional;
 
 /** What a home tells the callers of a retired agent. Of a message that was saved, it never says just "retired". */
 final class RetiredAnswers {
     private RetiredAnswers() {}
 
     static Answer to(AgentRequest.Op op, String agent, List<LastLane> lanes) {
+        if (op instanceof AgentRequest.Ingest ingest) {
+            return to(ingest, lanes);
+        }
         Answer retired = new Refused(Problem.RETIRED, agent + " has retired");
         String sender = op instanceof AgentRequest.LaneOp laneOp ? laneOp.sender() : "";
         LastLane lane = lanes.stream()
-                .filter(each -> each.sender().equals(sender))
+                .filter(each -> each.mark() == null && each.sender().equals(sender))
                 .findAny()
                 .orElse(null);
         return switch (op) {
@@ -37,5 +43,17 @@ final class RetiredAnswers {
                         : new AgentAnswer.Held(lane.epoch());
             default -> retired;
         };
+    }
+
+    private static Answer to(AgentRequest.Ingest ingest, List<LastLane> lanes) {
+        SourceMark mark = lanes.stream()
+                .filter(lane -> lane.sender().equals(ingest.source()))
+                .flatMap(lane -> Optional.ofNullable(lane.mark()).stream())
+                .findAny()
+                .orElse(SourceMark.EMPTY);
+        List<Fate> fates = ingest.letters().stream()
+                .map(letter -> letter.position() <= mark.last() ? mark.ofRepeat(letter) : Fate.RETIRED)
+                .toList();
+        return new AgentAnswer.Ingested(fates, null);
     }
 }

@@ -37,12 +37,16 @@ public final class Desk {
             link.send(CallFrame.Return.of(id, refusal));
             return null;
         }
-        return Envelope.of(request.agent(), request.seek(), new Body.Query(ticket(link, id, caller), request.op()));
+        AgentRequest.Op op = request.op() instanceof AgentRequest.Ingest ingest ? ingest.by(caller) : request.op();
+        return Envelope.of(request.agent(), request.seek(), new Body.Query(ticket(link, id, caller), op));
     }
 
-    private static ServerAnswer.@Nullable Refused refusal(Identity caller, AgentRequest.ToAgent request) {
+    private ServerAnswer.@Nullable Refused refusal(Identity caller, AgentRequest.ToAgent request) {
         try {
             Limits.checkName("an agent's", request.agent());
+            if (request.op() instanceof AgentRequest.Ingest ingest) {
+                return SourceChecks.refusal(caller, ingest, context.env().eras().own());
+            }
             if (request.op() instanceof AgentRequest.LaneOp op) {
                 if (!caller.owns(Limits.checkName("a sender's", op.sender()))) {
                     return new ServerAnswer.Refused(

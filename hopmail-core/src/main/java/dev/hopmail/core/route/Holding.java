@@ -54,6 +54,7 @@ public final class Holding {
                     case Body.Mail mail -> mail.letter().bytes();
                     case Body.Query(var _, AgentRequest.Post post) ->
                         post.payload().bytes().length;
+                    case Body.Query(var _, AgentRequest.Ingest ingest) -> ingest.bytes();
                     default -> 0;
                 };
     }

@@ -39,6 +39,7 @@ public final class Api {
                         FailureRoutes.ALL,
                         LockRoutes.ALL,
                         MailRoutes.ALL,
+                        SourceRoutes.ALL,
                         ClusterRoutes.all(status, authority),
                         BundleRoutes.ALL,
                         DeviceRoutes.ALL)

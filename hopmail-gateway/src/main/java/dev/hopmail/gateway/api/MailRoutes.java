@@ -32,7 +32,7 @@ final class MailRoutes {
             Route.get("/v1/lanes/{lane}/messages/{number}/reply", MailRoutes::reply));
 
     /** The most that every language's JSON keeps exact. */
-    private static final long LAST_NUMBER = (1L << 53) - 1;
+    static final long LAST_NUMBER = (1L << 53) - 1;
 
     private static final Pattern TRACEPARENT =
             Pattern.compile("00-(?!0{32})[0-9a-f]{32}-(?!0{16})[0-9a-f]{16}-[0-9a-f]{2}");
@@ -118,7 +118,7 @@ final class MailRoutes {
     }
 
     /** An invalid header is ignored, as W3C Trace Context asks. */
-    private static @Nullable String traceparent(@Nullable String header) {
+    static @Nullable String traceparent(@Nullable String header) {
         return header != null && TRACEPARENT.matcher(header).matches() ? header : null;
     }
 

@@ -40,6 +40,11 @@ public final class Fields {
         return object.hasNonNull(name);
     }
 
+    /** Whether it has that field, if only as null. */
+    public boolean names(String name) {
+        return object.has(name);
+    }
+
     /** The JSON of the field {@code value}, even if that is JSON's null; Java's null if the field is absent. */
     public byte @Nullable [] message() {
         return object.has(BodyReader.MESSAGE) ? object.get(BodyReader.MESSAGE).binaryValue() : null;

@@ -38,8 +38,8 @@ public final class HttpProblem extends RuntimeException {
             case INVALID -> 400;
             case DENIED -> 403;
             case UNKNOWN_AGENT -> 404;
-            case NAME_TAKEN, FENCED, OUT_OF_ORDER, CONFLICT -> 409;
-            case RETIRED, TOO_OLD, SKIPPED -> 410;
+            case NAME_TAKEN, FENCED, OUT_OF_ORDER, CONFLICT, WENT_BACK -> 409;
+            case RETIRED, TOO_OLD, SKIPPED, GAP -> 410;
             case UNKNOWN_TYPE, UNKNOWN_HOST, NUMBER_REUSED -> 422;
             case OVERLOADED -> 429;
             case HALTED -> 503;

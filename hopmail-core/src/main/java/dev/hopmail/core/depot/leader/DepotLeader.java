@@ -836,7 +836,7 @@ public final class DepotLeader implements DepotEvents {
         } else {
             inquiries.answer(agent, envelope, answer);
         }
-        if (answer instanceof AgentAnswer.Posted) {
+        if (answer instanceof AgentAnswer.Posted || answer instanceof AgentAnswer.Ingested) {
             distributions.landed(envelope.legs());
         } else {
             if (answer instanceof AgentAnswer.Opened) {

@@ -14,6 +14,7 @@ import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.mail.PackedLanes;
 import dev.hopmail.core.parcel.Cargo;
 import dev.hopmail.core.parcel.Newborn;
+import dev.hopmail.core.source.SourceMark;
 import dev.hopmail.core.uplink.Memory;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,6 +35,7 @@ public record AgentImage(
         Lanes.Image lanes,
         Outbox.Image outbox,
         Map<String, OutsideLane.Image> outside,
+        @Since(5) Map<String, SourceMark> sources,
         long epochs,
         Effects.Image effects,
         Health health,
@@ -80,6 +82,7 @@ public record AgentImage(
                 new Lanes.Image(PackedLanes.of(lanes), newborn.floor(), 0, Map.of()),
                 new Outbox.Image(Map.of(), 0, List.of()),
                 Map.of(),
+                Map.of(),
                 0,
                 new Effects.Image(List.of(), 0, 0),
                 Health.FINE,
@@ -119,6 +122,7 @@ public record AgentImage(
                 new Lanes.Image(PackedLanes.of(Map.of()), lanes.floor(), lanes.sweeps(), lanes.barred()),
                 new Outbox.Image(Map.of(), outbox.issued(), outbox.recalls()),
                 emptyLanes,
+                Map.of(),
                 epochs,
                 new Effects.Image(List.of(), effects.recorded(), effects.releasedUnder()),
                 health,
@@ -169,6 +173,9 @@ public record AgentImage(
             for (OutsideLane.Slot slot : lane.window()) {
                 bytes += OutsideLane.footprint(slot);
             }
+        }
+        for (String source : sources.keySet()) {
+            bytes += SourceMark.footprint(source);
         }
         for (Effects.Pending effect : effects.pending()) {
             bytes += Effects.footprint(effect);

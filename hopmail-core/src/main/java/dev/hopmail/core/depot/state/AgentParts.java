@@ -10,6 +10,7 @@ import dev.hopmail.core.parcel.Arriving;
 import dev.hopmail.core.parcel.Cargo;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.parcel.Pieces;
+import dev.hopmail.core.source.SourceMark;
 import dev.hopmail.core.store.Footprint;
 import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.Action;
@@ -139,6 +140,10 @@ final class AgentParts {
             makeRoom(Footprint.ITEM + sender.length());
             annex.lanes().put(sender, last);
         });
+        image.sources().forEach((source, mark) -> {
+            makeRoom(SourceMark.footprint(source));
+            annex.sources().put(source, mark);
+        });
         sink.accept(part);
         return annex;
     }
@@ -163,7 +168,12 @@ final class AgentParts {
 
     private static DepotItem.Annex emptyAnnex(String agent) {
         return new DepotItem.Annex(
-                agent, new ArrayList<>(), new LinkedHashMap<>(), new ArrayList<>(), new LinkedHashMap<>());
+                agent,
+                new ArrayList<>(),
+                new LinkedHashMap<>(),
+                new ArrayList<>(),
+                new LinkedHashMap<>(),
+                new LinkedHashMap<>());
     }
 
     private void makeRoom(long more) {
@@ -197,6 +207,7 @@ final class AgentParts {
             agent.keepSkipped(Stream.concat(agent.skipped.stream(), annex.skipped().stream())
                     .toList());
         }
+        annex.sources().forEach(agent::markSource);
         annex.lanes().forEach((sender, last) -> agent.lanes().advance(Name.of(sender), last));
     }
 }

@@ -41,6 +41,8 @@ public final class ClientRules {
         return switch (query.op()) {
             case AgentRequest.Open open -> open(agent, open, query.ticket().caller());
             case AgentRequest.Post post -> post(agent, post);
+            case AgentRequest.Ingest ingest ->
+                SourceRules.ingest(rules, agent, ingest, query.ticket().caller());
             case AgentRequest.Close close -> close(agent, close, query.ticket().caller());
             case AgentRequest.Command command ->
                 order(agent, command, query.ticket().caller());
@@ -308,6 +310,9 @@ public final class ClientRules {
                     return agent.name + " has no open lane of " + command.argument();
                 }
                 senders.forEach(agent::closeLaneKeepingNumber);
+            }
+            case FORGET_SOURCES -> {
+                return SourceRules.forget(agent, command.argument());
             }
             case RECALL, DISCARD -> {
                 String receiver = command.argument();

@@ -12,6 +12,7 @@ import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.parcel.Inbound;
 import dev.hopmail.core.parcel.OldPieces;
 import dev.hopmail.core.parcel.Parcel;
+import dev.hopmail.core.source.SourceMark;
 import dev.hopmail.core.uplink.Memory;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,8 @@ public sealed interface DepotItem {
             List<Effects.Pending> effects,
             Map<String, List<OutsideLane.Slot>> outside,
             List<Skips.Kept> skipped,
-            Map<String, Long> lanes)
+            Map<String, Long> lanes,
+            @Since(5) Map<String, SourceMark> sources)
             implements DepotItem {}
 
     /** More of the backlog of an agent that had spilled some. It comes at any time after that agent's other items. */

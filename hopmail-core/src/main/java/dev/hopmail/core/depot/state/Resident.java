@@ -15,6 +15,7 @@ import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.parcel.Parcel;
+import dev.hopmail.core.source.SourceMark;
 import dev.hopmail.core.store.Footprint;
 import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.Input;
@@ -48,6 +49,9 @@ public final class Resident extends AgentHeader {
     public final Effects effects;
     /** By sender, without the {@code @}. Agents that have never had one share an empty map. */
     public Map<String, OutsideLane> outside = Collections.emptyMap();
+
+    /** By source. Only an admin's order removes one. */
+    public Map<String, SourceMark> sources = Collections.emptyMap();
 
     /** The last numbers of closed lanes, oldest first. Their senders may not know what was saved. */
     private Map<String, Long> closedLanes;
@@ -146,6 +150,7 @@ public final class Resident extends AgentHeader {
         skipped = image.skipped().isEmpty() ? List.of() : image.skipped();
         keptBytes = Skips.bytes(skipped) + (long) Footprint.NAME * closedLanes.size();
         outside.values().forEach(lane -> keptBytes += lane.recount());
+        image.sources().forEach(this::markSource);
         ended = image.ended();
     }
 
@@ -201,6 +206,7 @@ public final class Resident extends AgentHeader {
                 lanes().image(frozen),
                 outbox,
                 outsideImages,
+                sources,
                 epochs,
                 effects.image(),
                 health,
@@ -266,6 +272,18 @@ public final class Resident extends AgentHeader {
     void keepSkipped(List<Skips.Kept> kept) {
         keptBytes += Skips.bytes(kept) - Skips.bytes(skipped);
         skipped = kept;
+    }
+
+    void markSource(String source, SourceMark mark) {
+        sources = sources.isEmpty() ? new LinkedHashMap<>(2) : sources;
+        if (sources.put(source, mark) == null) {
+            keptBytes += SourceMark.footprint(source);
+        }
+    }
+
+    void forgetSource(String source) {
+        sources.remove(source);
+        keptBytes -= SourceMark.footprint(source);
     }
 
     void closeLane(String sender) {

@@ -116,7 +116,9 @@ public final class Reports {
 
     public void retired(Resident agent) {
         List<LastLane> lanes = new ArrayList<>();
-        agent.outside.forEach((sender, lane) -> lanes.add(new LastLane(sender, agent.name, lane.epoch(), lane.last())));
+        agent.outside.forEach(
+                (sender, lane) -> lanes.add(new LastLane(sender, agent.name, lane.epoch(), lane.last(), null)));
+        agent.sources.forEach((source, mark) -> lanes.add(new LastLane(source, agent.name, 0, mark.last(), mark)));
         context.send(context.topology().homeOf(agent.name), new RouteFrame.Retired(agent.name, lanes));
     }
 

@@ -20,6 +20,7 @@ import dev.hopmail.core.depot.leader.mail.Router;
 import dev.hopmail.core.depot.state.ClientRules;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.depot.state.SourceRules;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.roster.MapCheck;
@@ -130,6 +131,16 @@ public final class Inquiries implements Reviewer {
                 return obstacle(agent, post);
             }
         }
+        if (op instanceof AgentRequest.Ingest ingest) {
+            Answer obstacle = obstacle(
+                    agent,
+                    ingest.source(),
+                    (long) Footprint.ENTRY * ingest.letters().size() + ingest.bytes());
+            if (obstacle != null && SourceRules.maySave(agent, ingest)) {
+                context.count(Counter.MESSAGES_REFUSED);
+                return obstacle;
+            }
+        }
         if (op instanceof AgentRequest.Open open && memory.share() == 0 && !agent.outside.containsKey(open.sender())) {
             return memory.refusal("new lanes");
         }
@@ -153,11 +164,15 @@ public final class Inquiries implements Reviewer {
     public @Nullable Answer obstacle(Resident agent, AgentRequest.Numbered message) {
         long footprint =
                 Footprint.ENTRY + (message instanceof AgentRequest.Post post ? Footprint.of(post.payload()) : 0);
+        return obstacle(agent, message.sender(), footprint);
+    }
+
+    private @Nullable Answer obstacle(Resident agent, String sender, long footprint) {
         if (MailboxRoom.isFull(agent)) {
             return ClientRules.full(agent);
         } else if (!memory.admits(agent, footprint)) {
             return memory.refusal("mail for " + agent.name);
-        } else if (Backpressure.slows(agent, "@" + message.sender())) {
+        } else if (Backpressure.slows(agent, "@" + sender)) {
             return new ServerAnswer.Refused(
                     Problem.OVERLOADED,
                     agent.name + " passes this sender's mail on to an agent that is too slow for it");
@@ -266,7 +281,7 @@ public final class Inquiries implements Reviewer {
                         agent.outbox().awaitsRecall(order.argument()) ? null : new ServerAnswer.Done();
                     default -> moved(agent, order.argument());
                 };
-            case AgentRequest.Open _, AgentRequest.Numbered _, AgentRequest.Close _ ->
+            case AgentRequest.Open _, AgentRequest.Numbered _, AgentRequest.Close _, AgentRequest.Ingest _ ->
                 throw new IllegalStateException("these never wait: " + waiter.query());
         };
         if (answer != null) {
@@ -293,6 +308,7 @@ public final class Inquiries implements Reviewer {
                 new AgentAnswer.OpenLanes(agent.outside.entrySet().stream()
                         .map(lane -> new OpenLane(lane.getKey(), lane.getValue().last()))
                         .toList());
+            case SOURCES -> SourceRules.list(agent);
             case DIAGNOSIS -> new AgentAnswer.Diagnosed(Diagnoses.of(agent));
             case STATE, SETTLED_STATE -> copies.read(agent, location);
         };

@@ -1,0 +1,38 @@
+package dev.hopmail.cli.agent;
+
+import dev.hopmail.cli.Table;
+import dev.hopmail.client.SourcePosition;
+import dev.hopmail.core.client.ClientNode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code hopmail sources}. */
+@Command(name = "sources", description = "Say how far an agent has got in each source, or forget that.")
+public final class SourcesCommand extends AgentCommand {
+    @Option(
+            names = "--forget",
+            paramLabel = "SOURCE",
+            description =
+                    "Forget SOURCE and SOURCE/anything. Any record of theirs is then new, even one that was applied before.")
+    private @Nullable String forget;
+
+    record Listing(String agent, List<SourcePosition> sources) {}
+
+    @Override
+    protected void run(ClientNode client) {
+        if (forget != null) {
+            client.forgetSources(agent, forget).join();
+            done("forgotten", agent + " has forgotten " + forget + ". The audit trail records this.");
+            return;
+        }
+        List<SourcePosition> sources = client.sources(agent).join();
+        output.print(new Listing(agent, sources), () -> {
+            Table table = new Table("SOURCE", "POSITION", "PROBLEM");
+            sources.forEach(each -> table.row(
+                    each.source(), each.position(), each.reused() ? "has sent new records under old positions" : ""));
+            table.print(output.out());
+        });
+    }
+}

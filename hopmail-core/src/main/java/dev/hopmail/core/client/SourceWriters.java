@@ -1,0 +1,143 @@
+package dev.hopmail.core.client;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.api.Payload;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.client.Receipt;
+import dev.hopmail.client.Source;
+import dev.hopmail.client.SourceRecord;
+import dev.hopmail.core.call.AgentRequest;
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.mail.Digests;
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.route.SourceChecks;
+import dev.hopmail.core.source.SourceLetter;
+import dev.hopmail.core.source.SourceMark;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The sources of one client or host. All handles of one name and era share one order for each agent. */
+public final class SourceWriters {
+    /** Takes records to their agent's depot. The future fails with a {@link HopmailException} on a refusal or a timeout. */
+    public interface Carrier {
+        CompletableFuture<Answer> carry(String agent, AgentRequest.Ingest ingest);
+    }
+
+    record Key(String source, long era, String agent) {}
+
+    private final Env env;
+    private final Carrier carrier;
+    private final ClientPool pool;
+    private final Predicate<Runnable> handOver;
+    private final Map<Key, SourceWriter> writers = new LinkedHashMap<>();
+
+    /** {@code handOver} runs a task on the node's thread, or says that the node has closed. */
+    SourceWriters(Env env, Carrier carrier, ClientPool pool, Predicate<Runnable> handOver) {
+        this.env = env;
+        this.carrier = carrier;
+        this.pool = pool;
+        this.handOver = handOver;
+    }
+
+    /** From any thread. */
+    public Handle open(String name, long era) {
+        return new Handle(Limits.checkName("a source's", name), era, "", null);
+    }
+
+    /** Ends every record that waits. */
+    public void close() {
+        List.copyOf(writers.values()).forEach(writer -> writer.abandon(closed()));
+    }
+
+    private static HopmailException closed() {
+        return new HopmailException(Problem.TIMEOUT, "the client was closed before the record was settled");
+    }
+
+    private SourceWriter writer(Key key) {
+        return writers.computeIfAbsent(key, _ -> new SourceWriter(env, carrier, key, () -> writers.remove(key)));
+    }
+
+    /** The letter has its own bytes, since it is encoded later, when the caller may have used the array for another. */
+    private static SourceLetter letterOf(SourceRecord record) {
+        Limits.checkName("an agent's", record.agent());
+        Payload payload = new Payload(
+                record.payload().kind(),
+                Limits.checkSize(record.payload()).bytes().clone());
+        long micros = record.time() == null
+                ? SourceLetter.NO_TIME
+                : TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, record.time()));
+        SourceLetter letter = new SourceLetter(
+                record.position(), micros, Long.hashCode(Digests.of(payload) + micros), payload, record.traceparent());
+        SourceChecks.check(letter);
+        return letter;
+    }
+
+    /** A source, with its options. Safe for any thread. */
+    public final class Handle implements Source {
+        private final String name;
+        private final long era;
+        private final String createAs;
+        private final @Nullable Patience patience;
+
+        private Handle(String name, long era, String createAs, @Nullable Patience patience) {
+            this.name = name;
+            this.era = era;
+            this.createAs = createAs;
+            this.patience = patience;
+        }
+
+        @Override
+        public Handle creating(String type) {
+            return new Handle(name, era, Limits.checkText("a type's", type), patience);
+        }
+
+        @Override
+        public Handle retrying(Patience wanted) {
+            return new Handle(name, era, createAs, wanted);
+        }
+
+        @Override
+        public CompletableFuture<Receipt> send(SourceRecord record) {
+            return sendAfter(SourceMark.NONE, record);
+        }
+
+        /** Sends a record that may be saved only once that position has been. */
+        public CompletableFuture<Receipt> sendAfter(long after, SourceRecord record) {
+            SourceLetter letter;
+            try {
+                letter = letterOf(record);
+            } catch (IllegalArgumentException e) {
+                return CompletableFuture.completedFuture(new Receipt(
+                        Receipt.Status.REFUSED, record.position(), Problem.INVALID, String.valueOf(e.getMessage())));
+            }
+            Key key = new Key(name, era, record.agent());
+            CompletableFuture<Receipt> receipt = new CompletableFuture<>();
+            boolean admitted = pool.admit(letter.payload());
+            SourceWriter.Item item = new SourceWriter.Item(record, letter, after, createAs, patience, given -> {
+                if (admitted) {
+                    pool.release(letter.payload());
+                }
+                receipt.complete(given);
+            });
+            Runnable task =
+                    admitted ? () -> writer(key).add(item) : () -> writer(key).leaveUnsettled(item, pool.refusal());
+            if (!handOver.test(task)) {
+                item.end().accept(Calls.receipt(record.position(), null, closed()));
+            }
+            return receipt;
+        }
+
+        @Override
+        public void giveUp(String agent) {
+            var _ = handOver.test(() -> writer(new Key(name, era, agent)).giveUp());
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package dev.hopmail.core.depot.state;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.client.Problem;
+import dev.hopmail.client.SourcePosition;
+import dev.hopmail.core.call.AgentAnswer;
+import dev.hopmail.core.call.AgentRequest;
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.source.Fate;
+import dev.hopmail.core.source.SourceLetter;
+import dev.hopmail.core.source.SourceMark;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the records of sources. No source holds a lease or an epoch, so any number of its readers may run at once. */
+public final class SourceRules {
+    private SourceRules() {}
+
+    static Answer ingest(Rules rules, Resident agent, AgentRequest.Ingest ingest, String caller) {
+        SourceMark mark = markOf(agent, ingest);
+        String sender = "@" + ingest.source();
+        List<Fate> fates = new ArrayList<>(ingest.letters().size());
+        ServerAnswer.Refused hindrance = null;
+        for (SourceLetter letter : ingest.letters()) {
+            if (letter.position() <= mark.last()) {
+                Fate fate = mark.ofRepeat(letter);
+                mark = fate == Fate.REUSED ? mark.afterReuse() : mark;
+                fates.add(fate);
+            } else if (agent.mailbox().closed()) {
+                fates.add(Fate.RETIRED);
+            } else {
+                hindrance = hindrance(agent, ingest, mark, caller);
+                if (hindrance != null) {
+                    break;
+                }
+                mark = mark.with(letter);
+                long sent = letter.micros() == SourceLetter.NO_TIME
+                        ? rules.micros
+                        : Math.min(letter.micros(), rules.micros);
+                rules.save(
+                        agent,
+                        new Entry.Letter(
+                                sender, agent.mailbox().nextNumber(), sent, letter.payload(), letter.traceparent()));
+                fates.add(Fate.SAVED);
+            }
+        }
+        if (mark.last() != SourceMark.NONE) {
+            agent.markSource(ingest.source(), mark);
+        }
+        return new AgentAnswer.Ingested(fates, hindrance);
+    }
+
+    private static ServerAnswer.@Nullable Refused hindrance(
+            Resident agent, AgentRequest.Ingest ingest, SourceMark mark, String caller) {
+        if (ingest.after() > mark.last()) {
+            return new ServerAnswer.Refused(
+                    Problem.OUT_OF_ORDER, "position " + ingest.after() + " must be saved first");
+        }
+        if (mark.last() == SourceMark.NONE
+                && agent.sources.size() >= Limits.SOURCES
+                && under(agent, caller).size() >= Limits.RESERVED_LANES) {
+            return new ServerAnswer.Refused(
+                    Problem.OVERLOADED,
+                    agent.name + " has its limit of " + Limits.SOURCES
+                            + " sources; an admin can forget unused ones with: hopmail sources");
+        }
+        return null;
+    }
+
+    /** Whether it has a letter that would need room in the mailbox. */
+    public static boolean maySave(Resident agent, AgentRequest.Ingest ingest) {
+        long last = markOf(agent, ingest).last();
+        return !agent.mailbox().closed() && ingest.letters().stream().anyMatch(letter -> letter.position() > last);
+    }
+
+    private static SourceMark markOf(Resident agent, AgentRequest.Ingest ingest) {
+        return agent.sources.getOrDefault(ingest.source(), SourceMark.EMPTY);
+    }
+
+    /** Obeys an order to forget, or says why it cannot. */
+    static @Nullable String forget(Resident agent, String name) {
+        List<String> sources = under(agent, name);
+        sources.forEach(agent::forgetSource);
+        return sources.isEmpty() ? agent.name + " has had no record of " + name : null;
+    }
+
+    private static List<String> under(Resident agent, String name) {
+        return agent.sources.keySet().stream()
+                .filter(new Identity(Identity.Role.SEND, name)::owns)
+                .toList();
+    }
+
+    public static Answer list(Resident agent) {
+        List<SourcePosition> positions = new ArrayList<>();
+        agent.sources.forEach((source, mark) -> positions.add(new SourcePosition(source, mark.last(), mark.reused())));
+        return new AgentAnswer.Sources(positions);
+    }
+}
