@@ -4,6 +4,7 @@ import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.District;
+import dev.hopmail.core.cluster.MapUpdate;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.core.node.Identity;
@@ -26,6 +27,10 @@ public sealed interface ServerAnswer extends Answer {
 
     @Tag(3)
     record CurrentMap(ClusterMap map) implements ServerAnswer {}
+
+    /** {@code update} is null if the server has nothing newer. */
+    @Tag(230)
+    record MapNews(@Nullable MapUpdate update) implements ServerAnswer {}
 
     @Tag(4)
     record YourDistrict(District district) implements ServerAnswer {}

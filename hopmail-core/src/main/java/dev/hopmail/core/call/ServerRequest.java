@@ -1,6 +1,7 @@
 package dev.hopmail.core.call;
 
 import dev.hopmail.client.AgentInfo;
+import dev.hopmail.core.cluster.MapStamp;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Identity;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,14 @@ public sealed interface ServerRequest extends Request {
     /** Of a supervisor. Answered with the map, or with {@code Done} if it has nothing newer than {@code have}. */
     @Tag(1)
     record GetMap(long have) implements ServerRequest {}
+
+    /** Of a supervisor. Answered with {@link ServerAnswer.MapNews}. */
+    @Tag(230)
+    record GetMapUpdate(MapStamp have) implements ServerRequest {}
+
+    /** Of a supervisor: the version of its own map. */
+    @Tag(231)
+    record GetMapVersion() implements ServerRequest {}
 
     /** Of a supervisor, by a host. */
     @Tag(2)

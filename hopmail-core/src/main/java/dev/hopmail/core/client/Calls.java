@@ -11,6 +11,8 @@ import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.MapStamp;
+import dev.hopmail.core.cluster.MapUpdate;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.node.Env;
@@ -143,10 +145,9 @@ final class Calls {
         Topology known = lines.topology();
         return start(to(
                         new Attempt.AnySteward(),
-                        new ServerRequest.GetMap(
-                                known == null ? -1 : known.map().version())))
+                        new ServerRequest.GetMapUpdate(known == null ? MapStamp.NONE : known.stamp())))
                 .thenApply(answer -> {
-                    if (answer instanceof ServerAnswer.CurrentMap) {
+                    if (answer instanceof ServerAnswer.MapNews news && news.update() != null) {
                         repeatNow(call -> call.line() == null);
                     }
                     return knownTopology();
@@ -501,14 +502,21 @@ final class Calls {
         }
         cancel(call);
         if (answer instanceof ServerAnswer.CurrentMap(ClusterMap map)) {
-            onMap.accept(map);
-            lines.update(map);
+            take(new MapUpdate(map, List.of()));
+        } else if (answer instanceof ServerAnswer.MapNews news && news.update() != null) {
+            take(news.update());
         }
         Attempt next = wantedSuccessor(call);
         if (next != null) {
             transmit(next, now);
         }
         call.answer.complete(answer);
+    }
+
+    private void take(MapUpdate update) {
+        if (lines.update(update)) {
+            onMap.accept(knownTopology().map());
+        }
     }
 
     private void laneHeld(Attempt call, long epoch, long now) {
@@ -594,8 +602,8 @@ final class Calls {
         List<Attempt> unanswered = List.copyOf(pending.values());
         unanswered.forEach(this::cancel);
         for (Attempt call : unanswered) {
-            if (call.target instanceof Attempt.AnySteward && call.request instanceof ServerRequest.GetMap) {
-                call.request = new ServerRequest.GetMap(-1);
+            if (call.target instanceof Attempt.AnySteward && call.request instanceof ServerRequest.GetMapUpdate) {
+                call.request = new ServerRequest.GetMapUpdate(MapStamp.NONE);
                 env.execute(() -> {
                     var _ = start(call);
                 });

@@ -1,6 +1,8 @@
 package dev.hopmail.core.client;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.MapHistory;
+import dev.hopmail.core.cluster.MapUpdate;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
@@ -11,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A client's links to servers, and its guess at each group's leader. */
@@ -68,6 +71,7 @@ final class Lines {
     private final Map<Integer, String> scouted = new HashMap<>();
 
     private final Map<Integer, Line> serving = new HashMap<>();
+    private @Nullable MapHistory maps;
     private @Nullable Topology topology;
     private int seed;
 
@@ -82,14 +86,20 @@ final class Lines {
         return topology;
     }
 
-    void update(ClusterMap map) {
-        if (topology == null || map.version() > topology.map().version()) {
-            topology = new Topology(map);
-            map.servers().stream()
-                    .map(ClusterMap.Server::address)
-                    .filter(address -> !seeds.contains(address))
-                    .forEach(seeds::add);
+    /** Says whether that was news. */
+    boolean update(MapUpdate update) {
+        if (maps == null && update.whole() != null) {
+            maps = new MapHistory(update.whole());
+        } else if (maps == null || !maps.take(update)) {
+            return false;
         }
+        topology = maps.topology();
+        Set<String> known = Set.copyOf(seeds);
+        topology.map().servers().stream()
+                .map(ClusterMap.Server::address)
+                .filter(address -> !known.contains(address))
+                .forEach(seeds::add);
+        return true;
     }
 
     void nextSteward() {
@@ -251,6 +261,7 @@ final class Lines {
         leaders.clear();
         scouted.clear();
         serving.clear();
+        maps = null;
         topology = null;
     }
 

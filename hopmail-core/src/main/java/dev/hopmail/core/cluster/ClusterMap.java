@@ -228,6 +228,16 @@ public record ClusterMap(
     /** This map on other servers, of which none is retiring. */
     public ClusterMap reseated(
             List<Server> newServers, List<Group> newGroups, List<Host> newHosts, List<String> barred) {
+        return withLists(newServers, newGroups, newHosts, List.of(), barred);
+    }
+
+    /** This map with other lists, as in a {@link MapEdit}. */
+    public ClusterMap withLists(
+            List<Server> newServers,
+            List<Group> newGroups,
+            List<Host> newHosts,
+            List<String> nowRetiring,
+            List<String> barred) {
         return new ClusterMap(
                 cluster,
                 version,
@@ -236,7 +246,7 @@ public record ClusterMap(
                 newHosts,
                 agentTypes,
                 bundle,
-                List.of(),
+                nowRetiring,
                 barred,
                 replaceAfterSeconds,
                 era,

@@ -6,6 +6,7 @@ import dev.hopmail.core.cluster.ClusterMap.Kind;
 import dev.hopmail.core.cluster.ClusterMap.Server;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -17,6 +18,19 @@ public final class Consistency {
 
     /** Throws {@link IllegalArgumentException} for the first thing that is wrong. */
     public static void check(ClusterMap map) {
+        check(map, map.hosts());
+    }
+
+    /** The same for a map that was consistent before an edit, which changed only those hosts. */
+    public static void check(Topology edited, List<Host> changed) {
+        check(edited.map(), changed);
+        edited.map()
+                .servers()
+                .forEach(server ->
+                        require(edited.host(server.name()) == null, "the name %s is used twice", server.name()));
+    }
+
+    private static void check(ClusterMap map, List<Host> hosts) {
         Names.check("cluster", map.cluster());
         // Hosts and servers share one space of names, since their credentials and logs lie side by side.
         Set<String> names = new HashSet<>();
@@ -58,7 +72,7 @@ public final class Consistency {
                     "a cluster needs a %s",
                     kind.name().toLowerCase(Locale.ROOT));
         }
-        for (Host host : map.hosts()) {
+        for (Host host : hosts) {
             require(names.add(Names.check("host", host.name())), "the name %s is used twice", host.name());
             require(kinds.get(host.depot()) == Kind.DEPOT, "the district of host %s is not a depot", host.name());
             Names.check("machine", host.machine());

@@ -1,12 +1,13 @@
 package dev.hopmail.core.cluster;
 
 import dev.hopmail.core.node.Identity;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,28 +15,97 @@ import org.jspecify.annotations.Nullable;
 public final class Topology {
     private final ClusterMap map;
     private final Map<String, ClusterMap.Server> servers = new HashMap<>();
-    private final Map<String, ClusterMap.Host> hosts = new HashMap<>();
     private final Map<Integer, ClusterMap.Group> groups = new HashMap<>();
-    private final Map<Integer, List<ClusterMap.Host>> districts = new HashMap<>();
-    private final List<ClusterMap.Host> moving;
+    private final HostIndex hosts;
     private final List<Integer> homes;
     private final List<Integer> depots;
     private final List<String> revokedServers;
     private final Set<String> revoked;
+    private final MapStamp stamp;
+
+    /** By group, a version from which on nothing has changed that all of its hosts are told. */
+    private final Map<Integer, Long> unchangedSince = new HashMap<>();
 
     public Topology(ClusterMap map) {
+        this(map, new HostIndex(HostIndex.EMPTY, map.hosts(), map.version()));
+    }
+
+    private Topology(ClusterMap map, HostIndex hosts) {
         this.map = map;
+        this.hosts = hosts;
         map.servers().forEach(server -> servers.put(server.name(), server));
         map.groups().forEach(group -> groups.put(group.id(), group));
-        for (ClusterMap.Host host : map.hosts()) {
-            hosts.put(host.name(), host);
-            districts.computeIfAbsent(host.depot(), _ -> new ArrayList<>()).add(host);
-        }
-        moving = map.hosts().stream().filter(host -> host.move() != null).toList();
         homes = ids(ClusterMap.Kind.HOME);
         depots = ids(ClusterMap.Kind.DEPOT);
         revokedServers = map.revokedServers();
         revoked = Set.copyOf(map.revoked());
+        stamp = new MapStamp(map.version(), Digests.ofAllButHosts(map) + hosts.digest());
+    }
+
+    /** The next map, with {@code changes} as in a {@link MapEdit}. Unless a host leaves, no unchanged one is looked at. */
+    public Topology edited(ClusterMap changes) {
+        HostIndex nextHosts =
+                changes.hosts().isEmpty() ? hosts : new HostIndex(hosts, changes.hosts(), changes.version());
+        Set<String> removed = Set.copyOf(changes.removedHosts());
+        if (!removed.isEmpty()) {
+            List<ClusterMap.Host> left = nextHosts.all().stream()
+                    .filter(host -> !removed.contains(host.name()))
+                    .toList();
+            nextHosts = new HostIndex(HostIndex.EMPTY, left, changes.version());
+        }
+        List<String> gone = changes.revokedServers();
+        Topology next = new Topology(
+                changes.withLists(
+                        merged(map.servers(), changes.servers(), ClusterMap.Server::name).stream()
+                                .filter(server -> !gone.contains(server.name()))
+                                .toList(),
+                        merged(map.groups(), changes.groups(), ClusterMap.Group::id),
+                        nextHosts.all(),
+                        changes.retiring(),
+                        merged(map.revoked(), changes.revoked(), entry -> entry)),
+                nextHosts);
+        if (gone.isEmpty() && settings(changes).equals(settings(map))) {
+            for (int depot : depots) {
+                if ((changes.servers().isEmpty() && changes.groups().isEmpty())
+                        || serversOf(depot).equals(next.serversOf(depot))) {
+                    next.unchangedSince.put(depot, unchangedSince.getOrDefault(depot, map.version()));
+                }
+            }
+        }
+        return next;
+    }
+
+    private static ClusterMap settings(ClusterMap map) {
+        return map.withLists(List.of(), List.of(), List.of(), List.of(), List.of())
+                .numbered(0);
+    }
+
+    private static <T> List<T> merged(List<T> old, List<T> changed, Function<T, Object> key) {
+        if (changed.isEmpty()) {
+            return old;
+        }
+        Map<Object, T> byKey = new LinkedHashMap<>();
+        Stream.concat(old.stream(), changed.stream()).forEach(item -> byKey.put(key.apply(item), item));
+        return List.copyOf(byKey.values());
+    }
+
+    private List<ClusterMap.Server> serversOf(int group) {
+        return members(group).stream()
+                .flatMap(name -> Stream.ofNullable(servers.get(name)))
+                .toList();
+    }
+
+    public MapStamp stamp() {
+        return stamp;
+    }
+
+    /** How many hosts are not draining. */
+    public int hostsInService() {
+        return hosts.inService();
+    }
+
+    public ClusterMap.@Nullable Group group(int id) {
+        return groups.get(id);
     }
 
     private List<Integer> ids(ClusterMap.Kind kind) {
@@ -55,7 +125,7 @@ public final class Topology {
     }
 
     public ClusterMap.@Nullable Host host(String name) {
-        return hosts.get(name);
+        return hosts.host(name);
     }
 
     public boolean revokes(Identity identity) {
@@ -74,7 +144,7 @@ public final class Topology {
     }
 
     public List<ClusterMap.Host> district(int depot) {
-        return districts.getOrDefault(depot, List.of());
+        return hosts.district(depot);
     }
 
     /** The region of a group's preferred leader. */
@@ -84,12 +154,13 @@ public final class Topology {
 
     /** The hosts that are changing district. */
     public List<ClusterMap.Host> movingHosts() {
-        return moving;
+        return hosts.moving();
     }
 
     /** A depot's district, and the hosts that have not quite left it. */
     public List<ClusterMap.Host> districtAndLeavers(int depot) {
-        return Stream.concat(district(depot).stream(), moving.stream().filter(host -> host.movingFrom() == depot))
+        return Stream.concat(
+                        district(depot).stream(), movingHosts().stream().filter(host -> host.movingFrom() == depot))
                 .toList();
     }
 
@@ -106,15 +177,21 @@ public final class Topology {
         return homes.get(Math.floorMod((agent.hashCode() * 0x9E3779B97F4A7C15L) >>> 32, homes.size()));
     }
 
+    /** Whether {@link #districtOf} may have news for a host that was told its district by the map of that version. */
+    public boolean hasNewsFor(String host, long version) {
+        ClusterMap.Host found = hosts.host(host);
+        return found != null
+                && (version < hosts.unchangedSince(host)
+                        || version < unchangedSince.getOrDefault(found.depot(), map.version()));
+    }
+
     /** All that a host needs to know, or null if it is not in the cluster. */
     public @Nullable District districtOf(String host) {
-        ClusterMap.Host found = hosts.get(host);
+        ClusterMap.Host found = hosts.host(host);
         if (found == null) {
             return null;
         }
-        List<ClusterMap.Server> members = members(found.depot()).stream()
-                .map(name -> Objects.requireNonNull(servers.get(name)))
-                .toList();
+        List<ClusterMap.Server> members = serversOf(found.depot());
         return new District(map.version(), found.depot(), members, map.bundle(), revokedServers, found.draining());
     }
 }

@@ -42,7 +42,7 @@ final class Balancer {
 
     /** Once a second. It makes one change of the map at most. */
     void review(Decision decision, Set<String> up) {
-        Topology topology = new Topology(decision.state.map());
+        Topology topology = decision.state.topology();
         Stream.of(resting, shunned).forEach(times -> times.values().removeIf(until -> env.nanos() - until > 0));
         topology.movingHosts().forEach(host -> noteMove(host.name(), host.movingFrom(), host.depot()));
         if (decision.state.balance.on) {
@@ -123,7 +123,7 @@ final class Balancer {
 
     /** Calls off a move that any leader of the roster began, if it cannot go on. An operator's waits for the operator. */
     void callOff(Decision decision, Set<String> up, DistrictFrame.Stuck stuck) {
-        Host host = new Topology(decision.state.map()).host(stuck.host());
+        Host host = decision.state.topology().host(stuck.host());
         if (host != null && host.move() != null && host.move().optional() && host.moveVersion() == stuck.version()) {
             shunned.put(host.depot(), env.nanos() + SHUNNED_NANOS);
             new HostChanges(decision, up)

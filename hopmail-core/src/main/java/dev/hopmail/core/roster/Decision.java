@@ -3,9 +3,11 @@ package dev.hopmail.core.roster;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AuditEntry;
+import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Consistency;
 import dev.hopmail.core.cluster.Placement;
+import dev.hopmail.core.cluster.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -30,6 +32,18 @@ final class Decision {
         this.micros = micros;
     }
 
+    /** A decision for another caller, against the same state. */
+    Decision forCaller(String other) {
+        return new Decision(state, formed, other, micros);
+    }
+
+    /** Drops its records, and words the refusal. */
+    ServerAnswer.Refused refuse(RuntimeException thrown) {
+        records.clear();
+        Problem problem = thrown instanceof HopmailException known ? known.problem() : Problem.INVALID;
+        return new ServerAnswer.Refused(problem, String.valueOf(thrown.getMessage()));
+    }
+
     /** Adds a change to the map, unless the map that it leads to is inconsistent or unsafe. */
     void edit(RosterRecord.Edited edit) {
         repair(edit, Set.of());
@@ -37,9 +51,9 @@ final class Decision {
 
     /** The same, for a change that replaces members in those regions, which then do not count for the spread. */
     void repair(RosterRecord.Edited edit, Set<String> lostRegions) {
-        ClusterMap next = RosterState.edited(state.map(), edit);
-        Consistency.check(next);
-        Placement.check(next, edit.groups(), state.map().groups(), lostRegions);
+        Topology next = state.topology().edited(state.changesOf(edit));
+        Consistency.check(next, edit.hosts());
+        Placement.check(next.map(), edit.groups(), state.map().groups(), lostRegions);
         for (ClusterMap.Group group : state.map().groups()) {
             boolean moves = edit.groups().stream().anyMatch(changed -> changed.id() == group.id());
             if (moves && !canMove(group, formed)) {

@@ -5,7 +5,6 @@ import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.cluster.Names;
-import dev.hopmail.core.cluster.Topology;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -36,7 +35,7 @@ final class DeviceChanges {
 
     void assign(RosterRequest.AssignDevices order) {
         String host = order.host();
-        if (new Topology(decision.state.map()).host(host) == null) {
+        if (decision.state.topology().host(host) == null) {
             throw new HopmailException(Problem.UNKNOWN_HOST, "there is no host named " + host);
         }
         List<String> changed = checked(order.devices()).stream()

@@ -2,6 +2,7 @@ package dev.hopmail.core.roster;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Restore;
+import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.lock.Clearance;
 import dev.hopmail.core.lock.CommandNote;
 import dev.hopmail.core.lock.Lock;
@@ -75,14 +76,17 @@ final class DeviceLocks {
     }
 
     /** A host that is new since the restore has an empty record with good reason. */
-    void noteAdded(List<ClusterMap.Host> edited, ClusterMap before) {
-        if (before.statedEra().restored()) {
-            List<String> added =
-                    new ArrayList<>(edited.stream().map(ClusterMap.Host::name).toList());
-            added.removeAll(new LinkedHashSet<>(
-                    before.hosts().stream().map(ClusterMap.Host::name).toList()));
-            added.forEach(name -> put(new HostState(
-                    name, host(name).judgedIn(), before.era(), 0, host(name).gap())));
+    void noteAdded(List<ClusterMap.Host> edited, Topology before) {
+        if (before.map().statedEra().restored()) {
+            edited.stream()
+                    .map(ClusterMap.Host::name)
+                    .filter(name -> before.host(name) == null)
+                    .forEach(name -> put(new HostState(
+                            name,
+                            host(name).judgedIn(),
+                            before.map().era(),
+                            0,
+                            host(name).gap())));
         }
     }
 
@@ -94,7 +98,7 @@ final class DeviceLocks {
         }
         Losses losses = report.losses();
         boolean predates = was.addedIn() != map.era() || losses.since().era() != map.era();
-        if (map.statedEra().restored() && (predates || !unreported(map).isEmpty())) {
+        if (map.statedEra().restored() && (predates || unreported(map).findAny().isPresent())) {
             report.shared().forEach(connector -> lockShared(connector, map));
         }
         put(new HostState(name, map.era(), was.addedIn(), 0, was.gap()));
@@ -151,7 +155,7 @@ final class DeviceLocks {
         List<String> unjudged = shared.stream()
                 .filter(connector -> !lockedInThisEra(connector, map))
                 .toList();
-        return unjudged.isEmpty() || unreported(map).isEmpty() ? List.of() : unjudged;
+        return unjudged.isEmpty() || unreported(map).findAny().isEmpty() ? List.of() : unjudged;
     }
 
     private void withhold(String host, CommandNote command, ClusterMap map) {
@@ -211,21 +215,18 @@ final class DeviceLocks {
     }
 
     /** The hosts that were in the restored map, and have not said what they sent after its cut. */
-    private List<String> unreported(ClusterMap map) {
+    private Stream<String> unreported(ClusterMap map) {
         if (!map.statedEra().restored()) {
-            return List.of();
+            return Stream.of();
         }
         return map.hosts().stream()
                 .map(ClusterMap.Host::name)
-                .filter(name -> host(name).judgedIn() != map.era() && host(name).addedIn() != map.era())
-                .toList();
+                .filter(name -> host(name).judgedIn() != map.era() && host(name).addedIn() != map.era());
     }
 
     /** Those of them that an operator has to wait for. */
     List<String> unheard(ClusterMap map) {
-        return unreported(map).stream()
-                .filter(name -> host(name).bareIn() != map.era())
-                .toList();
+        return unreported(map).filter(name -> host(name).bareIn() != map.era()).toList();
     }
 
     Collection<Lock> all() {

@@ -28,15 +28,14 @@ final class HostChanges {
     private final Decision decision;
     private final ClusterMap map;
     private final Topology topology;
-    private final Set<String> revoked;
+
     /** The running servers that hold depots now. Spares and the homes' own servers get no new ones. */
     private final List<Server> depotServers;
 
     HostChanges(Decision decision, Set<String> up) {
         this.decision = decision;
         this.map = decision.state.map();
-        this.topology = new Topology(map);
-        this.revoked = Set.copyOf(map.revoked());
+        this.topology = decision.state.topology();
         Set<String> inUse = new HashSet<>();
         topology.depots().forEach(depot -> inUse.addAll(topology.members(depot)));
         this.depotServers = map.servers().stream()
@@ -45,7 +44,7 @@ final class HostChanges {
     }
 
     void add(List<Host> asked, boolean newDistrict) {
-        List<Host> fresh = asked.stream().filter(this::isNew).toList();
+        List<Host> fresh = asked.stream().distinct().filter(this::isNew).toList();
         if (fresh.isEmpty()) {
             return;
         }
@@ -98,7 +97,7 @@ final class HostChanges {
                 && (host.depot() == 0 || host.depot() == known.depot())) {
             return false;
         }
-        if (known != null || revoked.contains(RosterState.revocationOfHost(host.name()))) {
+        if (known != null || topology.removedHost(host.name())) {
             throw new HopmailException(
                     Problem.NAME_TAKEN, "the cluster has had a host named " + host.name() + "; choose a new name");
         }
@@ -219,7 +218,7 @@ final class HostChanges {
     void remove(List<String> names) {
         List<String> leaving = names.stream()
                 .distinct()
-                .filter(name -> !revoked.contains(RosterState.revocationOfHost(name)))
+                .filter(name -> !topology.removedHost(name))
                 .toList();
         if (leaving.isEmpty()) {
             return;
@@ -243,7 +242,7 @@ final class HostChanges {
                 .map(this::host)
                 .filter(host -> host.draining() != draining)
                 .toList();
-        if (draining && !changed.isEmpty() && changed.size() == inService()) {
+        if (draining && !changed.isEmpty() && changed.size() == topology.hostsInService()) {
             throw new HopmailException(Problem.CONFLICT, "that would drain every host, and leave agents nowhere to go");
         }
         List<String> stopping =
@@ -251,40 +250,17 @@ final class HostChanges {
         if (!stopping.isEmpty()) {
             decision.records.add(new RosterRecord.Stopping(stopping, false));
         }
-        setDraining(changed, draining, false);
+        if (!changed.isEmpty()) {
+            decision.records.add(RosterRecord.Edited.ofHosts(
+                    changed.stream().map(host -> host.withDraining(draining)).toList()));
+            decision.audit(
+                    draining ? "drain" : "undo drain",
+                    Names.summary(changed.stream().map(Host::name).toList()),
+                    "");
+        }
         if (draining && !stopping.isEmpty()) {
             decision.audit("drain", Names.summary(stopping), "it now outlasts a restart");
         }
-    }
-
-    /** A host's own drain as it is shut down, which ends when it starts again. */
-    void stopping(String name, boolean stopping) {
-        Host host = host(name);
-        if (stopping ? host.draining() : !decision.state.stopping.contains(name)) {
-            return;
-        }
-        if (stopping && inService() == 1) {
-            throw new HopmailException(Problem.CONFLICT, "every other host is draining");
-        }
-        decision.records.add(new RosterRecord.Stopping(List.of(name), stopping));
-        setDraining(List.of(host), stopping, true);
-    }
-
-    private void setDraining(List<Host> hosts, boolean draining, boolean byHost) {
-        if (!hosts.isEmpty()) {
-            String why = draining ? "it is being shut down" : "it has started again";
-            decision.records.add(RosterRecord.Edited.ofHosts(
-                    hosts.stream().map(host -> host.withDraining(draining)).toList()));
-            decision.audit(
-                    draining ? "drain" : "undo drain",
-                    Names.summary(hosts.stream().map(Host::name).toList()),
-                    byHost ? why : "",
-                    byHost);
-        }
-    }
-
-    private long inService() {
-        return map.hosts().stream().filter(host -> !host.draining()).count();
     }
 
     private Host host(String name) {

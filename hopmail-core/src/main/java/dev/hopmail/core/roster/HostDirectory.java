@@ -25,7 +25,7 @@ final class HostDirectory {
     private final NavigableMap<String, Set<String>> byDevice = new TreeMap<>();
     private final Map<String, Set<String>> byLabel = new HashMap<>();
     private final NavigableMap<String, String> regions = new TreeMap<>();
-    private long indexedVersion;
+    private List<Integer> indexedSizes = List.of();
     private boolean trial;
 
     HostDirectory(DeviceRegister register) {
@@ -74,8 +74,11 @@ final class HostDirectory {
     }
 
     private void index(ClusterMap map) {
-        if (indexedVersion != map.version()) {
-            indexedVersion = map.version();
+        // Nothing changes its region or its machine, and whatever leaves the map is revoked.
+        List<Integer> sizes =
+                List.of(map.servers().size(), map.hosts().size(), map.revoked().size());
+        if (!indexedSizes.equals(sizes)) {
+            indexedSizes = sizes;
             trial = !map.servers().isEmpty() && map.trial();
             regions.clear();
             map.hosts().forEach(host -> regions.put(host.name(), host.region()));

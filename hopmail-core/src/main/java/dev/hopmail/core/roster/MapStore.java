@@ -1,6 +1,7 @@
 package dev.hopmail.core.roster;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.MapHistory;
 import org.jspecify.annotations.Nullable;
 
 /** Where a supervisor keeps its last map, so that its server can start while the roster is down. */
@@ -9,6 +10,6 @@ public interface MapStore {
     @Nullable
     ClusterMap load();
 
-    /** Returns once the map is durable, or once saving it has failed. */
-    void save(ClusterMap map);
+    /** Returns once the newest map is durable, or once saving it has failed. */
+    void save(MapHistory maps);
 }

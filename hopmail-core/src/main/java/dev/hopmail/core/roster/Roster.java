@@ -51,7 +51,7 @@ public final class Roster implements Service<RosterRecord> {
     private final GroupContext<RosterRecord> context;
     private final Map<String, List<String>> firstDevices;
     private final ArrayDeque<Task> queue = new ArrayDeque<>();
-    private final ShutdownLimit shutdowns = new ShutdownLimit();
+    private final HostErrands errands = new HostErrands();
     private final Reshaping reshaping = new Reshaping();
     private RosterState state = new RosterState();
     private final WeakServers weak;
@@ -152,6 +152,7 @@ public final class Roster implements Service<RosterRecord> {
     public void follow() {
         rollout = null;
         queue.clear();
+        errands.forget();
         deciding = false;
     }
 
@@ -161,7 +162,7 @@ public final class Roster implements Service<RosterRecord> {
         Task task = new Task(
                 caller.name(),
                 // Its turn may come just after its caller's revocation, which no server's map shows yet.
-                decision -> state.founded() && state.map().revoked().contains(ClusterMap.revocationOf(caller))
+                decision -> state.founded() && state.topology().revokes(caller)
                         ? constant(ServerAnswer.Refused.revoked(caller))
                         : decide(decision, request),
                 reply,
@@ -234,7 +235,7 @@ public final class Roster implements Service<RosterRecord> {
             change(decision, order.change());
             return new RosterRecord.Ordered(order.after() + 1, order.token(), "", "");
         } catch (HopmailException | IllegalArgumentException thrown) {
-            ServerAnswer.Refused refusal = refuse(decision, thrown);
+            ServerAnswer.Refused refusal = decision.refuse(thrown);
             return new RosterRecord.Ordered(
                     order.after() + 1, order.token(), refusal.problem().name(), refusal.detail());
         }
@@ -278,12 +279,6 @@ public final class Roster implements Service<RosterRecord> {
                 Optional.ofNullable(NewestBackup.note(state, cut, context.env().micros()))
                         .ifPresent(decision.records::add);
             case RosterRequest.PutPiece piece -> new BundleChanges(decision).put(piece, context.headroom());
-            case SupervisorRequest.Stopping stopping -> {
-                new HostChanges(decision, watchers.up()).stopping(decision.caller, stopping.stopping());
-                if (stopping.stopping() && !decision.records.isEmpty()) {
-                    shutdowns.count(decision.caller, context.env().nanos());
-                }
-            }
             default -> {
                 return decideWithAnswer(decision, request);
             }
@@ -302,7 +297,7 @@ public final class Roster implements Service<RosterRecord> {
             case RosterRequest.ReadMap _ -> () -> new ServerAnswer.CurrentMap(state.map());
             case ServerRequest.GetAudit _ -> () -> new ServerAnswer.Audit(state.audit.entries());
             case SupervisorRequest.FetchPiece fetch -> constant(BundleChanges.fetch(state.shelf, fetch));
-            case SupervisorRequest.Redeem redeem -> constant(new AccessChanges(decision).redeem(redeem.attempt()));
+
             default ->
                 throw new IllegalArgumentException(
                         "the roster does not answer " + request.getClass().getSimpleName());
@@ -365,14 +360,8 @@ public final class Roster implements Service<RosterRecord> {
         try {
             return task.decide().apply(decision);
         } catch (HopmailException | IllegalArgumentException thrown) {
-            return constant(refuse(decision, thrown));
+            return constant(decision.refuse(thrown));
         }
-    }
-
-    private static ServerAnswer.Refused refuse(Decision decision, RuntimeException thrown) {
-        decision.records.clear();
-        Problem problem = thrown instanceof HopmailException known ? known.problem() : Problem.INVALID;
-        return new ServerAnswer.Refused(problem, String.valueOf(thrown.getMessage()));
     }
 
     @Override
@@ -434,13 +423,35 @@ public final class Roster implements Service<RosterRecord> {
             when state.founded() ->
                 context.confirm(() -> reply.accept(new RosterAnswer.Hosts(state.directory.find(
                         filters.subList(0, Math.min(filters.size(), Limits.HOST_FILTERS)), state.map()))));
+            case SupervisorRequest.Stopping _, SupervisorRequest.Redeem _ -> {
+                errands.add(caller, request, reply);
+                runErrands();
+            }
             default -> enqueue(new Task(caller, decision -> decide(decision, request), reply));
         }
     }
 
+    private void runErrands() {
+        if (state.founded()
+                && errands.claimTurn(state.map().servers().size(), context.env().nanos())) {
+            // Past the queue's limit, since there is only ever one.
+            queue.add(new Task(
+                    SELF,
+                    decision -> {
+                        Runnable replies =
+                                errands.decide(decision, context.env().nanos());
+                        return () -> {
+                            replies.run();
+                            return DONE;
+                        };
+                    },
+                    _ -> {}));
+            decideNext();
+        }
+    }
+
     private boolean isHost(String name) {
-        ClusterMap map = state.founded() ? state.map() : context.topology().map();
-        return map.hosts().stream().anyMatch(host -> host.name().equals(name));
+        return (state.founded() ? state.topology() : context.topology()).host(name) != null;
     }
 
     private void describe(String host, HostProfile profile, Consumer<Answer> reply) {
@@ -464,8 +475,8 @@ public final class Roster implements Service<RosterRecord> {
     private void watch(Link link, RosterFrame.Watch watch) {
         if (!context.leading()) {
             // A follower's map is committed too, if perhaps old.
-            long version = state.version();
-            link.send(new RosterFrame.Pulse(false, version, version > watch.have() ? state.map() : null));
+            link.send(new RosterFrame.Pulse(
+                    false, state.version(), state.founded() ? state.maps().since(watch.have()) : null));
             return;
         }
         watchers.heard(link, watch.have());
@@ -474,7 +485,7 @@ public final class Roster implements Service<RosterRecord> {
         if (!watch.settled().isEmpty()) {
             decideAlone(decision -> {
                 // A report made under an older map may be about other members than the group has now.
-                if (state.map().version() == watch.have()) {
+                if (state.map().version() == watch.have().version()) {
                     new ServerChanges(decision).settle(watch.settled());
                 }
             });
@@ -517,7 +528,8 @@ public final class Roster implements Service<RosterRecord> {
             context.env().eras().heard(map.statedEra());
         }
         rollOut();
-        watchers.push(map);
+        runErrands();
+        watchers.push(state.maps());
         watchers.recordChanges(map, context);
         if (!moved.isEmpty()) {
             Map<String, Long> versions = Map.copyOf(moved);

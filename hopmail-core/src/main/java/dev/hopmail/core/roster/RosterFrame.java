@@ -1,6 +1,7 @@
 package dev.hopmail.core.roster;
 
-import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.MapStamp;
+import dev.hopmail.core.cluster.MapUpdate;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.log.Landmark;
 import dev.hopmail.core.log.Testimony;
@@ -14,22 +15,21 @@ public sealed interface RosterFrame extends Frame {
     /**
      * A supervisor's heartbeat. Answered with {@link Pulse}.
      *
-     * @param have the version of its map
-     * @param settled groups that it leads, and whose logs have committed exactly the members in that map
+     * @param settled groups that it leads, and whose logs have committed exactly the members in the map that it has
      * @param formed groups of which it has any log
      */
     @Tag(110)
-    record Watch(long have, List<Integer> settled, List<Integer> formed, Landmark seen)
+    record Watch(MapStamp have, List<Integer> settled, List<Integer> formed, Landmark seen)
             implements RosterFrame, Control, Testimony {}
 
     /**
      * The answer to a heartbeat, which the roster's leader also sends unasked when the map changes.
      *
      * @param version of the sender's map
-     * @param map present if it is newer than the supervisor's
+     * @param map what the supervisor lacks of it, if anything
      */
     @Tag(111)
-    record Pulse(boolean leading, long version, @Nullable ClusterMap map) implements RosterFrame {
+    record Pulse(boolean leading, long version, @Nullable MapUpdate map) implements RosterFrame {
         @Override
         public Priority priority() {
             return map == null ? Priority.CONTROL : Priority.ORDINARY;

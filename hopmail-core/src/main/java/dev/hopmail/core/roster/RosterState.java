@@ -1,9 +1,8 @@
 package dev.hopmail.core.roster;
 
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.cluster.ClusterMap.Group;
-import dev.hopmail.core.cluster.ClusterMap.Host;
-import dev.hopmail.core.cluster.ClusterMap.Server;
+import dev.hopmail.core.cluster.MapHistory;
+import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Identity;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -13,8 +12,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,23 +29,31 @@ final class RosterState {
     final Orders orders = new Orders();
     final DeviceLocks locks = new DeviceLocks();
     RosterRecord.@Nullable BackedUp newestBackup;
-    private @Nullable ClusterMap map;
+    private @Nullable MapHistory maps;
     private List<String> builtInTypes = List.of();
     private long previousBundle;
     private RosterRecord.Staged staged = RosterRecord.Staged.NONE;
     private long restoreStamp;
 
     boolean founded() {
-        return map != null;
+        return maps != null;
     }
 
     /** 0 until it is founded. */
     long version() {
-        return map == null ? 0 : map.version();
+        return founded() ? map().version() : 0;
     }
 
     ClusterMap map() {
-        return Objects.requireNonNull(map, "the roster has no map yet");
+        return topology().map();
+    }
+
+    Topology topology() {
+        return maps().topology();
+    }
+
+    MapHistory maps() {
+        return Objects.requireNonNull(maps, "the roster has no map yet");
     }
 
     /** Hosts know code by its number. After a restore it counts on from the clock's seconds, which no deploys outrun. */
@@ -83,19 +88,16 @@ final class RosterState {
     void apply(RosterRecord record, long micros) {
         switch (record) {
             case RosterRecord.Founded first -> {
-                map = first.map();
+                maps = new MapHistory(first.map());
                 builtInTypes = first.map().agentTypes();
             }
-            case RosterRecord.EraTaken taken ->
-                map = map().inEra(taken.era(), List.of()).numbered(map().version() + 1);
-            case RosterRecord.QuorumsChosen chosen ->
-                map = map().with(chosen.quorums()).numbered(map().version() + 1);
-            case RosterRecord.Granted granted ->
-                map = map().granting(granted.grants()).numbered(map().version() + 1);
+            case RosterRecord.EraTaken taken -> changeSettings(map().inEra(taken.era(), List.of()), version() + 1);
+            case RosterRecord.QuorumsChosen chosen -> changeSettings(map().with(chosen.quorums()), version() + 1);
+            case RosterRecord.Granted granted -> changeSettings(map().granting(granted.grants()), version() + 1);
             case RosterRecord.Locking locking -> locks.apply(locking.record(), this);
             case RosterRecord.Edited edit -> {
-                locks.noteAdded(edit.hosts(), map());
-                map = edited(map(), edit);
+                locks.noteAdded(edit.hosts(), topology());
+                maps().edit(changesOf(edit));
                 directory.remove(edit.revoked());
                 register.remove(edit.revoked());
             }
@@ -139,10 +141,12 @@ final class RosterState {
                 // Any of them may have been used since the copy.
                 tokens.clear();
                 restoreStamp = resumed.stamp();
-                map = map == null ? null : map.numbered(Math.max(map.version() + 1, restoreStamp));
+                if (founded()) {
+                    changeSettings(map(), Math.max(version() + 1, restoreStamp));
+                }
             }
             case RosterRecord.Restored last -> {
-                map = last.map();
+                maps = new MapHistory(last.map());
                 builtInTypes = last.builtInTypes();
                 previousBundle = last.previousBundle();
             }
@@ -154,50 +158,24 @@ final class RosterState {
         Bundle bundle = shelf.bundle(version);
         List<String> types = union(builtInTypes, bundle == null ? List.of() : bundle.agentTypes());
         previousBundle = old.bundle();
-        map = new ClusterMap(
-                old.cluster(),
-                old.version() + 1,
-                old.servers(),
-                old.groups(),
-                old.hosts(),
-                types,
-                version,
-                old.retiring(),
-                old.revoked(),
-                old.replaceAfterSeconds(),
-                old.era(),
-                old.restores(),
-                old.quorums(),
-                old.grants());
+        changeSettings(old.withCode(types, version), old.version() + 1);
         shelf.trim(version, previousBundle);
         unstage(version);
     }
 
-    /** The map that an edit leads to. */
-    static ClusterMap edited(ClusterMap old, RosterRecord.Edited edit) {
-        Set<String> revoked = Set.copyOf(edit.revoked());
-        Predicate<String> serverStays = name -> !revoked.contains(revocationOfServer(name));
-        return new ClusterMap(
-                old.cluster(),
-                old.version() + 1,
-                merged(old.servers(), edit.servers(), Server::name)
-                        .filter(server -> serverStays.test(server.name()))
-                        .toList(),
-                merged(old.groups(), edit.groups(), Group::id).toList(),
-                merged(old.hosts(), edit.hosts(), Host::name)
-                        .filter(host -> !revoked.contains(revocationOfHost(host.name())))
-                        .toList(),
-                old.agentTypes(),
-                old.bundle(),
-                union(old.retiring(), edit.retiring()).stream()
-                        .filter(serverStays)
-                        .toList(),
-                union(old.revoked(), edit.revoked()),
-                old.replaceAfterSeconds(),
-                old.era(),
-                old.restores(),
-                old.quorums(),
-                old.grants());
+    /** Takes all but the servers, groups, hosts and revocations from that map. */
+    private void changeSettings(ClusterMap wanted, long version) {
+        maps().edit(wanted.withLists(List.of(), List.of(), List.of(), wanted.retiring(), List.of())
+                .numbered(version));
+    }
+
+    /** What a record would change, for {@link Topology#edited}. */
+    ClusterMap changesOf(RosterRecord.Edited edit) {
+        List<String> retiring = union(map().retiring(), edit.retiring()).stream()
+                .filter(name -> !edit.revoked().contains(revocationOfServer(name)))
+                .toList();
+        return map().withLists(edit.servers(), edit.groups(), edit.hosts(), retiring, edit.revoked())
+                .numbered(version() + 1);
     }
 
     static String revocationOfServer(String name) {
@@ -206,13 +184,6 @@ final class RosterState {
 
     static String revocationOfHost(String name) {
         return ClusterMap.revocationOf(new Identity(Identity.Role.HOST, name));
-    }
-
-    private static <T> Stream<T> merged(List<T> old, List<T> changed, Function<T, Object> key) {
-        Map<Object, T> byKey = new LinkedHashMap<>();
-        old.forEach(item -> byKey.put(key.apply(item), item));
-        changed.forEach(item -> byKey.put(key.apply(item), item));
-        return byKey.values().stream();
     }
 
     private static List<String> union(List<String> first, List<String> second) {
@@ -237,8 +208,8 @@ final class RosterState {
             records.add(new RosterRecord.Resumed(restoreStamp));
         }
         records.addAll(tokens.values());
-        if (map != null) {
-            records.add(new RosterRecord.Restored(map, builtInTypes, previousBundle));
+        if (founded()) {
+            records.add(new RosterRecord.Restored(map(), builtInTypes, previousBundle));
         }
         if (stagedBundle() != 0) {
             records.add(staged);

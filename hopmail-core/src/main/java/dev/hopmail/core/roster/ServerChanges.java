@@ -25,7 +25,7 @@ final class ServerChanges {
     ServerChanges(Decision decision) {
         this.decision = decision;
         this.map = decision.state.map();
-        this.topology = new Topology(map);
+        this.topology = decision.state.topology();
     }
 
     void add(Server server, boolean share) {

@@ -7,6 +7,8 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.District;
+import dev.hopmail.core.cluster.MapHistory;
+import dev.hopmail.core.cluster.MapUpdate;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.log.Landmark;
@@ -47,6 +49,7 @@ public final class ServerSupervisor implements Node {
     private final LineMonitor lines;
     private final Staging staging;
     private final long boot;
+    private final MapHistory maps;
     private Topology topology;
     private @Nullable Link gossip;
     private boolean tidied;
@@ -65,7 +68,8 @@ public final class ServerSupervisor implements Node {
         this.server = server;
         this.store = store;
         this.members = members;
-        topology = new Topology(firstMap(store.load(), seed));
+        maps = new MapHistory(firstMap(store.load(), seed));
+        topology = maps.topology();
         roster = new RosterLink(env, server, seen);
         settling = new Settling(env, server, members);
         formed = new FormedGroups(env, members);
@@ -113,7 +117,7 @@ public final class ServerSupervisor implements Node {
             return;
         }
         if (hasMap()) {
-            adopt(topology);
+            adopt();
         }
         lines.start();
         beat();
@@ -133,7 +137,7 @@ public final class ServerSupervisor implements Node {
     }
 
     private void askForMap(Link link) {
-        link.send(new RosterFrame.Watch(topology.map().version(), List.of(), List.of(), Landmark.NONE));
+        link.send(new RosterFrame.Watch(topology.stamp(), List.of(), List.of(), Landmark.NONE));
     }
 
     private void beat() {
@@ -143,9 +147,10 @@ public final class ServerSupervisor implements Node {
         lines.beat(running);
     }
 
-    private void adopt(Topology next) {
+    private void adopt() {
+        Topology next = maps.topology();
         // Saved first: a member's data must never be newer than the map that explains it.
-        store.save(next.map());
+        store.save(maps);
         seen.enter(next.map().era());
         topology = next;
         tidied &= left().isEmpty();
@@ -200,14 +205,14 @@ public final class ServerSupervisor implements Node {
             link.close();
         } else if (frame instanceof RosterFrame.Watch watch) {
             ClusterMap map = topology.map();
-            if (watch.have() > map.version()) {
+            if (watch.have().version() > map.version()) {
                 askForMap(link);
             }
-            link.send(new RosterFrame.Pulse(false, map.version(), map.version() > watch.have() ? map : null));
+            link.send(new RosterFrame.Pulse(false, map.version(), maps.since(watch.have())));
         } else if (frame instanceof RosterFrame.Pulse pulse) {
-            ClusterMap map = pulse.map();
-            if (map != null && map.version() > topology.map().version() && ofThisEra(map)) {
-                adopt(new Topology(map));
+            MapUpdate update = pulse.map();
+            if (update != null && ofThisEra(update.newest()) && maps.take(update)) {
+                adopt();
             }
             roster.heard(link, pulse, topology);
             if (!tidied && pulse.leading() && roster.confirms(topology)) {
@@ -248,6 +253,10 @@ public final class ServerSupervisor implements Node {
                         topology.map().version() > get.have()
                                 ? new ServerAnswer.CurrentMap(topology.map())
                                 : new ServerAnswer.Done());
+            case ServerRequest.GetMapUpdate get
+            when !isHost -> reply.accept(new ServerAnswer.MapNews(maps.since(get.have())));
+            case ServerRequest.GetMapVersion _
+            when !isHost -> reply.accept(new RosterAnswer.Version(topology.map().version()));
             case ServerRequest.FindDistrict _ when isHost -> reply.accept(districtOf(caller.name()));
             case SupervisorRequest.FetchPiece fetch
             when host != null || caller.may(Identity.Role.ADMIN) -> relays.fetch(caller, fetch, reply);

@@ -7,7 +7,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Bounds how often a host drains itself, since each time sends a new map to every server. Only the leader counts. */
+/** Bounds how often a host drains itself, since each time changes every server's map. Only the leader counts. */
 final class ShutdownLimit {
     private static final int MOST = 10;
     private static final long PERIOD_NANOS = 60_000_000_000L;

@@ -1,6 +1,9 @@
 package dev.hopmail.core.roster;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.MapHistory;
+import dev.hopmail.core.cluster.MapStamp;
+import dev.hopmail.core.cluster.MapUpdate;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Link;
@@ -16,6 +19,9 @@ final class Watchers {
     private static final long PUSH_GAP_NANOS = 50_000_000;
     private static final long RESEND_NANOS = 2_000_000_000L;
 
+    /** Encoding whole maps must not hold up the leader for long. */
+    private static final int WHOLE_HOSTS_A_PUSH = 100_000;
+
     private final Env env;
     private final long sinceNanos;
     private final Map<String, Watcher> byServer = new TreeMap<>();
@@ -28,8 +34,16 @@ final class Watchers {
     private static final class Watcher {
         final Link link;
         long heardNanos;
+
+        /** The map that it has named, or a whole one on its way. Each push has all edits since, so it makes up for a lost one. */
+        MapStamp base = MapStamp.NONE;
+
         long sentVersion;
+
+        /** When it was last sent something after it had named all that it was sent before. */
         long sentNanos;
+
+        long namedVersion;
         boolean open = true;
 
         Watcher(Link link) {
@@ -43,14 +57,16 @@ final class Watchers {
         pushedNanos = sinceNanos - PUSH_GAP_NANOS;
     }
 
-    void heard(Link link, long have) {
+    void heard(Link link, MapStamp have) {
         Watcher watcher = byServer.compute(
                 link.peer().name(), (_, old) -> old != null && old.link.equals(link) ? old : new Watcher(link));
         watcher.heardNanos = env.nanos();
+        watcher.namedVersion = have.version();
         // A heartbeat may have crossed the map on its way, so only a lasting lag means that the map was lost.
-        if (have > watcher.sentVersion
-                || (env.nanos() - watcher.sentNanos > RESEND_NANOS && link.backlogBytes() == 0)) {
-            watcher.sentVersion = have;
+        boolean lost = env.nanos() - watcher.sentNanos > RESEND_NANOS && link.backlogBytes() == 0;
+        if (lost || have.version() > watcher.base.version()) {
+            watcher.base = have;
+            watcher.sentVersion = lost ? have.version() : Math.max(watcher.sentVersion, have.version());
         }
     }
 
@@ -64,20 +80,31 @@ final class Watchers {
         }
     }
 
-    /** Sends the map to those that lack it. A burst of changes shares one copy, and a slow link skips versions. */
-    void push(ClusterMap map) {
+    /** Sends each supervisor what it lacks. A burst of changes shares one frame, and a slow link gets fewer. */
+    void push(MapHistory maps) {
         if (env.nanos() - pushedNanos < PUSH_GAP_NANOS) {
             return;
         }
+        MapStamp newest = maps.topology().stamp();
+        int wholeHosts = 0;
         for (Watcher watcher : byServer.values()) {
-            if (watcher.open
-                    && watcher.sentVersion < map.version()
-                    && watcher.link.backlogBytes() < Bundle.PIECE_BYTES) {
-                watcher.link.send(new RosterFrame.Pulse(true, map.version(), map));
-                watcher.sentVersion = map.version();
-                watcher.sentNanos = env.nanos();
-                pushedNanos = env.nanos();
+            boolean due = watcher.open
+                    && watcher.sentVersion < newest.version()
+                    && watcher.link.backlogBytes() < Bundle.PIECE_BYTES;
+            MapUpdate update = due ? maps.since(watcher.base) : null;
+            if (update == null || (update.whole() != null && wholeHosts >= WHOLE_HOSTS_A_PUSH)) {
+                continue;
             }
+            if (update.whole() != null) {
+                wholeHosts += update.whole().hosts().size();
+                watcher.base = newest;
+            }
+            watcher.link.send(new RosterFrame.Pulse(true, newest.version(), update));
+            if (watcher.namedVersion >= watcher.sentVersion) {
+                watcher.sentNanos = env.nanos();
+            }
+            watcher.sentVersion = newest.version();
+            pushedNanos = env.nanos();
         }
     }
 

@@ -6,6 +6,7 @@ import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.MapStamp;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.flow.Grant;
@@ -92,7 +93,8 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
     }
 
     void beat(String server, List<Integer> settled, long have) {
-        roster.receive(stewards.get(server), new RosterFrame.Watch(have, settled, formed, Landmark.NONE));
+        roster.receive(
+                stewards.get(server), new RosterFrame.Watch(new MapStamp(have, 0), settled, formed, Landmark.NONE));
         commit();
     }
 
@@ -144,6 +146,20 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
         return answer instanceof RosterAnswer.Count(long count)
                 ? relay(host, ((SupervisorRequest.Report) request).following(count))
                 : answer;
+    }
+
+    /** Those hosts all ask to be drained before anything commits. */
+    List<Answer> stopTogether(List<String> hosts) {
+        List<Wire> wires = new ArrayList<>();
+        for (String name : hosts) {
+            Identity host = new Identity(Identity.Role.HOST, name);
+            Wire wire = new Wire(new Identity(Identity.Role.SERVER, "server-0"), new ArrayList<>());
+            roster.receive(wire, new RosterFrame.Relay(1, host, new SupervisorRequest.Stopping(true)));
+            var count = (RosterAnswer.Count) ((CallFrame.Return) wire.sent().removeFirst()).answer();
+            roster.receive(wire, new RosterFrame.Relay(2, host, new SupervisorRequest.Stopping(true, count.count())));
+            wires.add(wire);
+        }
+        return wires.stream().map(this::answerOn).toList();
     }
 
     private Answer answerOn(Wire wire) {

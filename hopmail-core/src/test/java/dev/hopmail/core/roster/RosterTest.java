@@ -24,6 +24,7 @@ import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -305,6 +306,24 @@ class RosterTest {
         assertThat(topology.host("h1").depot())
                 .isEqualTo(topology.host("host-2").depot());
         assertThat(topology.members(topology.host("h2").depot())).startsWith("server-2");
+    }
+
+    @Test
+    void hostsThatStopTogetherShareAChangeOfTheMapAndLeaveOneInService() {
+        leader.ask(new RosterRequest.AddHosts(
+                IntStream.range(0, 4_000)
+                        .mapToObj(i -> new Host("sub-" + i, "north", "sub-" + i, 0, false))
+                        .toList(),
+                false));
+        long before = leader.version();
+
+        List<Answer> answers = leader.stopTogether(
+                leader.map().hosts().stream().map(Host::name).toList());
+
+        assertThat(leader.version() - before).isEqualTo(2);
+        assertThat(answers.subList(0, 4_003)).containsOnly(DONE);
+        assertThat(refusal(answers.getLast())).contains("every other host is draining");
+        assertThat(new Topology(leader.map()).hostsInService()).isEqualTo(1);
     }
 
     @Test

@@ -2,7 +2,6 @@ package dev.hopmail.runtime.bundle;
 
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
-import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -141,9 +140,10 @@ public final class Bundles {
     }
 
     private CompletableFuture<Boolean> heard(String server, long version, long deadlineNanos) {
-        return client.callMember(server, Link.SUPERVISOR, new ServerRequest.GetMap(version - 1))
+        return client.callMember(server, Link.SUPERVISOR, new ServerRequest.GetMapVersion())
                 .thenComposeAsync(
-                        answer -> answer instanceof ServerAnswer.CurrentMap || System.nanoTime() - deadlineNanos > 0
+                        answer -> ((RosterAnswer.Version) answer).version() >= version
+                                        || System.nanoTime() - deadlineNanos > 0
                                 ? CompletableFuture.completedFuture(true)
                                 : heard(server, version, deadlineNanos),
                         CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS));

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A server's members, over its one store. All share a thread while they are light, but for the roster, which takes long steps. */
 final class RunningMembers implements Members {
@@ -43,6 +44,7 @@ final class RunningMembers implements Members {
     private final SpillFolder spill;
     private final Map<Integer, Running> running = new HashMap<>();
     private Map<String, List<String>> firstDevices = Map.of();
+    private @Nullable List<String> revoked;
     private Consumer<SpillDamage> onDamage = Halt::because;
 
     private record Running(NodeLoop loop, Member<?> member, SpillFolder.Share spilled) {}
@@ -105,7 +107,10 @@ final class RunningMembers implements Members {
 
     @Override
     public void update(Topology topology) {
-        network.revoke(topology.map().revokedIdentities());
+        if (!topology.map().revoked().equals(revoked)) {
+            revoked = topology.map().revoked();
+            network.revoke(topology.map().revokedIdentities());
+        }
         running.values().forEach(each -> each.loop().execute(() -> each.member().update(topology)));
     }
 

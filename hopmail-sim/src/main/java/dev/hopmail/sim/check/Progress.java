@@ -112,6 +112,13 @@ public final class Progress {
                 throw new Violation("ReplicasAgree", "the members of " + group.label() + " hold different states");
             }
         }
+        ClusterMap newest = cluster.topology().map();
+        for (SimServer server : cluster.servers()) {
+            if (server.map().version() == newest.version() && !server.map().equals(newest)) {
+                throw new Violation(
+                        "ReplicasAgree", "edits have led " + server.machine().name() + " to another map");
+            }
+        }
     }
 
     /** A hash of a snapshot's bytes that ignores their order, as members may list their items differently. */

@@ -1,6 +1,7 @@
 package dev.hopmail.sim.cluster;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.MapHistory;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.MemoryStorage;
 import dev.hopmail.core.log.Seen;
@@ -41,8 +42,8 @@ public final class Folder implements MapStore {
     }
 
     @Override
-    public void save(ClusterMap newer) {
-        map = newer;
+    public void save(MapHistory maps) {
+        map = maps.topology().map();
     }
 
     /** By group, the landmarks that its server has saved. */

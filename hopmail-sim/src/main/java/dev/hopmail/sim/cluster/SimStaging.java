@@ -1,6 +1,7 @@
 package dev.hopmail.sim.cluster;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.MapHistory;
 import dev.hopmail.core.log.Snapshot;
 import dev.hopmail.core.roster.StagingArea;
 import dev.hopmail.sim.world.SimProcess;
@@ -31,7 +32,7 @@ final class SimStaging implements StagingArea {
     public CompletableFuture<?> begin(ClusterMap map) {
         return step(() -> {
             folder = server.folder().empty();
-            folder.save(map);
+            folder.save(new MapHistory(map));
         });
     }
 

@@ -84,7 +84,7 @@ class ListingTest {
         int depot = roster.current().host("host-7").depot();
         Set<Long> ofSupervisors = new HashSet<>();
         rig.network.forge((_, frame) -> {
-            if (frame instanceof CallFrame.Call call && call.request() instanceof ServerRequest.GetMap) {
+            if (frame instanceof CallFrame.Call call && call.request() instanceof ServerRequest.GetMapUpdate) {
                 ofSupervisors.add(call.id());
             }
             return frame instanceof CallFrame.Return answer

@@ -139,7 +139,7 @@ public final class Uplinks {
             if (beat.askedNanos() != 0) {
                 link.send(new DepotFrame.Time(beat.askedNanos(), context.env().micros(), sameMachine));
             }
-            if (beat.version() < context.topology().map().version()) {
+            if (context.topology().hasNewsFor(name, beat.version())) {
                 sendDistrict(uplink.link);
             }
         } else if (ticks - uplink.beatAt > HEARD_TICKS) {
