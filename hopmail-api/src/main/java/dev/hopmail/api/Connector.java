@@ -62,7 +62,7 @@ public interface Connector {
      * @param era rises with each restore of the cluster, after which incarnations may be lower
      * @param host the host that makes this attempt
      * @param deadline after which it must not be sent or carried out, or null
-     * @param traceparent that of the message whose turn recorded it, if any
+     * @param traceparent that of the message which led to it, if any
      * @param clock the time by which the deadline is judged, which is right even if this machine's clock is not
      * @param calledOff whether this host may have lost the agent, so that the attempt must not be sent either
      */

@@ -17,6 +17,9 @@ public final class Limits {
     /** What one turn may send to one receiver, and what a client's sender may have waiting for one. */
     public static final int OUTBOX_MESSAGES = 20_000;
 
+    /** The value of one {@link Turn#emit}. */
+    public static final int EMIT_BYTES = 64 << 10;
+
     public static final int TIMERS = 10_000;
     /** Unfinished effects. */
     public static final int EFFECTS = 10_000;

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sender an agent's name, or {@code @} and the name of an outside sender
  * @param age time since the message was sent, as far as the two clocks agree
- * @param traceparent the W3C trace context, which this turn's sends carry onward
+ * @param traceparent the W3C trace context, which all that this turn does carries onward
  */
 public record Message(
         String sender,

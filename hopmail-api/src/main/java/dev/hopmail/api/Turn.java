@@ -140,6 +140,18 @@ public interface Turn {
     String read(DeviceRead read);
 
     /**
+     * Adds a record to the feed {@code emits} if this turn commits. Readers outside the cluster get it once, in this
+     * agent's order, even after the agent has retired. The value may take {@link Limits#EMIT_BYTES}.
+     */
+    void emit(String topic, Object value);
+
+    /**
+     * Says why this turn does what it does from here on. The reason follows its mail, timers, hops, reads and commands
+     * into the turns that they set off, and history shows it with each command and emit among those.
+     */
+    void because(String reason);
+
+    /**
      * Closes the mailbox for good and cancels all timers. Mail that was already saved is still handled, and the agent
      * ends when its mail, sends and effects have drained.
      */

@@ -140,6 +140,17 @@ public interface Client extends AutoCloseable {
      */
     CompletableFuture<Void> withdraw(String agent, String effectId);
 
+    /**
+     * Reads a page of a feed. A reader that stores each page's cursor with its results gets each record once, in its
+     * agent's order, or fails with a {@link FeedBreak} that says what it has missed.
+     *
+     * @param cursor that of the last page, {@link FeedPage#START} or {@link FeedPage#END}
+     */
+    CompletableFuture<FeedPage> feed(FeedQuery query, String cursor);
+
+    /** Says how much each feed keeps. */
+    CompletableFuture<List<FeedInfo>> feeds();
+
     @Override
     void close();
 }

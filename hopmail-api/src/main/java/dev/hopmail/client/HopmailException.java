@@ -1,7 +1,7 @@
 package dev.hopmail.client;
 
 /** A call that the cluster refused or did not answer. */
-public final class HopmailException extends RuntimeException {
+public sealed class HopmailException extends RuntimeException permits FeedBreak {
     private static final long serialVersionUID = 1;
 
     private final Problem problem;

@@ -262,6 +262,16 @@ final class ToyPlatform implements Surroundings {
         }
 
         @Override
+        public void emit(String topic, Object value) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void because(String reason) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public void retire() {
             throw new UnsupportedOperationException();
         }

@@ -154,6 +154,11 @@ final class Calls {
                 });
     }
 
+    /** Any map, for what no map changes. */
+    CompletableFuture<Topology> anyTopology() {
+        return lines.topology() == null ? topology() : CompletableFuture.completedFuture(knownTopology());
+    }
+
     /** The number of the era that its calls go to, or 0 until a server has named one. */
     long era() {
         era = era != 0 ? era : env.eras().own().number();

@@ -7,6 +7,9 @@ import dev.hopmail.client.AgentState;
 import dev.hopmail.client.Client;
 import dev.hopmail.client.Diagnosis;
 import dev.hopmail.client.Failure;
+import dev.hopmail.client.FeedInfo;
+import dev.hopmail.client.FeedPage;
+import dev.hopmail.client.FeedQuery;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Location;
@@ -26,6 +29,7 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.feed.Feed;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
@@ -416,6 +420,21 @@ public final class ClientNode implements Node, Client {
     /** Closes a lane and keeps nothing of it, for a caller that knows the fate of all its mail. */
     public CompletableFuture<Void> forgetLane(Lane lane) {
         return done(ask(lane, new AgentRequest.Close(lane.sender(), lane.epoch(), false)));
+    }
+
+    @Override
+    public CompletableFuture<FeedPage> feed(FeedQuery query, String cursor) {
+        return submit(() -> new FeedRead(env, calls, query, cursor).read());
+    }
+
+    @Override
+    public CompletableFuture<List<FeedInfo>> feeds() {
+        return submit(() -> FeedSizes.describe(calls));
+    }
+
+    /** Sets what each partition of a feed keeps. */
+    public CompletableFuture<Void> keepFeed(String feed, long partitionBytes) {
+        return submit(() -> FeedSizes.keep(calls, Feed.named(feed), partitionBytes));
     }
 
     @Override

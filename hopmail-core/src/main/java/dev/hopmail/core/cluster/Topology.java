@@ -1,5 +1,6 @@
 package dev.hopmail.core.cluster;
 
+import dev.hopmail.core.node.FeedAddress;
 import dev.hopmail.core.node.Identity;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -172,9 +173,10 @@ public final class Topology {
         return depots;
     }
 
-    /** An agent's permanent home. The function is part of the disk format. */
+    /** An agent's permanent home, which also takes its history. The function is part of the disk format. */
     public int homeOf(String agent) {
-        return homes.get(Math.floorMod((agent.hashCode() * 0x9E3779B97F4A7C15L) >>> 32, homes.size()));
+        return homes.get(
+                Math.floorMod((FeedAddress.agentOf(agent).hashCode() * 0x9E3779B97F4A7C15L) >>> 32, homes.size()));
     }
 
     /** Whether {@link #districtOf} may have news for a host that was told its district by the map of that version. */

@@ -2,7 +2,10 @@ package dev.hopmail.core.home;
 
 import dev.hopmail.client.Location;
 import dev.hopmail.core.call.Request;
+import dev.hopmail.core.feed.FeedRequest;
+import dev.hopmail.core.feed.Feeds;
 import dev.hopmail.core.group.Chunks;
+import dev.hopmail.core.group.EntryHeader;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.RecordLayout;
 import dev.hopmail.core.group.Service;
@@ -14,6 +17,7 @@ import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.parcel.Outbound;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.roster.MapCheck;
+import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Desk;
 import dev.hopmail.core.route.LastLane;
 import dev.hopmail.core.route.RouteFrame;
@@ -26,10 +30,12 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A home's replicated state: each of its names' latest reported location, and the new agents on their way to depots. */
+/** A home's replicated state: each of its names' latest reported location, their history, and the new agents on their way to depots. */
 public final class Home implements Service<HomeRecord> {
     private final GroupContext<HomeRecord> context;
     private final Names names;
+    private final Feeds feeds;
+    private final Chronicle chronicle;
     private final Map<Integer, LogPosition> heard = new TreeMap<>();
     private final MapCheck mapCheck;
     private Outbound outbound = new Outbound();
@@ -41,12 +47,19 @@ public final class Home implements Service<HomeRecord> {
     public Home(GroupContext<HomeRecord> context) {
         this.context = context;
         this.names = new Names(context.env().spill());
+        this.feeds = new Feeds(context.env().spill());
+        this.chronicle = new Chronicle(names, feeds);
         this.mapCheck = new MapCheck(context);
     }
 
     @Override
     public RecordLayout<HomeRecord> layout() {
         return RecordLayout.declaredBy(HomeRecord.class);
+    }
+
+    @Override
+    public void beginEntry(EntryHeader header) {
+        chronicle.beginEntry(header);
     }
 
     @Override
@@ -57,18 +70,24 @@ public final class Home implements Service<HomeRecord> {
                 update(
                         reporter,
                         agent,
-                        name -> name.location().incarnation() < location.incarnation()
-                                ? new HomeItem.Name(name.agent(), location, name.creator(), name.token(), null)
-                                : name);
+                        name -> name.location().incarnation() < location.incarnation() ? name.at(location) : name);
             case HomeRecord.Ended(int reporter, RouteFrame.Retired(String agent, List<LastLane> lanes)) ->
-                update(
-                        reporter,
-                        agent,
-                        name -> new HomeItem.Name(name.agent(), name.location(), name.creator(), name.token(), lanes));
+                update(reporter, agent, name -> {
+                    chronicle.retired(name);
+                    return name.retiredWith(lanes);
+                });
             case HomeRecord.Landed(Parcel.Id id) -> outbound.landed(id);
             case HomeRecord.RaiseFloor raise -> floor = Math.max(floor, raise.floor());
             case HomeRecord.Heard news -> LogPosition.raise(heard, news.positions());
             case HomeRecord.Restore _ -> {}
+            case HomeRecord.Append(Body.Mail mail) -> {
+                chronicle.append(mail);
+                if (leader != null) {
+                    leader.feeds().answer(mail);
+                }
+            }
+            case HomeRecord.Keep(FeedRequest.Keep order) ->
+                feeds.of(order.feed()).keep(order);
             case HomeRecord.Deny deny -> names.deny(deny.denied());
         }
     }
@@ -80,7 +99,8 @@ public final class Home implements Service<HomeRecord> {
             return;
         }
         Location location = new Location(newborn.host(), create.depot(), 1);
-        names.put(new HomeItem.Name(newborn.name(), location, newborn.creator(), create.token(), null));
+        names.put(new HomeItem.Name(newborn.name(), location, newborn.creator(), create.token()));
+        chronicle.created(newborn);
         Parcel parcel = outbound.put(create.depot(), newborn.withFloor(floor));
         if (leader != null) {
             leader.created(parcel);
@@ -105,12 +125,17 @@ public final class Home implements Service<HomeRecord> {
         items.add(new HomeItem.Heard(new TreeMap<>(heard)));
         items.add(new HomeItem.Issued(outbound.issued()));
         outbound.parcels().forEach(parcel -> items.add(new HomeItem.Shipping(parcel)));
-        return new Chunks<>(HomeItem.class, stepBytes, names.snapshot(items));
+        feeds.sizes().forEach(size -> items.add(new HomeItem.FeedHead(size.head())));
+        return new Chunks<>(
+                HomeItem.class,
+                stepBytes,
+                names.snapshot(List.of(items.iterator(), feeds.snapshot(HomeItem.FeedRecords::new))));
     }
 
     @Override
     public void clear() {
         names.clear();
+        feeds.clear();
         heard.clear();
         floor = 0;
         outbound = new Outbound();
@@ -125,6 +150,9 @@ public final class Home implements Service<HomeRecord> {
                 case HomeItem.Denied refusal -> names.deny(refusal);
                 case HomeItem.Heard kept -> heard.putAll(kept.positions());
                 case HomeItem.Restore _ -> {}
+                case HomeItem.FeedHead kept -> feeds.restore(kept.head());
+                case HomeItem.FeedRecords kept -> feeds.restore(kept.page());
+                case HomeItem.FeedsFork fork -> feeds.fork(fork.era());
                 case HomeItem.Issued issued -> outbound.restore(issued.numbers());
                 case HomeItem.Shipping shipping -> outbound.restore(shipping.parcel());
             }
@@ -133,7 +161,8 @@ public final class Home implements Service<HomeRecord> {
 
     @Override
     public void lead() {
-        leader = new HomeLeader(context, names, outbound, () -> floor, mapCheck);
+        leader = new HomeLeader(
+                context, names, outbound, () -> floor, mapCheck, new FeedDesk(context, chronicle, feeds));
     }
 
     @Override
@@ -170,6 +199,7 @@ public final class Home implements Service<HomeRecord> {
     @Override
     public void tick() {
         names.tidy();
+        feeds.tidy();
         if (leader != null) {
             leader.tick();
             mapCheck.tick();
@@ -188,12 +218,12 @@ public final class Home implements Service<HomeRecord> {
 
     @Override
     public long footprint() {
-        return names.footprint() + outbound.footprint();
+        return names.footprint() + feeds.footprint() + outbound.footprint();
     }
 
     @Override
     public long spilledBytes() {
-        return names.spilledBytes();
+        return names.spilledBytes() + feeds.spilledBytes();
     }
 
     @Override

@@ -1,7 +1,9 @@
 package dev.hopmail.core.home;
 
 import dev.hopmail.client.Location;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.feed.FeedPart;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.parcel.LastRestore;
 import dev.hopmail.core.parcel.Parcel;
@@ -18,6 +20,7 @@ public sealed interface HomeItem {
      *
      * @param creator and {@code token} identify the creation, so that a repeat is told from a rival
      * @param lastLanes present once the agent has retired: how its outside lanes stood
+     * @param history the number of the last letter of its history that is saved. That is a lane which needs no sweep
      */
     @Tag(1)
     record Name(
@@ -25,7 +28,26 @@ public sealed interface HomeItem {
             Location location,
             String creator,
             long token,
-            @Nullable List<LastLane> lastLanes) implements HomeItem {
+            @Nullable List<LastLane> lastLanes,
+            @Since(5) long history)
+            implements HomeItem {
+        /** One that has just been given out. */
+        public Name(String agent, Location location, String creator, long token) {
+            this(agent, location, creator, token, null, 0);
+        }
+
+        public Name at(Location other) {
+            return new Name(agent, other, creator, token, lastLanes, history);
+        }
+
+        public Name retiredWith(List<LastLane> lanes) {
+            return new Name(agent, location, creator, token, lanes, 0);
+        }
+
+        Name withHistory(long seq) {
+            return new Name(agent, location, creator, token, lastLanes, seq);
+        }
+
         public boolean retired() {
             return lastLanes != null;
         }
@@ -47,6 +69,16 @@ public sealed interface HomeItem {
 
     @Tag(5)
     record Floor(long floor) implements HomeItem {}
+
+    @Tag(10)
+    record FeedHead(FeedPart.Head head) implements HomeItem {}
+
+    @Tag(11)
+    record FeedRecords(FeedPart.Page page) implements HomeItem {}
+
+    /** Ends the snapshot with which a restore begins that era. */
+    @Tag(12)
+    record FeedsFork(long era) implements HomeItem {}
 
     @Tag(31)
     record Heard(Map<Integer, LogPosition> positions) implements HomeItem {}

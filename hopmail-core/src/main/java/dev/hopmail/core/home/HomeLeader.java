@@ -9,10 +9,12 @@ import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.feed.FeedRequest;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.Spawn;
+import dev.hopmail.core.node.FeedAddress;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
@@ -46,6 +48,7 @@ final class HomeLeader {
     private final Desk desk;
     private final Shipper shipper;
     private final Births births;
+    private final FeedDesk feeds;
     private final Forwarding forwarding;
     private final Holding chasing = new Holding();
     /** Requests for room with agents that do not exist yet. */
@@ -55,7 +58,13 @@ final class HomeLeader {
     private int ticksSinceAskAgain;
 
     HomeLeader(
-            GroupContext<HomeRecord> context, Names names, Outbound outbound, LongSupplier floor, MapCheck mapCheck) {
+            GroupContext<HomeRecord> context,
+            Names names,
+            Outbound outbound,
+            LongSupplier floor,
+            MapCheck mapCheck,
+            FeedDesk feeds) {
+        this.feeds = feeds;
         this.context = context;
         this.names = names;
         this.outbound = outbound;
@@ -64,6 +73,10 @@ final class HomeLeader {
         this.forwarding = new Forwarding(context, _ -> {});
         this.shipper = new Shipper(context, outbound, id -> context.proposeLazily(new HomeRecord.Landed(id)));
         this.births = new Births(context, names, shipper, mapCheck);
+    }
+
+    FeedDesk feeds() {
+        return feeds;
     }
 
     void call(Link link, long id, Identity caller, Request request) {
@@ -84,6 +97,7 @@ final class HomeLeader {
                         name -> desk.answer(ticket, new ServerAnswer.Done(), name.place()),
                         refusal -> desk.answer(ticket, refusal, Place.UNKNOWN));
             }
+            case FeedRequest ofFeeds -> feeds.call(link, id, caller, ofFeeds);
             case ServerRequest.ListParcels _ ->
                 context.confirm(() -> link.send(CallFrame.Return.of(
                         id,
@@ -99,6 +113,7 @@ final class HomeLeader {
 
     void receive(int from, Frame frame) {
         switch (frame) {
+            case Envelope envelope when FeedAddress.is(envelope.to()) -> feeds.receive(envelope.body());
             case Envelope envelope -> route(envelope);
             case RouteFrame.Relay relay -> desk.relay(relay);
             case RouteFrame.Report report -> {

@@ -1,10 +1,12 @@
 package dev.hopmail.core.home;
 
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.feed.FeedRequest;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.parcel.LastRestore;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.parcel.Parcel;
+import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.RouteFrame;
 import java.util.Map;
 
@@ -31,6 +33,13 @@ public sealed interface HomeRecord {
     /** Raises the floor with which new agents' lanes start. */
     @Tag(6)
     record RaiseFloor(long floor) implements HomeRecord {}
+
+    /** Adds a letter of an agent's history to its feed, if it is the next. */
+    @Tag(10)
+    record Append(Body.Mail mail) implements HomeRecord {}
+
+    @Tag(11)
+    record Keep(FeedRequest.Keep order) implements HomeRecord {}
 
     /** Only in format 4: entries of other groups on which this log rests. A restore compares copied folders by it. */
     @Tag(31)

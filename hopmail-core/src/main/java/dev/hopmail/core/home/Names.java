@@ -68,7 +68,7 @@ final class Names {
     private static HomeItem.Name sharingHost(HomeItem.Name name) {
         Location at = name.location();
         Location shared = new Location(at.host().intern(), at.depot(), at.incarnation());
-        return new HomeItem.Name(name.agent(), shared, name.creator(), name.token(), null);
+        return name.at(shared);
     }
 
     private void count(HomeItem.@Nullable Name name, int sign) {
@@ -92,12 +92,12 @@ final class Names {
     }
 
     /** All of it as it is now, and then the other items. It ends any earlier snapshot. */
-    Iterator<HomeItem> snapshot(List<HomeItem> others) {
+    Iterator<HomeItem> snapshot(List<Iterator<? extends HomeItem>> others) {
         shared.set(0, living.size());
         ArrayDeque<Iterator<? extends HomeItem>> parts = new ArrayDeque<>();
         living.forEach(shard -> parts.add(shard.values().iterator()));
         parts.add(tombstones.snapshot());
-        parts.add(others.iterator());
+        parts.addAll(others);
         // Not flatMap, whose iterator holds a whole part in memory.
         return new Iterator<>() {
             @Override

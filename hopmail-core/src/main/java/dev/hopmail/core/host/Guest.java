@@ -22,6 +22,8 @@ final class Guest {
     final String type;
     final long incarnation;
 
+    final @Nullable String arrivalCause;
+
     // Changed by turns.
     final Memory memory;
     long turns;
@@ -91,6 +93,7 @@ final class Guest {
         memory = new Memory(copy.memory());
         turns = copy.turns();
         arrival = copy.arrival();
+        arrivalCause = copy.arrivalCause();
         effects = copy.effects();
         unfinishedEffects = copy.unfinishedEffects();
         retiring = copy.retiring();

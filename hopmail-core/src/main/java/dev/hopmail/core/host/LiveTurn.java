@@ -13,6 +13,7 @@ import dev.hopmail.api.StateKey;
 import dev.hopmail.api.StateMap;
 import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
+import dev.hopmail.core.mail.Causes;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Spawn;
 import dev.hopmail.core.uplink.Action;
@@ -54,6 +55,8 @@ final class LiveTurn implements Turn {
     private @Nullable Map<String, Integer> sent;
     private Entry.@Nullable Letter letter;
     private @Nullable String hop;
+    private @Nullable String hopCause;
+    private @Nullable TurnCause cause;
     private @Nullable HostQuestions questions;
     private boolean changed;
     private long number;
@@ -85,7 +88,9 @@ final class LiveTurn implements Turn {
                 letter = mail;
                 Duration age =
                         Duration.ofNanos(Math.clamp(micros - mail.sentMicros(), 0, Long.MAX_VALUE / 1000) * 1000);
-                agent.onMessage(this, new Message(mail.sender(), Copies.of(mail.payload()), age, mail.traceparent()));
+                agent.onMessage(
+                        this,
+                        new Message(mail.sender(), Copies.of(mail.payload()), age, Causes.traceparent(mail.cause())));
             } else if (step.entry instanceof Entry.Notice notice) {
                 handle(agent, notice);
             } else if (step.timer != null) {
@@ -108,7 +113,7 @@ final class LiveTurn implements Turn {
             memory.cancelAll();
         }
         if (hop != null) {
-            actions.add(new Action.Hop(hop));
+            actions.add(new Action.Hop(hop, hopCause));
             guest.goal = hop;
             guest.hopAsked = true;
             guest.hopTurn = guest.turns + 1;
@@ -359,12 +364,12 @@ final class LiveTurn implements Turn {
             int count = sent.merge(receiver, 1, Integer::sum);
             TurnLimits.checkSends(receiver, count);
         }
-        String traceparent = letter == null ? null : letter.traceparent();
+        String handed = handCause();
         if (spawn == null) {
-            admit(TurnLimits.measureSend(receiver, payload, traceparent));
-            actions.send(receiver, payload, traceparent);
+            admit(TurnLimits.measureSend(receiver, payload, handed));
+            actions.send(receiver, payload, handed);
         } else {
-            record(new Action.Send(receiver, payload, traceparent, spawn));
+            record(new Action.Send(receiver, payload, handed, spawn));
         }
     }
 
@@ -394,15 +399,17 @@ final class LiveTurn implements Turn {
         Action.SetTimer old = memory.timer(name);
         TurnLimits.require(old != null || memory.timerCount() < Limits.TIMERS, "an agent's timers", Limits.TIMERS);
         Payload payload = Payload.EMPTY.equals(value) ? Payload.EMPTY : kept(value);
-        long size = Memory.size(name, payload.bytes());
-        TurnLimits.checkState(
-                memory,
-                size - (old == null ? 0 : Memory.size(name, old.payload().bytes())));
+        String handed = handCause();
+        TurnLimits.checkState(memory, Memory.size(name, payload, handed) - (old == null ? 0 : old.size()));
         long dueMicros = micros(due);
-        admit(TurnLimits.measureTimer(name, payload));
-        actions.setTimer(name, dueMicros, payload);
+        if (handed == null) {
+            admit(TurnLimits.measureTimer(name, payload));
+            actions.setTimer(name, dueMicros, payload);
+        } else {
+            record(new Action.SetTimer(name, dueMicros, payload, handed));
+        }
         changeTimer(name);
-        memory.setTimer(name, dueMicros, payload);
+        memory.setTimer(name, dueMicros, payload, handed);
     }
 
     @Override
@@ -418,6 +425,7 @@ final class LiveTurn implements Turn {
     public void hop(String host) {
         checkLive();
         hop = Limits.checkText("a host's", host);
+        hopCause = handCause();
     }
 
     @Override
@@ -491,11 +499,33 @@ final class LiveTurn implements Turn {
                 bound,
                 nonce,
                 read,
-                letter == null ? null : letter.traceparent(),
+                handCause(),
                 effect.host() == null && !bound.isEmpty(),
-                micros);
+                micros,
+                read ? "" : step.describe(guest, true),
+                guest.bundle);
         record(act);
         return act.id(guest.name, guest.effects + ++effects);
+    }
+
+    @Override
+    public void emit(String topic, Object value) {
+        record(new Action.Emit(topic, Payload.forOutside(value), handCause()));
+    }
+
+    @Override
+    public void because(String reason) {
+        checkLive();
+        cause = new TurnCause(guest, step, now(), Limits.checkText("a reason's", reason), cause);
+    }
+
+    /** The cause of the action that is about to be recorded. */
+    private @Nullable String handCause() {
+        if (cause == null && step.cause(guest) != null) {
+            checkLive();
+            cause = new TurnCause(guest, step, now(), "", null);
+        }
+        return cause == null ? null : cause.hand();
     }
 
     @Override

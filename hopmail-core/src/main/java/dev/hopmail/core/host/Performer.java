@@ -7,6 +7,7 @@ import dev.hopmail.api.Effect;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.lock.CommandNote;
+import dev.hopmail.core.mail.Causes;
 import dev.hopmail.core.mail.Digests;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.uplink.Action;
@@ -162,7 +163,7 @@ final class Performer {
                 effect.command(),
                 host,
                 deadline(effect, connector),
-                effect.traceparent(),
+                Causes.traceparent(effect.cause()),
                 time,
                 effect.read() ? () -> false : mandate);
         if (connector == null) {

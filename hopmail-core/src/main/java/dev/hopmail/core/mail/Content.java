@@ -4,19 +4,19 @@ import dev.hopmail.api.Payload;
 import dev.hopmail.core.store.Footprint;
 import org.jspecify.annotations.Nullable;
 
-/** What a letter says. A depot has no need to read that, and keeps it as an {@link EncodedContent}. */
-public record Content(Payload payload, @Nullable String traceparent) {
-    public static final int NO_TRACEPARENT = -1;
+/** What a letter says, and its {@linkplain Causes cause}. A depot has no need to read that, and keeps it as an {@link EncodedContent}. */
+public record Content(Payload payload, @Nullable String cause) {
+    public static final int NO_CAUSE = -1;
 
     /** That of its letter, as {@link Footprint}. */
-    public static int footprint(int kindChars, int bytes, int traceparentChars) {
+    public static int footprint(int kindChars, int bytes, int causeChars) {
         return Footprint.ENTRY
                 + (int) Footprint.ofPayload(kindChars, bytes)
-                + (traceparentChars == NO_TRACEPARENT ? 0 : Footprint.ITEM + traceparentChars);
+                + (causeChars == NO_CAUSE ? 0 : Footprint.ITEM + causeChars);
     }
 
     int footprint() {
-        return footprint(payload.kind().length(), bytes(), traceparent == null ? NO_TRACEPARENT : traceparent.length());
+        return footprint(payload.kind().length(), bytes(), cause == null ? NO_CAUSE : cause.length());
     }
 
     /** The length of its payload. */

@@ -5,6 +5,7 @@ import dev.hopmail.api.HopFailure;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.Undeliverable;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.store.Footprint;
 import org.jspecify.annotations.Nullable;
@@ -18,28 +19,33 @@ public sealed interface Entry {
 
     long seq();
 
+    /** As {@link Causes} has it. */
+    @Nullable
+    String cause();
+
     default int bytes() {
         return 0;
     }
 
     /** As {@link Footprint}. */
     default long footprint() {
-        return Footprint.ENTRY;
+        return Footprint.ENTRY + Footprint.ofText(cause());
     }
 
     /** A message. {@code seq} is its sender's number, or the mailbox's own for an outside sender. */
     @Tag(LETTER)
     record Letter(String sender, long seq, long sentMicros, Content content) implements Entry {
-        public Letter(String sender, long seq, long sentMicros, Payload payload, @Nullable String traceparent) {
-            this(sender, seq, sentMicros, new Content(payload, traceparent));
+        public Letter(String sender, long seq, long sentMicros, Payload payload, @Nullable String cause) {
+            this(sender, seq, sentMicros, new Content(payload, cause));
         }
 
         public Payload payload() {
             return content.payload();
         }
 
-        public @Nullable String traceparent() {
-            return content.traceparent();
+        @Override
+        public @Nullable String cause() {
+            return content.cause();
         }
 
         @Override
@@ -66,22 +72,32 @@ public sealed interface Entry {
     }
 
     @Tag(2)
-    record HopFailed(long seq, HopFailure failure) implements Notice {}
+    record HopFailed(
+            long seq,
+            HopFailure failure,
+            @Since(5) @Nullable String cause) implements Notice {}
 
     @Tag(3)
-    record EffectEnded(long seq, Outcome outcome) implements Notice {}
+    record EffectEnded(
+            long seq, Outcome outcome, @Since(5) @Nullable String cause) implements Notice {}
 
     /** Its {@link #bytes} are none, since logs were written by that count. Leaders bound it by its footprint. */
     @Tag(RETURNED)
-    record Returned(long seq, Undeliverable undeliverable) implements Notice {
+    record Returned(
+            long seq,
+            Undeliverable undeliverable,
+            @Since(5) @Nullable String cause) implements Notice {
         @Override
         public long footprint() {
-            return Footprint.ENTRY + Footprint.of(undeliverable.payload());
+            return Footprint.ENTRY + Footprint.of(undeliverable.payload()) + Footprint.ofText(cause);
         }
     }
 
     @Tag(5)
-    record ReadEnded(long seq, DeviceReading reading) implements Notice {
+    record ReadEnded(
+            long seq,
+            DeviceReading reading,
+            @Since(5) @Nullable String cause) implements Notice {
         @Override
         public int bytes() {
             return reading.value().bytes().length;
@@ -89,7 +105,7 @@ public sealed interface Entry {
 
         @Override
         public long footprint() {
-            return Footprint.ENTRY + Footprint.of(reading.value());
+            return Footprint.ENTRY + Footprint.of(reading.value()) + Footprint.ofText(cause);
         }
     }
 }

@@ -3,6 +3,7 @@ package dev.hopmail.core.mail;
 import static dev.hopmail.core.store.Arena.NONE;
 
 import dev.hopmail.core.codec.Since;
+import dev.hopmail.core.node.FeedAddress;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.store.Arena;
 import dev.hopmail.core.store.Footprint;
@@ -496,6 +497,12 @@ public final class Outbox {
         agent.recalls.put(order.receiver(), order);
     }
 
+    /** How many of its letters are for agents, and not its own history. */
+    public int messages() {
+        ReceiverQueue history = queueFor(FeedAddress.of(agent.name));
+        return size() - (history == null ? 0 : history.size());
+    }
+
     public boolean hasRecalls() {
         return agent.recalls != null;
     }
@@ -513,11 +520,11 @@ public final class Outbox {
                         .anyMatch(order -> order != null && such.test(order));
     }
 
-    /** The latest order that covers that message, if any. */
+    /** The latest order that covers that message, if any. None covers history. */
     public @Nullable Recall recallOf(ReceiverQueue queue, long seq) {
         Map<String, Recall> recalls = agent.recalls;
         Recall order = recalls == null ? null : recalls.getOrDefault(queue.receiver(), recalls.get(""));
-        return order != null && seq <= order.through() ? order : null;
+        return order != null && seq <= order.through() && !FeedAddress.is(queue.receiver()) ? order : null;
     }
 
     public long footprint() {

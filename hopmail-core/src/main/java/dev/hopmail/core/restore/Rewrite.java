@@ -26,6 +26,7 @@ final class Rewrite {
     private final Census census;
     private final long leastEpoch;
     private final long micros;
+    private final long era;
     private final Map<Integer, List<Census.Shipment>> parcels = new HashMap<>();
     private final Map<Integer, List<String>> namesByHome = new HashMap<>();
 
@@ -34,6 +35,7 @@ final class Rewrite {
         this.census = census;
         this.leastEpoch = map.restoreStamp();
         this.micros = micros;
+        this.era = map.era();
         Topology topology = new Topology(map);
         census.agents().forEach((agent, copy) -> {
             add(namesByHome, topology.homeOf(agent), agent);
@@ -85,23 +87,22 @@ final class Rewrite {
         Census.forEachItem(remains.replay(ClusterMap.Kind.HOME, group).service(), item -> {
             if (item instanceof HomeItem.Name name) {
                 names.put(name.agent(), name);
-            } else if (item instanceof HomeItem.Denied || item instanceof HomeItem.Floor) {
+            } else if (item instanceof HomeItem.Denied
+                    || item instanceof HomeItem.Floor
+                    || item instanceof HomeItem.FeedHead
+                    || item instanceof HomeItem.FeedRecords) {
                 items.add(item);
             }
         });
         for (String agent : namesByHome.getOrDefault(group, List.of())) {
-            HomeItem.Name known =
-                    names.getOrDefault(agent, new HomeItem.Name(agent, new Location("", 0, 0), "", 0, null));
+            HomeItem.Name known = names.getOrDefault(agent, new HomeItem.Name(agent, new Location("", 0, 0), "", 0));
             Census.Whereabouts copy = census.agents().get(agent);
             if (!known.retired()) {
-                names.put(
-                        agent,
-                        copy == null
-                                ? new HomeItem.Name(agent, known.location(), known.creator(), known.token(), List.of())
-                                : new HomeItem.Name(agent, copy.location(), known.creator(), known.token(), null));
+                names.put(agent, copy == null ? known.retiredWith(List.of()) : known.at(copy.location()));
             }
         }
         items.addAll(names.values());
+        items.add(new HomeItem.FeedsFork(era));
         return new Chunks<>(HomeItem.class, CHUNK_BYTES, items.iterator());
     }
 }

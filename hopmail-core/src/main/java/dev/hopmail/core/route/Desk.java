@@ -9,6 +9,7 @@ import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.mail.Causes;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
@@ -59,9 +60,7 @@ public final class Desk {
                 if (post.number() < 1) {
                     throw new IllegalArgumentException("a lane's numbers start at 1, not " + post.number());
                 }
-                if (post.traceparent() != null && post.traceparent().length() > Limits.NAME_CHARS) {
-                    throw new IllegalArgumentException("the traceparent is over " + Limits.NAME_CHARS + " characters");
-                }
+                Causes.checkTraceparent(post.traceparent());
             }
             return null;
         } catch (IllegalArgumentException e) {

@@ -1,6 +1,7 @@
 package dev.hopmail.core.store;
 
 import dev.hopmail.api.Payload;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates of heap, for a server's memory budget. They err high, and include what a leader keeps beside the state. */
 public final class Footprint {
@@ -29,6 +30,10 @@ public final class Footprint {
 
     public static long of(Payload payload) {
         return ofPayload(payload.kind().length(), payload.bytes().length);
+    }
+
+    public static long ofText(@Nullable String text) {
+        return text == null || text.isEmpty() ? 0 : ITEM + text.length();
     }
 
     public static long ofPayload(int kindChars, int bytes) {

@@ -9,7 +9,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
-/** One thing that a turn did. */
+/** One thing that a turn did. Each {@code cause} is as {@code mail/Causes} has it. */
 public sealed interface Action {
     // The tags that ActionReader knows.
     int PUT = 1;
@@ -32,6 +32,7 @@ public sealed interface Action {
             case SetTimer timer -> timer.payload().bytes().length;
             case Reply reply -> reply.payload().bytes().length;
             case Act act -> act.command().bytes().length;
+            case Emit emit -> HostFrame.Turned.OVERHEAD + emit.value().bytes().length;
             default -> 0;
         };
     }
@@ -53,7 +54,7 @@ public sealed interface Action {
     record Send(
             String receiver,
             Payload payload,
-            @Nullable String traceparent,
+            @Nullable String cause,
             @Nullable Spawn spawn) implements Action {}
 
     /** Answers an outside sender. */
@@ -61,13 +62,29 @@ public sealed interface Action {
     record Reply(Payload payload) implements Action {}
 
     @Tag(SET_TIMER)
-    record SetTimer(String name, long dueMicros, Payload payload) implements Action {}
+    record SetTimer(
+            String name,
+            long dueMicros,
+            Payload payload,
+            @Since(5) @Nullable String cause) implements Action {
+        public SetTimer(String name, long dueMicros, Payload payload) {
+            this(name, dueMicros, payload, null);
+        }
+
+        /** What it counts toward the limit on state. */
+        public long size() {
+            return Memory.size(name, payload, cause);
+        }
+    }
 
     @Tag(7)
     record CancelTimer(String name) implements Action {}
 
     @Tag(HOP)
-    record Hop(String host) implements Action {}
+    record Hop(String host, @Since(5) @Nullable String cause) implements Action {}
+
+    @Tag(20)
+    record Emit(String topic, Payload value, @Nullable String cause) implements Action {}
 
     /**
      * Records an effect, or a read of a device.
@@ -77,6 +94,8 @@ public sealed interface Action {
      * @param host the only one that may perform it, or empty if its connector is shared
      * @param nonce sets its id apart from those of another cluster, or of another run of restored data. Never 0
      * @param hostImplied its agent named no host, and {@code host} is the one that it last asked for
+     * @param input what the turn that recorded a command handled, in words
+     * @param bundle the code that ran that turn
      */
     @Tag(9)
     record Act(
@@ -88,9 +107,11 @@ public sealed interface Action {
             @Since(3) String host,
             @Since(3) long nonce,
             @Since(3) boolean read,
-            @Since(3) @Nullable String traceparent,
+            @Since(3) @Nullable String cause,
             @Since(3) boolean hostImplied,
-            @Since(3) long recordedMicros)
+            @Since(3) long recordedMicros,
+            @Since(5) String input,
+            @Since(5) long bundle)
             implements Action {
         /** In place of a host, if its handler looked at one that its agent was leaving. No host can have this name. */
         public static final String AMBIGUOUS = "(ambiguous)";
@@ -113,9 +134,11 @@ public sealed interface Action {
                     other,
                     nonce,
                     read,
-                    traceparent,
+                    cause,
                     false,
-                    micros);
+                    micros,
+                    input,
+                    bundle);
         }
 
         /** Whether an older format stored it, with no host and no nonce. */

@@ -13,10 +13,10 @@ import dev.hopmail.core.store.Name;
  * <pre>
  * put        1, name, data
  * patch      2, name, offset, data
- * send       4, name, kind, data, nullable traceparent, nullable spawn
+ * send       4, name, kind, data, nullable cause, nullable spawn
  *                     '--------- the content ---------'
  * reply      5, kind, data
- * set timer  6, name, due, kind, data
+ * set timer  6, name, due, kind, data, nullable cause
  * note      11, data
  * edit      13, name, length, data
  * </pre>
@@ -27,6 +27,7 @@ public final class ActionReader {
         PUT,
         PATCH,
         EDIT,
+        /** One with no cause. */
         SET_TIMER,
         /** One that creates no agent. */
         SEND,
@@ -34,6 +35,9 @@ public final class ActionReader {
         /** It has to be decoded. */
         OTHER
     }
+
+    /** Actions of an earlier format have other layouts, and must be decoded. */
+    public static final int FIRST_FORMAT = 5;
 
     static final Codec<Action> ACTIONS = Codec.of(Action.class);
     static final Kind[] KINDS = Kind.values();
@@ -51,7 +55,7 @@ public final class ActionReader {
     private int dataLength;
     private int weight;
     private int kindChars;
-    private int traceparentChars;
+    private int causeChars;
     private boolean plain;
 
     /** Starts on a range that begins with a count of actions. */
@@ -118,7 +122,7 @@ public final class ActionReader {
         plain = plain && in.array()[nameFrom] != '@';
         readPayload();
         weight += HostFrame.Turned.OVERHEAD;
-        traceparentChars = in.readBoolean() ? readTextLength() : Content.NO_TRACEPARENT;
+        causeChars = in.readBoolean() ? readTextLength() : Content.NO_CAUSE;
         if (in.readBoolean()) {
             return readRare();
         }
@@ -129,7 +133,7 @@ public final class ActionReader {
         readName();
         in.readLong();
         readPayload();
-        return Kind.SET_TIMER;
+        return in.readBoolean() ? readRare() : Kind.SET_TIMER;
     }
 
     private Kind readPayload() {
@@ -211,6 +215,6 @@ public final class ActionReader {
         action.offset = offset;
         action.dataFrom = dataFrom;
         action.dataLength = dataLength;
-        action.footprint = current == Kind.SEND ? Content.footprint(kindChars, dataLength, traceparentChars) : 0;
+        action.footprint = current == Kind.SEND ? Content.footprint(kindChars, dataLength, causeChars) : 0;
     }
 }

@@ -135,21 +135,23 @@ public abstract sealed class Actions {
         }
 
         /** A send that creates no agent. */
-        public void send(String receiver, Payload payload, @Nullable String traceparent) {
+        public void send(String receiver, Payload payload, @Nullable String cause) {
             begin(Action.SEND).writeString(receiver);
             writePayload(payload);
-            bytes.writeBoolean(traceparent != null);
-            if (traceparent != null) {
-                bytes.writeString(traceparent);
+            bytes.writeBoolean(cause != null);
+            if (cause != null) {
+                bytes.writeString(cause);
             }
             bytes.writeBoolean(false);
             end(HostFrame.Turned.OVERHEAD + payload.bytes().length);
         }
 
+        /** One with no cause. */
         public void setTimer(String name, long dueMicros, Payload payload) {
             begin(Action.SET_TIMER).writeString(name);
             bytes.writeLong(dueMicros);
             writePayload(payload);
+            bytes.writeBoolean(false);
             end(payload.bytes().length);
         }
 

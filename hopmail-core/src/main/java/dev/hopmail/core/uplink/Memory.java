@@ -65,12 +65,15 @@ public final class Memory implements MemorySizes {
         long dueMicros;
         Payload payload = Payload.EMPTY;
 
+        @Nullable
+        String cause;
+
         Slot(String name) {
             this.name = name;
         }
 
         Action.SetTimer timer() {
-            return new Action.SetTimer(name, dueMicros, payload);
+            return new Action.SetTimer(name, dueMicros, payload, cause);
         }
     }
 
@@ -99,6 +102,10 @@ public final class Memory implements MemorySizes {
         return value == null ? 0 : size(key.length(), value.length);
     }
 
+    public static long size(String timer, Payload payload, @Nullable String cause) {
+        return size(timer, payload.bytes()) + (cause == null ? 0 : cause.length());
+    }
+
     public static long size(int keyChars, int bytes) {
         return keyChars + 8L + bytes;
     }
@@ -111,7 +118,7 @@ public final class Memory implements MemorySizes {
     @Override
     public long timerSize(String name) {
         Action.SetTimer timer = timer(name);
-        return timer == null ? 0 : size(name, timer.payload().bytes());
+        return timer == null ? 0 : timer.size();
     }
 
     /** Applies an action on values or timers. */
@@ -217,10 +224,10 @@ public final class Memory implements MemorySizes {
     }
 
     private void set(Action.SetTimer timer) {
-        setTimer(timer.name(), timer.dueMicros(), timer.payload());
+        setTimer(timer.name(), timer.dueMicros(), timer.payload(), timer.cause());
     }
 
-    public void setTimer(String name, long dueMicros, Payload payload) {
+    public void setTimer(String name, long dueMicros, Payload payload, @Nullable String cause) {
         cancel(name);
         Slot slot = slot(name);
         if (slot == null) {
@@ -231,11 +238,14 @@ public final class Memory implements MemorySizes {
         if (!slot.payload.equals(payload)) {
             slot.payload = payload;
         }
+        if (!Objects.equals(slot.cause, cause)) {
+            slot.cause = cause;
+        }
         if (latest == null) {
             latest = slot;
         }
         timerCount++;
-        bytes += size(slot.name, slot.payload.bytes());
+        bytes += size(slot.name, payload, cause);
     }
 
     private @Nullable Slot slot(String name) {
@@ -249,7 +259,7 @@ public final class Memory implements MemorySizes {
         }
         slot.dueMicros = UNSET;
         timerCount--;
-        bytes -= size(name, slot.payload.bytes());
+        bytes -= size(name, slot.payload, slot.cause);
         if (slot != latest) {
             if (latest != null && latest.dueMicros == UNSET) {
                 timers.remove(latest.name);

@@ -2,6 +2,7 @@ package dev.hopmail.core.uplink;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
+import dev.hopmail.core.mail.Causes;
 import dev.hopmail.core.mail.Spawn;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TurnLimits {
     /** No legal turn encodes to more. */
-    public static final int FRAME_BYTES = Limits.TURN_BYTES + 4_096;
+    public static final int FRAME_BYTES = Limits.TURN_BYTES + 4_096 + 3 * Causes.MOST_CHARS;
 
     /** Below this many actions, a host does not count sends by receiver: so few cannot matter to a cap. */
     public static final int UNCOUNTED_ACTIONS = 64;
@@ -24,7 +25,7 @@ public final class TurnLimits {
     private static final int ACTION_BYTES = 32;
 
     // A retirement and a hop are added after the handler has returned, when it is too late to refuse them.
-    private static final int CLOSING_BYTES = 2 * ACTION_BYTES + 3 * Limits.NAME_CHARS;
+    private static final int CLOSING_BYTES = 2 * ACTION_BYTES + 3 * (Limits.NAME_CHARS + Causes.MOST_CHARS);
 
     private TurnLimits() {}
 
@@ -32,21 +33,23 @@ public final class TurnLimits {
     public static long measure(Action action) {
         return switch (action) {
             case Action.Patch patch -> measureWrite(patch.key(), patch.bytes());
-            case Action.Send(String receiver, Payload payload, String traceparent, Spawn spawn) ->
-                measureSend(receiver, payload, traceparent) + (spawn == null ? 0 : measureSpawn(spawn));
+            case Action.Send(String receiver, Payload payload, String cause, Spawn spawn) ->
+                measureSend(receiver, payload, cause) + (spawn == null ? 0 : measureSpawn(spawn));
             case Action.Put put -> measureWrite(put.key(), put.value());
             case Action.Edit edit -> measureEdit(edit);
-            case Action.SetTimer timer -> measureTimer(timer.name(), timer.payload());
+            case Action.SetTimer timer -> measureTimer(timer.name(), timer.payload()) + cause(timer.cause());
             case Action.CancelTimer cancel -> measureTimer(cancel.name(), Payload.EMPTY);
             case Action.Remove remove -> ACTION_BYTES + name("a key's", remove.key());
             case Action.Reply reply -> ACTION_BYTES + payload(reply.payload());
-            case Action.Hop hop -> ACTION_BYTES + name("a host's", hop.host());
+            case Action.Hop hop -> ACTION_BYTES + name("a host's", hop.host()) + cause(hop.cause());
+            case Action.Emit emit -> measureEmit(emit);
             case Action.Act act ->
                 2L * ACTION_BYTES
                         + name("a connector's", act.connector())
                         + name("a device's", act.device())
                         + (act.host().isEmpty() ? 0 : name("a host's", act.host()))
-                        + traceparent(act.traceparent())
+                        + cause(act.cause())
+                        + cause(act.input())
                         + payload(act.command());
             case Action.Note note -> measureNote(note.note());
             case Action.Retire _, Action.Stay _ -> ACTION_BYTES;
@@ -65,6 +68,11 @@ public final class TurnLimits {
                 + Math.max(Integer.toUnsignedLong(edit.length()), edit.delta().length);
     }
 
+    private static long measureEmit(Action.Emit emit) {
+        require(emit.value().bytes().length <= Limits.EMIT_BYTES, "the bytes of an emitted value", Limits.EMIT_BYTES);
+        return ACTION_BYTES + name("a topic's", emit.topic()) + payload(emit.value()) + cause(emit.cause());
+    }
+
     public static long measureTimer(String name, Payload payload) {
         return ACTION_BYTES + name("a timer's", name) + payload(payload);
     }
@@ -73,12 +81,12 @@ public final class TurnLimits {
         return (long) ACTION_BYTES + note.length;
     }
 
-    public static long measureSend(String receiver, Payload payload, @Nullable String traceparent) {
+    public static long measureSend(String receiver, Payload payload, @Nullable String cause) {
         long size = ACTION_BYTES + name("an agent's", receiver) + payload(payload);
         if (receiver.charAt(0) == '@') {
             Limits.checkName("an agent's", receiver);
         }
-        return size + traceparent(traceparent);
+        return size + cause(cause);
     }
 
     private static long measureSpawn(Spawn spawn) {
@@ -87,12 +95,12 @@ public final class TurnLimits {
         return name("a type's", spawn.type()) + name("a host's", spawn.host());
     }
 
-    private static long traceparent(@Nullable String header) {
-        if (header == null) {
+    private static long cause(@Nullable String text) {
+        if (text == null) {
             return 0;
         }
-        require(header.length() <= Limits.NAME_CHARS, "a traceparent's length", Limits.NAME_CHARS);
-        return encoded(header);
+        require(text.length() <= Causes.MOST_CHARS, "a cause's length", Causes.MOST_CHARS);
+        return encoded(text);
     }
 
     private static long payload(Payload payload) {
@@ -235,7 +243,7 @@ public final class TurnLimits {
         }
 
         private static long size(Action.@Nullable SetTimer timer) {
-            return timer == null ? 0 : Memory.size(timer.name(), timer.payload().bytes());
+            return timer == null ? 0 : timer.size();
         }
 
         /** Gives the change in the count. Only what is absent has the size 0. */

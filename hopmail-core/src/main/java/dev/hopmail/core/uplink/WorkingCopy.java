@@ -27,7 +27,8 @@ public record WorkingCopy(
         Caution caution,
         String goal,
         boolean hopAsked,
-        boolean timerFirst) {
+        boolean timerFirst,
+        @Nullable String arrivalCause) {
     /** How an encoded copy begins. */
     public record Head(String name, String type, long incarnation, long turns, int values) {}
 

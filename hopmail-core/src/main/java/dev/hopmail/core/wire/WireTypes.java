@@ -11,6 +11,8 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.codec.Unions;
 import dev.hopmail.core.depot.state.AgentImage;
+import dev.hopmail.core.feed.FeedAnswer;
+import dev.hopmail.core.feed.FeedRequest;
 import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.link.TrunkFrame;
 import dev.hopmail.core.log.LogFrame;
@@ -57,8 +59,15 @@ public final class WireTypes implements Unions {
                                 RosterRequest.class,
                                 SupervisorRequest.class,
                                 StagingRequest.class,
-                                AgentRequest.class),
-                Answer.class, List.of(ServerAnswer.class, BackupAnswer.class, RosterAnswer.class, AgentAnswer.class),
+                                AgentRequest.class,
+                                FeedRequest.class),
+                Answer.class,
+                        List.of(
+                                ServerAnswer.class,
+                                BackupAnswer.class,
+                                RosterAnswer.class,
+                                AgentAnswer.class,
+                                FeedAnswer.class),
                 Cargo.class, List.of(Newborn.class, AgentImage.class));
     }
 }

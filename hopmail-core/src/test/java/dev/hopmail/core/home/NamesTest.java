@@ -23,7 +23,12 @@ class NamesTest {
 
     private static HomeItem.Name name(int number, boolean retired) {
         return new HomeItem.Name(
-                "incident-" + number, new Location("host-1", 4, 1), "dispatcher", number, retired ? List.of() : null);
+                "incident-" + number,
+                new Location("host-1", 4, 1),
+                "dispatcher",
+                number,
+                retired ? List.of() : null,
+                0);
     }
 
     private static HomeItem.Denied denial(int number) {

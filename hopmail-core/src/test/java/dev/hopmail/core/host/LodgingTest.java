@@ -48,7 +48,7 @@ class LodgingTest {
         }
         Memory.Parts memory = new Memory.Parts(values, List.of());
         WorkingCopy copy =
-                new WorkingCopy("a", "A", 1, 0, memory, null, 0, 0, false, Caution.NONE, "host", false, false);
+                new WorkingCopy("a", "A", 1, 0, memory, null, 0, 0, false, Caution.NONE, "host", false, false, null);
         Pieces pieces = new Pieces(WorkingCopy.class, copy, 0, 128 << 10);
         return IntStream.range(0, pieces.count())
                 .mapToObj(i -> new DepotFrame.Load(attachment, pieces.bytes(), pieces.slice(i)))

@@ -101,7 +101,7 @@ class QueuesTest {
             if (model.isEmpty() || adds(step)) {
                 Entry entry = random.nextInt(10) == 0
                         ? new Entry.Returned(
-                                step, new Undeliverable("r", content().payload(), "why"))
+                                step, new Undeliverable("r", content().payload(), "why"), null)
                         : new Entry.Letter(peer(2), step, -step, content());
                 mailbox.add(entry);
                 model.add(entry);

@@ -97,7 +97,7 @@ public class ActionsTest {
                     case Action.Put put -> draft.put(put.key(), put.value());
                     case Action.Patch patch -> draft.patch(patch.key(), patch.offset(), patch.bytes());
                     case Action.Send send
-                    when send.spawn() == null -> draft.send(send.receiver(), send.payload(), send.traceparent());
+                    when send.spawn() == null -> draft.send(send.receiver(), send.payload(), send.cause());
                     case Action.SetTimer timer -> draft.setTimer(timer.name(), timer.dueMicros(), timer.payload());
                     case Action.Note note -> draft.note(note.note());
                     default -> draft.add(action);
@@ -203,7 +203,7 @@ public class ActionsTest {
 
     private void compare(byte[] bytes, Action.Send send) {
         borrowed++;
-        Content expected = new Content(send.payload(), send.traceparent());
+        Content expected = new Content(send.payload(), send.cause());
         assertThat(send.spawn()).isNull();
         compare(bytes, send.receiver(), send.payload().bytes());
         assertThat(parsed.footprint).isEqualTo(new Entry.Letter("", 1, 0, expected).footprint());
@@ -223,7 +223,7 @@ public class ActionsTest {
                         case 7 -> new Action.Reply(payload());
                         case 8 -> new Action.SetTimer(text(), random.nextLong(), payload());
                         case 9 -> new Action.CancelTimer(text());
-                        case 10 -> new Action.Hop(text());
+                        case 10 -> new Action.Hop(text(), null);
                         case 11 -> new Action.Retire();
                         case 12 -> new Action.Note(bytes());
                         case 14 -> new Action.Edit(text(), random.nextInt() >> random.nextInt(32), bytes());

@@ -8,7 +8,9 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.mail.Causes;
 import dev.hopmail.core.mail.Spawn;
+import dev.hopmail.core.node.FeedAddress;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Actions;
 import dev.hopmail.core.uplink.HostFrame;
@@ -57,11 +59,15 @@ class StolenHostKeyTest {
                 breach("a key's name", new Action.Put(LONG_NAME, new byte[1])),
                 breach("unprintable", new Action.Put("a\nb", new byte[1])),
                 breach("a timer's name", new Action.SetTimer(LONG_NAME, 1, none)),
-                breach("a host's name", new Action.Hop(LONG_NAME)),
+                breach("a host's name", new Action.Hop(LONG_NAME, null)),
                 breach("an agent's name", new Action.Send(LONG_NAME, none, null, null)),
                 breach("must not start with @", new Action.Send("@ops", none, null, null)),
                 breach("a type's name", new Action.Send("new", none, null, new Spawn(LONG_NAME, "host-1"))),
-                breach("traceparent", new Action.Send("neighbour", none, LONG_NAME, null)),
+                breach("a cause's length", new Action.Send("neighbour", none, "c".repeat(Causes.MOST_CHARS + 1), null)),
+                breach(
+                        "an emitted value",
+                        new Action.Emit("topic", new Payload("", new byte[Limits.EMIT_BYTES + 1]), null)),
+                breach("must not start with @", new Action.Send(FeedAddress.of("neighbour"), none, null, null)),
                 breach("kind", new Action.Reply(new Payload(LONG_NAME, new byte[0]))),
                 breach("a message of", new Action.Reply(new Payload("", new byte[Limits.MESSAGE_BYTES + 1]))),
                 arguments("one turn writes", Collections.nCopies(25, new Action.Put("k", new byte[MIB]))),

@@ -58,7 +58,8 @@ public record AgentImage(
         @Since(4) boolean retryOvertaken,
         @Since(4) @Nullable Ring ring,
         // Format 4 stored it, and nothing reads it.
-        @Since(4) boolean firstWaits)
+        @Since(4) boolean firstWaits,
+        @Since(5) @Nullable HopCauses hopCauses)
         implements Cargo {
 
     static AgentImage of(Newborn newborn, long micros) {
@@ -104,7 +105,8 @@ public record AgentImage(
                 0,
                 false,
                 null,
-                false);
+                false,
+                null);
     }
 
     /** Without all that {@link AgentParts} writes apart. */
@@ -144,7 +146,8 @@ public record AgentImage(
                 ordersJudged,
                 retryOvertaken,
                 ring,
-                firstWaits);
+                firstWaits,
+                hopCauses);
     }
 
     @Override

@@ -15,6 +15,7 @@ import dev.hopmail.core.mail.Digests;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.mail.ReceiverQueue;
+import dev.hopmail.core.node.FeedAddress;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.uplink.Input;
@@ -220,7 +221,7 @@ public final class ClientRules {
         if (command.verb() == AgentRequest.Verb.RECALL || command.verb() == AgentRequest.Verb.DISCARD) {
             ReceiverQueue queue = agent.outbox().queueFor(command.argument());
             return queue == null
-                    ? agent.outbox().size() + " messages, to all"
+                    ? agent.outbox().messages() + " messages, to all"
                     : queue.size() + " messages, to " + queue.receiver();
         }
         Failure failure = command.verb() == AgentRequest.Verb.SKIP ? Skips.current(agent) : null;
@@ -317,8 +318,8 @@ public final class ClientRules {
             case RECALL, DISCARD -> {
                 String receiver = command.argument();
                 if (receiver.isEmpty()
-                        ? agent.outbox().isEmpty()
-                        : agent.outbox().queueFor(receiver) == null) {
+                        ? agent.outbox().messages() == 0
+                        : (FeedAddress.is(receiver) || agent.outbox().queueFor(receiver) == null)) {
                     return "no mail waits in the outbox of " + agent.name
                             + (receiver.isEmpty() ? "" : " for " + receiver);
                 }

@@ -76,7 +76,7 @@ public final class CompactRecords implements RecordLayout<DepotRecord> {
             record.seq = micros - in.readLong();
             return inPlace;
         }
-        if (tag < SAVED_MAIL || tag > TIMER || !record.readKey(in)) {
+        if (tag < SAVED_MAIL || tag > TIMER || in.format() < ActionReader.FIRST_FORMAT || !record.readKey(in)) {
             return false;
         }
         record.type = ParsedRecord.TURN;
@@ -119,7 +119,13 @@ public final class CompactRecords implements RecordLayout<DepotRecord> {
     }
 
     private HostFrame.Turned readTurn(In in, Input input) {
-        return new HostFrame.Turned(in.readLong(), in.readLong(), input, Actions.borrow(in, reader));
+        return new HostFrame.Turned(
+                in.readLong(),
+                in.readLong(),
+                input,
+                in.format() < ActionReader.FIRST_FORMAT
+                        ? Codec.of(Actions.class).read(in)
+                        : Actions.borrow(in, reader));
     }
 
     /** Writes a {@link DepotRecord.Commit}. */

@@ -211,12 +211,16 @@ final class EffectRules {
         String id = effect.act().id(agent.name, effect.number());
         String device = effect.act().device();
         long seq = agent.mailbox().nextNumber();
-        rules.save(
-                agent,
-                effect.act().read()
-                        ? new Entry.ReadEnded(seq, new DeviceReading(id, device, ofRead(status), value, detail))
-                        : new Entry.EffectEnded(
-                                seq, new Outcome(id, device, status, rules.restores.detailOf(effect, status, detail))));
+        String cause = rules.carried(effect.act().cause());
+        if (effect.act().read()) {
+            rules.save(
+                    agent,
+                    new Entry.ReadEnded(seq, new DeviceReading(id, device, ofRead(status), value, detail), cause));
+        } else {
+            Outcome outcome = new Outcome(id, device, status, rules.restores.detailOf(effect, status, detail));
+            rules.save(agent, new Entry.EffectEnded(seq, outcome, cause));
+            HistoryRules.ended(rules, agent, effect, outcome);
+        }
         rules.state.recount(agent);
         rules.events.effectEnded(agent, effect.number());
     }

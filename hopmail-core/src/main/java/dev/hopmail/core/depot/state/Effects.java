@@ -316,7 +316,10 @@ public final class Effects {
     }
 
     static long footprint(Pending effect) {
-        return 2L * Footprint.ENTRY + Footprint.of(effect.act().command());
+        return 2L * Footprint.ENTRY
+                + Footprint.of(effect.act().command())
+                + Footprint.ofText(effect.act().cause())
+                + Footprint.ofText(effect.act().input());
     }
 
     public long footprint() {

@@ -61,11 +61,13 @@ final class HopRequestRules {
         }
         agent.wantedHost = "";
         agent.hopRequest = null;
+        HopCauses.reached(agent);
         var _ = PutOffRules.hopEnded(agent);
     }
 
     /** The hop will not happen: it has failed, or an operator has chosen the present host. */
     static void ended(Rules rules, Resident agent, boolean failed) {
+        HopCauses.asked(agent, null);
         HopRequest request = agent.hopRequest;
         // If it only failed to get back to its chosen host, it needs no request to remember that by.
         agent.hopRequest = request != null && failed && !request.host().equals(Binding.chosenHost(agent))

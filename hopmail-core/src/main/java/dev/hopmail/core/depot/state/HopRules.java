@@ -153,7 +153,9 @@ final class HopRules {
         }
         if (agent.wantedHost.equals(failure.failure().host())) {
             agent.wantedHost = "";
-            rules.save(agent, new Entry.HopFailed(agent.mailbox().nextNumber(), failure.failure()));
+            rules.save(
+                    agent,
+                    new Entry.HopFailed(agent.mailbox().nextNumber(), failure.failure(), HopCauses.ofRequest(agent)));
             HopRequestRules.ended(rules, agent, true);
         }
         rules.events.stayed(agent);

@@ -10,6 +10,7 @@ import dev.hopmail.core.mail.Spawn;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.store.Name;
+import org.jspecify.annotations.Nullable;
 
 /** Applies envelopes: only where their agent is resident as the record is applied, so a frozen agent never changes. */
 final class MailRules {
@@ -174,16 +175,18 @@ final class MailRules {
         Recall order = rules.follows(OldRule.RECALLS_UNGUARDED)
                 ? null
                 : sender.outbox().recallOf(queue, seq);
+        int before = sender.mailbox().size();
         sender.outbox().recall(queue, seq, through, letter -> {
             if (order != null && letter.seq() <= order.through()) {
                 RecallRules.takeBack(rules, sender, queue.receiver(), letter, order);
             } else {
-                giveBack(rules, sender, new Undeliverable(queue.receiver(), letter.payload(), reason));
+                giveBack(rules, sender, new Undeliverable(queue.receiver(), letter.payload(), reason), letter.cause());
             }
         });
+        HistoryRules.returned(rules, sender, queue.receiver(), sender.mailbox().size() - before, reason);
     }
 
-    static void giveBack(Rules rules, Resident sender, Undeliverable mail) {
-        rules.save(sender, new Entry.Returned(sender.mailbox().nextNumber(), mail));
+    static void giveBack(Rules rules, Resident sender, Undeliverable mail, @Nullable String cause) {
+        rules.save(sender, new Entry.Returned(sender.mailbox().nextNumber(), mail, rules.carried(cause)));
     }
 }

@@ -52,7 +52,7 @@ final class PutOffRules {
     /** Whether it heads elsewhere while an effect waits for the agent to arrive. */
     private static boolean dropsErrand(Resident agent, List<Action> actions) {
         return !actions.isEmpty()
-                && actions.getLast() instanceof Action.Hop(String host)
+                && actions.getLast() instanceof Action.Hop(String host, String _)
                 && !host.equals(agent.wantedHost)
                 && agent.effects
                         .headStream()

@@ -30,7 +30,11 @@ final class RecallRules {
     /** Ends a recalled letter that will never be saved, whoever found that out. */
     static void takeBack(Rules rules, Resident sender, String receiver, Entry.Letter letter, Recall order) {
         if (!order.discard()) {
-            MailRules.giveBack(rules, sender, new Undeliverable(receiver, letter.payload(), "an operator recalled it"));
+            MailRules.giveBack(
+                    rules,
+                    sender,
+                    new Undeliverable(receiver, letter.payload(), "an operator recalled it"),
+                    letter.cause());
         }
     }
 }

@@ -72,6 +72,10 @@ public final class Resident extends AgentHeader {
     public @Nullable Arrival arrival;
     /** A hop that was asked for and has neither happened nor failed, or empty. */
     public String wantedHost;
+
+    /** Null if there are none. */
+    @Nullable
+    HopCauses hopCauses;
     /** How many effects it had recorded when it began to wait for that hop. */
     long effectsBeforeHop;
     /** Empty while the trail shows it. Read it through {@link Binding#chosenHost}. */
@@ -137,6 +141,7 @@ public final class Resident extends AgentHeader {
         parkedAtVersion = image.parkedAtVersion();
         hopRequest = image.hopRequest();
         putOff = image.putOff();
+        hopCauses = image.hopCauses();
         ring = image.ring();
         effectsBeforeHop = image.effectsBeforeHop();
         closedLanes = image.closedLanes().isEmpty() ? Map.of() : new LinkedHashMap<>(image.closedLanes());
@@ -228,7 +233,8 @@ public final class Resident extends AgentHeader {
                 ordersJudged,
                 retryOvertaken,
                 ring,
-                /* firstWaits= */ false);
+                /* firstWaits= */ false,
+                hopCauses);
     }
 
     /** Roughly its encoded size, without its outbox. It is among a parcel's bytes, so its formula is part of the format. */
@@ -369,7 +375,8 @@ public final class Resident extends AgentHeader {
                 health.caution(),
                 Binding.goal(this),
                 hopRequest != null,
-                PutOffRules.owesTimer(this));
+                PutOffRules.owesTimer(this),
+                HopCauses.ofArrival(this));
     }
 
     /** Whether it stands still until its hop or move ends. */
@@ -418,7 +425,10 @@ public final class Resident extends AgentHeader {
                 return mailbox().takeOldestFrom(key);
             }
             case TIMER -> memory().cancel(key);
-            case ARRIVAL -> arrival = null;
+            case ARRIVAL -> {
+                arrival = null;
+                HopCauses.heard(this);
+            }
         }
         return null;
     }

@@ -7,6 +7,7 @@ import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.SteadyTime;
 import dev.hopmail.core.mail.EncodedContent;
 import dev.hopmail.core.mail.Entry;
+import org.jspecify.annotations.Nullable;
 
 /** What every rule shares: the state, its listener, and the steps that several kinds of record take. */
 public final class Rules {
@@ -46,6 +47,12 @@ public final class Rules {
     /** Whether the record being applied is of a format with that rule. */
     public boolean follows(OldRule rule) {
         return rule.holdsIn(format);
+    }
+
+    /** The cause that a notice takes from the letter or the effect that it is about. */
+    @Nullable
+    String carried(@Nullable String cause) {
+        return follows(OldRule.NO_HISTORY) ? null : cause;
     }
 
     /** Past half, mail from the district waits its turn with other depots'.  */

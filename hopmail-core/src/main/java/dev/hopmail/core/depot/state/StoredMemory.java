@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * An agent's values and timers in its depot: a view of two tables of its {@link AgentHeader}. It must change just as its
  * host's {@link Memory} does. As an image it borrows from the arena, so it must be encoded at once. A timer's data is what follows the name in the action that set it:
  *
- * <pre>timer = due, payload's kind, payload's bytes</pre>
+ * <pre>timer = due, payload's kind, payload's bytes, nullable cause</pre>
  */
 public final class StoredMemory implements MemorySizes, Memory.Image {
     /** More than that is unlikely to lie inside the table of values. */
@@ -106,12 +106,21 @@ public final class StoredMemory implements MemorySizes, Memory.Image {
                 patch(Name.of(key), offset, patch, 0, patch.length);
             case Action.Edit(String key, int length, byte[] delta) -> edit(Name.of(key), length, new In(delta));
             case Action.Remove(String key) -> remove(Name.of(key));
-            case Action.SetTimer(String name, long dueMicros, Payload payload) -> {
+            case Action.SetTimer(String name, long dueMicros, Payload payload, String cause) -> {
                 Out out = new Out(Arena.UNIT_BYTES + payload.bytes().length);
                 out.writeLong(dueMicros);
                 out.writeString(payload.kind());
                 out.writeBytes(payload.bytes());
-                setTimer(Name.of(name), out.array(), 0, out.size(), payload.bytes().length);
+                out.writeBoolean(cause != null);
+                if (cause != null) {
+                    out.writeString(cause);
+                }
+                setTimer(
+                        Name.of(name),
+                        out.array(),
+                        0,
+                        out.size(),
+                        payload.bytes().length + (cause == null ? 0 : cause.length()));
             }
             case Action.CancelTimer(String name) -> cancel(Name.of(name));
             default -> throw new IllegalArgumentException("changes no memory: " + action);
@@ -163,7 +172,7 @@ public final class StoredMemory implements MemorySizes, Memory.Image {
         }
     }
 
-    /** Takes the range of an encoded timer, whose payload has that many bytes. */
+    /** Takes the range of an encoded timer, whose payload and cause count for that many bytes. */
     void setTimer(Name name, byte[] source, int from, int end, int payloadBytes) {
         setTimer(agent, name, source, from, end, payloadBytes);
     }
@@ -207,13 +216,19 @@ public final class StoredMemory implements MemorySizes, Memory.Image {
         In in = timerData(agent, item);
         in.readLong();
         in.skipBytes();
-        return in.readCount();
+        int from = in.skipBytes();
+        int bytes = in.position() - from;
+        return in.readBoolean() ? bytes + in.readString().length() : bytes;
     }
 
     private Action.SetTimer timerAt(int item) {
         In in = timerData(agent, item);
         String name = agent.tables().name(agent.timers, item, new Name()).toString();
-        return new Action.SetTimer(name, readDue(in), new Payload(in.readString(), in.readBytes()));
+        return new Action.SetTimer(
+                name,
+                readDue(in),
+                new Payload(in.readString(), in.readBytes()),
+                in.readBoolean() ? in.readString() : null);
     }
 
     boolean hasTimer(Name name) {

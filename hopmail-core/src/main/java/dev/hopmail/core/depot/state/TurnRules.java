@@ -185,20 +185,26 @@ final class TurnRules {
             when rules.follows(OldRule.NO_CREATION_BEHIND_BACKLOG) && cannotBeFirst(agent, send) -> {
                 Undeliverable refusal = new Undeliverable(
                         send.receiver(), send.payload(), "too much of its creator's mail waits for that name");
-                rules.save(agent, new Entry.Returned(agent.mailbox().nextNumber(), refusal));
+                rules.save(agent, new Entry.Returned(agent.mailbox().nextNumber(), refusal, null));
             }
             case Action.Send send ->
                 send(
                         agent,
                         Name.of(send.receiver()),
-                        EncodedContent.of(new Content(send.payload(), send.traceparent())),
+                        EncodedContent.of(new Content(send.payload(), send.cause())),
                         send.spawn());
-            case Action.Hop hop -> HopRequestRules.want(rules, agent, hop.host());
-            case Action.Act act ->
+            case Action.Hop hop -> {
+                HopRequestRules.want(rules, agent, hop.host());
+                HopCauses.asked(agent, hop.cause());
+            }
+            case Action.Emit emit -> HistoryRules.emitted(rules, agent, emit);
+            case Action.Act act -> {
                 agent.effects.record(
                         rules.follows(OldRule.NO_GOAL) ? Format3HopRules.bind(agent, act) : act,
                         !rules.follows(OldRule.NO_GOAL),
                         rules.steady);
+                HistoryRules.recorded(rules, agent, act);
+            }
             case Action.Stay stay -> Binding.stay(agent, stay.staying());
             case Action.Retire _ -> agent.retire();
             case Action.Put _,

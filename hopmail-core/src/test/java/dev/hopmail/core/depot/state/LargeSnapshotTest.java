@@ -87,7 +87,7 @@ class LargeSnapshotTest {
     }
 
     private static Action.Act act(String device, Payload command) {
-        return new Action.Act("gear", device, command, 0, false, "host", 7, false, null, false, 1);
+        return new Action.Act("gear", device, command, 0, false, "host", 7, false, null, false, 1, "", 0);
     }
 
     private void addReplies(Resident agent) {

@@ -25,7 +25,7 @@ class RestoreRulesTest {
         Resident agent =
                 rules.state.add(AgentImage.of(new Newborn(name, "Type", "host-0", "@admin", null, List.of()), 1));
         agent.effects.record(
-                new Action.Act("gear", "breaker", Payload.EMPTY, 0, true, "host-0", 0, false, null, false, 0)
+                new Action.Act("gear", "breaker", Payload.EMPTY, 0, true, "host-0", 0, false, null, false, 0, "", 0)
                         .recordedAt(5),
                 false,
                 SteadyTime.NONE);

@@ -145,7 +145,8 @@ class SpilledStateTest {
         ReceiverQueue queue = agent.outbox().queueFor("receiver");
         assertThat(queue.indexOf(654_321)).isEqualTo(654_320);
         agent.outbox().recall(queue, 2, Long.MAX_VALUE, letter -> {
-            agent.mailbox().add(new Entry.Returned(letter.seq(), new Undeliverable("receiver", letter.payload(), "")));
+            agent.mailbox()
+                    .add(new Entry.Returned(letter.seq(), new Undeliverable("receiver", letter.payload(), ""), null));
             mostHeap = Math.max(mostHeap, state.footprint());
         });
         assertThat(List.of(agent.outbox().size(), agent.mailbox().size())).containsExactly(1, 999_999);

@@ -47,7 +47,7 @@ class UnboundAgentsTest {
     void onlyEachDevicesFirstCommandMayHaveBeenTried() {
         for (String device : List.of("switch", "switch", "tap")) {
             agent.effects.record(
-                    new Action.Act("gear", device, Payload.EMPTY, 0, false, "", 0, false, null, false, 0),
+                    new Action.Act("gear", device, Payload.EMPTY, 0, false, "", 0, false, null, false, 0, "", 0),
                     false,
                     SteadyTime.NONE);
         }

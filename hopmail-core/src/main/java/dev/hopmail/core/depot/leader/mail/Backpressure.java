@@ -8,6 +8,7 @@ import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.FeedAddress;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Input;
@@ -115,8 +116,13 @@ public final class Backpressure {
             return;
         }
         for (Action action : turn.decode().actions().list()) {
-            if (action instanceof Action.Send send && reach(agent, send.receiver()) > 0) {
-                tell(watch(agent), sender, send.receiver());
+            String receiver = switch (action) {
+                case Action.Send send -> send.receiver();
+                case Action.Emit _ -> FeedAddress.of(agent.name);
+                default -> null;
+            };
+            if (receiver != null && reach(agent, receiver) > 0) {
+                tell(watch(agent), sender, receiver);
                 return;
             }
         }

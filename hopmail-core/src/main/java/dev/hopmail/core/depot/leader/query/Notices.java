@@ -20,7 +20,7 @@ public final class Notices {
 
     public void saved(Resident agent, Entry.Notice notice) {
         switch (notice) {
-            case Entry.EffectEnded(long _, Outcome outcome) -> {
+            case Entry.EffectEnded(long _, Outcome outcome, String _) -> {
                 context.count(counterOf(outcome.status()));
                 if (outcome.status() != Outcome.Status.CONFIRMED) {
                     failed(
@@ -31,7 +31,7 @@ public final class Notices {
                             outcome.detail());
                 }
             }
-            case Entry.ReadEnded(long _, DeviceReading reading) -> {
+            case Entry.ReadEnded(long _, DeviceReading reading, String _) -> {
                 context.count(counterOf(reading.status()));
                 if (reading.status() != DeviceReading.Status.ANSWERED) {
                     failed(
@@ -42,12 +42,12 @@ public final class Notices {
                             reading.detail());
                 }
             }
-            case Entry.Returned(long _, Undeliverable mail) ->
+            case Entry.Returned(long _, Undeliverable mail, String _) ->
                 context.event(
                         "mail-returned",
                         agent.name,
                         "its message to " + mail.receiver() + " came back: " + mail.reason());
-            case Entry.HopFailed(long _, HopFailure hop) ->
+            case Entry.HopFailed(long _, HopFailure hop, String _) ->
                 context.event("hop-failed", agent.name, "its hop to " + hop.host() + " failed: " + hop.reason());
         }
     }

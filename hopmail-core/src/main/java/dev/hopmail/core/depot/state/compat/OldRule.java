@@ -76,6 +76,9 @@ public enum OldRule {
     /** A hop or a move could take an agent to the host of an effect that was about to be refused. */
     HOPS_OVERTAKE_REFUSALS(1, 4),
 
+    /** Nothing was written to feeds, and no notice had a cause. */
+    NO_HISTORY(1, 4),
+
     /** Deaths during different inputs added up. */
     STRIKES_ACROSS_INPUTS(1, 4),
 

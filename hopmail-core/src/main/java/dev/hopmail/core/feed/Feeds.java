@@ -1,0 +1,105 @@
+package dev.hopmail.core.feed;
+
+import dev.hopmail.core.node.Invariant;
+import dev.hopmail.core.node.SpillDisk;
+import dev.hopmail.core.store.SpillFile;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** A home's part of every feed. */
+public final class Feeds {
+    private record Unwritten(Feed feed, Partition.Page page, boolean sealed) {}
+
+    private final SpillFile file;
+    private final Map<Feed, Partition> partitions = new EnumMap<>(Feed.class);
+
+    /** What the latest snapshot has yet to read. */
+    private final ArrayDeque<Unwritten> unwritten = new ArrayDeque<>();
+
+    private int snapshots;
+
+    public Feeds(SpillDisk disk) {
+        file = new SpillFile(disk);
+        clear();
+    }
+
+    public Partition of(Feed feed) {
+        return Objects.requireNonNull(partitions.get(feed));
+    }
+
+    public void append(KeptRecord record) {
+        of(record.item().feed()).append(record);
+    }
+
+    /** A restore has begun that era with what is here now. */
+    public void fork(long era) {
+        partitions.values().forEach(partition -> partition.fork(era));
+    }
+
+    public List<FeedAnswer.Size> sizes() {
+        return partitions.values().stream().map(Partition::size).toList();
+    }
+
+    /** All records as they are now, read a page at a time. It ends any earlier snapshot. */
+    public <T> Iterator<T> snapshot(Function<FeedPart.Page, T> asItem) {
+        int number = ++snapshots;
+        unwritten.forEach(left -> of(left.feed()).release(left.page()));
+        unwritten.clear();
+        partitions.forEach((feed, partition) -> {
+            partition.pin().forEach(page -> unwritten.add(new Unwritten(feed, page, true)));
+            unwritten.add(new Unwritten(feed, partition.openPage(), false));
+        });
+        return IntStream.range(0, unwritten.size())
+                .mapToObj(_ -> asItem.apply(nextPage(number)))
+                .iterator();
+    }
+
+    private FeedPart.Page nextPage(int snapshot) {
+        Invariant.check(snapshot == snapshots, "only the latest snapshot is read");
+        Unwritten next = unwritten.remove();
+        byte[] records = of(next.feed()).read(next.page());
+        of(next.feed()).release(next.page());
+        return new FeedPart.Page(next.feed(), records, next.sealed());
+    }
+
+    /** Before that feed's pages. */
+    public void restore(FeedPart.Head head) {
+        partitions.put(head.feed(), new Partition(head, file));
+    }
+
+    public void restore(FeedPart.Page page) {
+        of(page.feed()).restore(page);
+    }
+
+    public void clear() {
+        snapshots++;
+        unwritten.clear();
+        file.close();
+        for (Feed feed : Feed.values()) {
+            restore(new FeedPart.Head(feed, new FeedPosition(0, 0, List.of()), 0, feed.usualBytes, 0));
+        }
+    }
+
+    public void tidy() {
+        file.tidy();
+    }
+
+    public long footprint() {
+        long all = file.footprint() - file.bytes();
+        for (Partition partition : partitions.values()) {
+            all += partition.footprint();
+        }
+        // A snapshot may still hold runs that have been trimmed.
+        return Math.max(0, all);
+    }
+
+    public long spilledBytes() {
+        return file.bytes();
+    }
+}
