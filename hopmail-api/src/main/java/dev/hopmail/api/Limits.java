@@ -44,6 +44,11 @@ public final class Limits {
 
     public static final String CUT = " [cut short]";
 
+    /** The tags that one filter of agents may name. */
+    public static final int FILTER_TAGS = 8;
+    /** A broadcast's message. */
+    public static final int BROADCAST_BYTES = 16 << 10;
+
     public static final int HOST_LABELS = 64;
     /** The devices that one host's local connectors may name. */
     public static final int HOST_DEVICES = 4_096;

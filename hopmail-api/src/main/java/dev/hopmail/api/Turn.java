@@ -49,6 +49,23 @@ public interface Turn {
     /** The names of all keys that have a value. */
     Set<String> keys();
 
+    /**
+     * Gives this agent a tag, by which clients can find it and broadcast to it. A tag has one value. It is a part of the
+     * state, under {@link Tags#key}, so it commits with the turn and travels with the agent.
+     */
+    default void tag(String name, String value) {
+        set(Tags.key(name), Tags.checkValue(name, value));
+    }
+
+    /** The value of one of this agent's tags. */
+    default Optional<String> tag(String name) {
+        return get(Tags.key(name));
+    }
+
+    default void untag(String name) {
+        remove(Tags.key(name));
+    }
+
     /** Reads part of a byte value without copying the rest. */
     byte[] read(StateKey<byte[]> key, int offset, int length);
 

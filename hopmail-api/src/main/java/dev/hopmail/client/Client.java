@@ -61,6 +61,21 @@ public interface Client extends AutoCloseable {
 
     CompletableFuture<Location> locate(String agent);
 
+    /** Names, in order, every agent that matches throughout the call, however it hops, and none that never does. */
+    CompletableFuture<List<String>> find(AgentFilter filter);
+
+    /**
+     * Sends one message to each agent that {@link #find} names. It completes once the broadcast is saved, and the cluster
+     * then finishes it. A call that fails reaches all of them or none. Repeating it with the same id is always safe, and
+     * fails with {@link Problem#CONFLICT} if the filter or the message differs.
+     *
+     * @param id used once, ever
+     */
+    CompletableFuture<Broadcast> broadcast(String id, AgentFilter filter, Object message);
+
+    /** How far a broadcast has got. A day after its last message was sent, this fails with {@link Problem#TOO_OLD}. */
+    CompletableFuture<Broadcast> broadcastStatus(String id);
+
     /** Reads committed state, after the mail that was saved before this call has been handled. */
     CompletableFuture<AgentState> read(String agent);
 

@@ -2,6 +2,7 @@ package dev.hopmail.cli;
 
 import dev.hopmail.cli.agent.AgentsCommand;
 import dev.hopmail.cli.agent.AuditCommand;
+import dev.hopmail.cli.agent.BroadcastCommand;
 import dev.hopmail.cli.agent.EventsCommand;
 import dev.hopmail.cli.agent.InspectCommand;
 import dev.hopmail.cli.agent.LanesCommand;
@@ -58,6 +59,7 @@ public final class Main {
             DeployCommand.class,
             SpawnCommand.class,
             SendCommand.class,
+            BroadcastCommand.class,
             AgentsCommand.class,
             InspectCommand.class,
             Orders.Move.class,

@@ -5,8 +5,10 @@ import dev.hopmail.api.Connector;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.api.StateMap;
+import dev.hopmail.client.AgentFilter;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
+import dev.hopmail.client.Broadcast;
 import dev.hopmail.client.Client;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Receipt;
@@ -145,6 +147,18 @@ public final class TestCluster {
         settle();
         return reply.orElseThrow(() -> new AssertionError(agent + " handled " + message + " and gave no reply"))
                 .as(replyType);
+    }
+
+    /** The names of the agents that match, in order. */
+    public List<String> find(AgentFilter filter) {
+        return await(client.find(filter));
+    }
+
+    /** As {@link #send}, to each agent that matches. A repeat with the same id sends nothing more. */
+    public Broadcast broadcast(String id, AgentFilter filter, Object message) {
+        await(client.broadcast(id, filter, message));
+        settle();
+        return await(client.broadcastStatus(id));
     }
 
     /** One value of an agent's committed state. */

@@ -1,11 +1,10 @@
 package dev.hopmail.cli.agent;
 
 import dev.hopmail.cli.Table;
+import dev.hopmail.client.AgentFilter;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
-import dev.hopmail.runtime.operate.Operator;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -16,17 +15,11 @@ import picocli.CommandLine.Parameters;
 /** {@code hopmail agents}. */
 @Command(name = "agents", description = "List agents in name order, a page at a time.")
 public final class AgentsCommand extends ClientCommand {
-    // The most that a depot lists at once. Each page costs it a pass over its agents.
-    private static final int PAGE = 10_000;
-
     @Parameters(arity = "0..1", paramLabel = "PREFIX", description = "Only names that start with this.")
     private String prefix = "";
 
-    @Option(names = "--type", paramLabel = "TYPE", description = "Only agents of this type.")
-    private String type = "";
-
-    @Option(names = "--host", paramLabel = "HOST", description = "Only agents on this host.")
-    private String host = "";
+    @Mixin
+    private final FilterOptions options = new FilterOptions();
 
     @Option(
             names = "--phase",
@@ -37,8 +30,13 @@ public final class AgentsCommand extends ClientCommand {
     @Option(names = "--after", paramLabel = "NAME", description = "Start after this name.")
     private String after = "";
 
+    @Option(names = "--names", description = "Print only names, and all of them: those that a broadcast would reach.")
+    private boolean namesOnly;
+
     @Mixin
     private final LimitOption limit = new LimitOption();
+
+    private AgentFilter filter = AgentFilter.all();
 
     /** {@code next} is the {@code --after} of the next page, or null on the last. */
     record Page(List<AgentInfo> agents, @Nullable String next) {}
@@ -46,37 +44,38 @@ public final class AgentsCommand extends ClientCommand {
     @Override
     protected void prepare() {
         limit.check();
+        filter = options.filter(prefix.isEmpty() ? null : prefix);
+        if (namesOnly && (phase != null || limit.given())) {
+            throw new IllegalArgumentException("--names takes neither --phase nor --limit");
+        }
     }
 
     @Override
     protected void run(ClientNode client) {
-        if (!host.isEmpty()) {
-            new Operator(client).requireHost(host);
+        options.requireHost(client);
+        if (namesOnly) {
+            List<String> names = client.find(filter, after, Integer.MAX_VALUE).join();
+            output.print(
+                    names, () -> names.forEach(name -> output.out().append(name).append('\n')));
+        } else {
+            Page page = fetch(client);
+            output.print(page, () -> show(page));
         }
-        Page page = fetch(client);
-        output.print(page, () -> show(page));
     }
 
     private Page fetch(ClientNode client) {
-        int most = limit.value();
-        List<AgentInfo> found = new ArrayList<>();
+        int most = Math.min(limit.value(), Integer.MAX_VALUE - 1);
         // One more than the limit tells whether there is a next page.
-        while (found.size() <= most) {
-            int wanted = (int) Math.min(PAGE, most + 1L - found.size());
-            String from = found.isEmpty() ? after : found.getLast().name();
-            List<AgentInfo> batch = client.agents(new ServerRequest.ListAgents(from, wanted, prefix, type, host, phase))
-                    .join();
-            found.addAll(batch);
-            if (batch.size() < wanted) {
-                return new Page(found, null);
-            }
-        }
-        return new Page(found.subList(0, most), found.get(most - 1).name());
+        List<AgentInfo> found = client.agents(new ServerRequest.ListAgents(after, most + 1, filter, phase, false))
+                .join();
+        return found.size() > most
+                ? new Page(found.subList(0, most), found.get(most - 1).name())
+                : new Page(found, null);
     }
 
     private void show(Page page) {
         if (page.agents().isEmpty()) {
-            boolean filtered = phase != null || !(prefix + type + host + after).isEmpty();
+            boolean filtered = phase != null || !after.isEmpty() || !filter.equals(AgentFilter.all());
             output.line(filtered ? "No agent matches." : "No agents yet. Create one with: hopmail spawn NAME TYPE");
             return;
         }

@@ -1,19 +1,26 @@
 package dev.hopmail.cli.agent;
 
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** {@code --limit}, for the commands that list. */
 final class LimitOption {
-    @Option(names = "--limit", paramLabel = "N", description = "The most to list. Default: ${DEFAULT-VALUE}")
-    private int limit = 50;
+    private static final int USUAL = 50;
+
+    @Option(names = "--limit", paramLabel = "N", description = "The most to list. Default: " + USUAL)
+    private @Nullable Integer limit;
 
     void check() {
-        if (limit < 1) {
+        if (value() < 1) {
             throw new IllegalArgumentException("--limit must be at least 1");
         }
     }
 
     int value() {
-        return limit;
+        return limit == null ? USUAL : limit;
+    }
+
+    boolean given() {
+        return limit != null;
     }
 }

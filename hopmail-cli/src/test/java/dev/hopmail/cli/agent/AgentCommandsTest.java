@@ -60,6 +60,26 @@ class AgentCommandsTest {
     }
 
     @Test
+    void aBroadcastReachesEachTaggedAgentOnce() {
+        for (String name : List.of("recloser-1", "recloser-2")) {
+            cli.ok("spawn", name, "Scribe");
+            cli.ok("send", name, "Join", say("12"), "--wait");
+        }
+        String[] storm = {"broadcast", "--id", "storm-7", "--tag", "feeder=12", "Say", say("brace"), "--wait"};
+
+        assertThat(cli.ok("agents", "--tag", "feeder=12", "--names").lines())
+                .containsExactly("recloser-1", "recloser-2");
+        assertThat(cli.ok("agents", "--tag", "feeder=13")).contains("No agent matches");
+        assertThat(cli.fails("broadcast", "--id", "storm-7", "Say")).contains("--all");
+        assertThat(cli.fails("broadcast", "--id", "storm-7", "--tag", "feeder=12", "--region", "", "Say"))
+                .contains("region");
+        assertThat(cli.fails("broadcast", "--id", "storm-7")).contains("no broadcast has the id");
+        assertThat(cli.ok(storm)).contains("reached 2 of 2");
+        assertThat(cli.ok(storm)).isEqualTo(cli.ok("broadcast", "--id", "storm-7"));
+        assertThat(cli.ok("send", "recloser-2", "Say", say("!"), "--wait")).contains(say("brace!"));
+    }
+
+    @Test
     void aDrainSaysWhatItParksAndTheHostCannotBeRemoved() {
         cli.ok("spawn", "rooted", "Scribe", "--host", "host-2");
         cli.ok("send", "rooted", "Stay", say(""), "--wait");

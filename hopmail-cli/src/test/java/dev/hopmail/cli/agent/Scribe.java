@@ -21,6 +21,7 @@ public final class Scribe implements Agent {
         switch (message.payload().kind()) {
             case "Fail" -> throw new IllegalStateException(text);
             case "Operate" -> turn.effect(Effect.of("hook", text, true));
+            case "Join" -> turn.tag("feeder", text);
             case "Stay" -> turn.stay();
             case "Find" ->
                 turn.set(HEARD, String.join(" ", turn.hosts(HostFilter.all().withDevice(text))));

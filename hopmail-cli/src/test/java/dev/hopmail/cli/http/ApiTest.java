@@ -219,6 +219,42 @@ class ApiTest {
     }
 
     @Test
+    void taggedAgentsAreFoundAndEachGetsABroadcastOnce() throws Exception {
+        for (String name : List.of("tagged-a", "tagged-b")) {
+            String lane = admin.meter(name);
+            admin.call("PUT", lane + "/1", "{'kind':'Join','value':{}}").expect(201);
+            admin.get(lane + "/1/reply").expect(204);
+        }
+        Caller reader = as(Identity.Role.READ, "seeker");
+        String path = "/v1/broadcasts/storm-7";
+        String body = "{'filter':%s,'message':{'kind':'Note','value':7}}";
+        String storm = body.formatted("{'tags':['feeder=12']}");
+
+        assertThat(reader.get("/v1/agents?tag=feeder=12").expect(200).json().findValuesAsString("name"))
+                .containsExactly("tagged-a", "tagged-b");
+        assertThat(reader.get("/v1/agent-names?tag=feeder=12&limit=1")
+                        .expect(200)
+                        .at("/next"))
+                .isEqualTo("tagged-a");
+        assertThat(reader.get("/v1/agent-names?tag=feeder=12&after=tagged-a").at("/names/0"))
+                .isEqualTo("tagged-b");
+        reader.get("/v1/agents?region=nowhere").expect(400, "invalid");
+        reader.get(path).expect(404, "unknown-agent");
+        reader.call("PUT", path, storm).expect(403, "denied");
+        for (String slip : List.of("null", "{'region':''}", "{'type':null}", "{'tags':null}", "{'tags':['feeder=']}")) {
+            admin.call("PUT", path, body.formatted(slip)).expect(400, "invalid");
+        }
+        assertThat(admin.call("PUT", path, storm).expect(200).at("/receivers")).isEqualTo("2");
+        admin.call("PUT", path, body.formatted("{}")).expect(409, "conflict");
+        while (!admin.call("PUT", path, storm).expect(200).at("/done").equals("true")) {
+            Thread.sleep(50);
+        }
+        assertThat(reader.get(path).expect(200).at("/sent")).isEqualTo("2");
+        assertThat(admin.get("/v1/agents/tagged-b/state").at("/values/last/value"))
+                .isEqualTo("7");
+    }
+
+    @Test
     void listingsArePagedInNameOrder() {
         List<String> names = List.of("page-a", "page-b", "page-c", "page-d");
         names.forEach(admin::meter);

@@ -17,6 +17,7 @@ public final class Meter implements Agent {
         switch (message.payload().kind()) {
             case "Reading" -> record(turn, message.sender(), message.as(Reading.class));
             case "Trace" -> turn.reply(String.valueOf(message.traceparent()));
+            case "Join" -> turn.tag("feeder", "12");
             case "Trip" -> turn.effect(Effect.of("breakers", "b-1", "open"));
             case "Wait" -> {
                 turn.send("nobody", "hello");

@@ -18,7 +18,7 @@ public sealed interface AgentRequest extends Request {
         @Override
         public Identity.Role needs() {
             return switch (op) {
-                case Look _, ReadFailure _ -> Identity.Role.READ;
+                case Look _, ReadFailure _, Match _ -> Identity.Role.READ;
                 case LaneOp _, Ingest _ -> Identity.Role.SEND;
                 case Command _ -> Identity.Role.ADMIN;
             };
@@ -61,6 +61,10 @@ public sealed interface AgentRequest extends Request {
             this(view, Long.MAX_VALUE);
         }
     }
+
+    /** For a listing that has missed the agent: answered with {@link AgentAnswer.Info} if it matches, and else {@code Done}. */
+    @Tag(30)
+    record Match(ServerRequest.ListAgents query) implements Op {}
 
     /** An operation on an outside sender's lane. */
     sealed interface LaneOp extends Op {

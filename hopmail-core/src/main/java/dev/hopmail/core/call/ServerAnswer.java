@@ -1,5 +1,6 @@
 package dev.hopmail.core.call;
 
+import dev.hopmail.api.Limits;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -87,8 +88,25 @@ public sealed interface ServerAnswer extends Answer {
     /** That of the newest cut of any backup. {@code alertAfterSeconds} is 0 for never. */
     record BackupAge(long seconds, long alertAfterSeconds) {}
 
+    /**
+     * A depot's part of a listing, as far as it has read.
+     *
+     * @param agents describes those that are named, unless only names were asked for
+     * @param stoppedAt the last name that it covers, or null if it covers all the rest
+     */
     @Tag(6)
-    record Agents(List<AgentInfo> agents, List<String> departed) implements ServerAnswer {}
+    record Agents(
+            List<String> names,
+            List<AgentInfo> agents,
+            List<String> departed,
+            @Nullable String stoppedAt) implements ServerAnswer {
+        /** Follows every name. */
+        public static final String END = String.valueOf(Character.MAX_VALUE).repeat(Limits.NAME_CHARS + 1);
+
+        public String through() {
+            return stoppedAt == null ? END : stoppedAt;
+        }
+    }
 
     /** {@code departures} counts all the parcels that the group has ever sent, and {@code targets} are the depots that they went to. */
     @Tag(16)

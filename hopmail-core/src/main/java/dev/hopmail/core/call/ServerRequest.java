@@ -1,9 +1,12 @@
 package dev.hopmail.core.call;
 
+import dev.hopmail.client.AgentFilter;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.cluster.MapStamp;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Identity;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Requests for a supervisor, a member or a group's leader. */
@@ -47,17 +50,29 @@ public sealed interface ServerRequest extends Request {
         }
     }
 
-    /** Asks for the first agents in name order after {@code after}. Empty filters match anything. */
-    record ListAgents(
-            String after, int limit, String prefix, String type, String host, AgentInfo.@Nullable Phase phase) {
-        public boolean covers(String name) {
-            return name.compareTo(after) > 0 && name.startsWith(prefix);
+    /**
+     * Asks for the first agents in name order after {@code after}.
+     *
+     * @param namesOnly describes none, and leaves out those that no mail is meant for: Hopmail's own, and any that have ended
+     */
+    record ListAgents(String after, int limit, AgentFilter filter, AgentInfo.@Nullable Phase phase, boolean namesOnly) {
+        /** Empty filters match anything. */
+        public ListAgents(
+                String after, int limit, String prefix, String type, String host, AgentInfo.@Nullable Phase phase) {
+            this(after, limit, new AgentFilter(prefix, type, host, "", Map.of()), phase, false);
         }
 
-        public boolean matches(String itsType, String itsHost, AgentInfo.Phase itsPhase) {
-            return (type.isEmpty() || type.equals(itsType))
-                    && (host.isEmpty() || host.equals(itsHost))
-                    && (phase == null || phase == itsPhase);
+        public static ListAgents names(String after, int limit, AgentFilter filter) {
+            return new ListAgents(after, limit, Objects.requireNonNull(filter), null, true);
+        }
+
+        /** The same, for that many after another name. */
+        public ListAgents from(String name, int most) {
+            return new ListAgents(name, most, filter, phase, namesOnly);
+        }
+
+        public boolean covers(String name) {
+            return name.compareTo(after) > 0 && name.startsWith(filter.prefix());
         }
     }
 

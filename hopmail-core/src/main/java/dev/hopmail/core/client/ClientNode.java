@@ -2,8 +2,10 @@ package dev.hopmail.core.client;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
+import dev.hopmail.client.AgentFilter;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
+import dev.hopmail.client.Broadcast;
 import dev.hopmail.client.Client;
 import dev.hopmail.client.Diagnosis;
 import dev.hopmail.client.Failure;
@@ -200,7 +202,7 @@ public final class ClientNode implements Node, Client {
                 slip instanceof NullPointerException ? "an argument is null" : String.valueOf(slip.getMessage()));
     }
 
-    private <A extends Answer> CompletableFuture<A> ask(String agent, AgentRequest.Op op, Class<A> type) {
+    <A extends Answer> CompletableFuture<A> ask(String agent, AgentRequest.Op op, Class<A> type) {
         return submit(() -> calls.start(calls.toAgent(Limits.checkName("an agent's", agent), op)))
                 .thenApply(type::cast);
     }
@@ -295,7 +297,28 @@ public final class ClientNode implements Node, Client {
 
     /** One page of agents from all depots, in name order. */
     public CompletableFuture<List<AgentInfo>> agents(ServerRequest.ListAgents query) {
-        return Listing.take(this, query);
+        return submit(() -> new Listing(this, query).agents());
+    }
+
+    /** One page of what {@link #find} names. */
+    public CompletableFuture<List<String>> find(AgentFilter filter, String after, int limit) {
+        return submit(() -> new Listing(this, ServerRequest.ListAgents.names(after, limit, filter)).names());
+    }
+
+    @Override
+    public CompletableFuture<List<String>> find(AgentFilter filter) {
+        return find(filter, "", Integer.MAX_VALUE);
+    }
+
+    @Override
+    public CompletableFuture<Broadcast> broadcast(String id, AgentFilter filter, Object message) {
+        Payload own = ownPayload(message);
+        return submit(own, () -> new Broadcaster(this, id, filter, own).send());
+    }
+
+    @Override
+    public CompletableFuture<Broadcast> broadcastStatus(String id) {
+        return submit(() -> Broadcaster.progress(this, id));
     }
 
     /** Operators' latest actions, oldest first. */

@@ -3,6 +3,7 @@ package dev.hopmail.core.home;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.Problem;
+import dev.hopmail.core.broadcast.SystemAgents;
 import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
@@ -173,7 +174,7 @@ final class Births {
         List<String> types = context.topology().map().agentTypes();
         if (context.topology().homeOf(wish.name()) != context.group()) {
             return new ServerAnswer.Refused(Problem.INVALID, wish.name() + " belongs to another home");
-        } else if (!types.contains(wish.type())) {
+        } else if (!types.contains(wish.type()) && !SystemAgents.has(wish.type())) {
             return new ServerAnswer.Refused(
                     Problem.UNKNOWN_TYPE,
                     "no agent type is named " + wish.type() + "; the deployed types are " + types);

@@ -2,6 +2,7 @@ package dev.hopmail.core.host;
 
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.HostFilter;
+import dev.hopmail.core.broadcast.SystemAgents;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Actions;
 import dev.hopmail.core.uplink.HostFrame;
@@ -208,7 +209,8 @@ final class Job implements Handlers.Task {
     private Agent instance() {
         long bundle = workshop.code().bundle();
         if (guest.instance == null || guest.bundle != bundle) {
-            guest.instance = workshop.code().instantiate(guest.type);
+            Agent own = SystemAgents.ofType(guest.type);
+            guest.instance = own != null ? own : workshop.code().instantiate(guest.type);
             guest.bundle = bundle;
         }
         workshop.code().enter(guest.instance);

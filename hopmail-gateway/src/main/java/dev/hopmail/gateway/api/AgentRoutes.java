@@ -3,6 +3,7 @@ package dev.hopmail.gateway.api;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
+import dev.hopmail.client.AgentFilter;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
 import dev.hopmail.client.Location;
@@ -21,7 +22,19 @@ import org.jspecify.annotations.Nullable;
 /** Creating, finding, reading and operating agents. */
 final class AgentRoutes {
     static final List<Route> ALL = List.of(
-            Route.get("/v1/agents", AgentRoutes::list, "after", "limit", "prefix", "type", "host", "phase"),
+            Route.get(
+                    "/v1/agents",
+                    AgentRoutes::list,
+                    "after",
+                    "limit",
+                    "prefix",
+                    "type",
+                    "host",
+                    "region",
+                    "tag",
+                    "phase"),
+            Route.get(
+                    "/v1/agent-names", AgentRoutes::find, "after", "limit", "prefix", "type", "host", "region", "tag"),
             Route.post("/v1/agents", AgentRoutes::create),
             Route.get("/v1/agents/{agent}", AgentRoutes::inspect),
             Route.get("/v1/agents/{agent}/location", AgentRoutes::locate),
@@ -41,6 +54,8 @@ final class AgentRoutes {
             action("retire", Verb.RETIRE));
 
     record Page(List<AgentView> agents, @Nullable String next) {}
+
+    record Names(List<String> names, @Nullable String next) {}
 
     record State(Location location, Map<String, Value> values) {}
 
@@ -63,10 +78,9 @@ final class AgentRoutes {
         var request = new ServerRequest.ListAgents(
                 call.query("after"),
                 limit + 1,
-                call.query("prefix"),
-                call.query("type"),
-                call.query("host"),
-                call.queryChoice("phase", AgentInfo.Phase.values()));
+                filter(call),
+                call.queryChoice("phase", AgentInfo.Phase.values()),
+                false);
         List<AgentInfo> found = call.client().agents(request).join();
         EntityTags tags = call.tags();
         List<AgentView> page = found.stream()
@@ -74,6 +88,25 @@ final class AgentRoutes {
                 .map(info -> AgentView.of(info, tags))
                 .toList();
         call.answer(new Page(page, found.size() > limit ? page.getLast().name() : null));
+    }
+
+    private static void find(Call call) {
+        int limit = call.queryNumber("limit", 10_000, 100_000);
+        List<String> found = call.await(
+                call.client().find(filter(call), call.query("after"), limit + 1),
+                names -> names.stream()
+                        .mapToLong(name -> Footprint.ITEM + name.length())
+                        .sum());
+        call.answer(
+                found.size() > limit
+                        ? new Names(found.subList(0, limit), found.get(limit - 1))
+                        : new Names(found, null));
+    }
+
+    private static AgentFilter filter(Call call) {
+        return new AgentFilter(
+                        call.query("prefix"), call.query("type"), call.query("host"), call.query("region"), Map.of())
+                .withTags(call.context().queryParams("tag"));
     }
 
     private static void create(Call call) {

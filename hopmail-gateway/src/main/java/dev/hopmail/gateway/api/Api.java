@@ -36,6 +36,7 @@ public final class Api {
     public static List<Route> routes(StatusFeed status, String authority) {
         return Stream.of(
                         AgentRoutes.ALL,
+                        BroadcastRoutes.ALL,
                         FailureRoutes.ALL,
                         LockRoutes.ALL,
                         MailRoutes.ALL,

@@ -30,6 +30,10 @@ public record Route(
         return new Route(HandlerType.POST, path, List.of(), Identity.Role.ADMIN, JSON_BYTES, false, handler);
     }
 
+    static Route put(String path, Consumer<Call> handler) {
+        return new Route(HandlerType.PUT, path, List.of(), Identity.Role.ADMIN, JSON_BYTES, false, handler);
+    }
+
     static Route delete(String path, Consumer<Call> handler, String... query) {
         return new Route(HandlerType.DELETE, path, List.of(query), Identity.Role.ADMIN, 0, false, handler);
     }

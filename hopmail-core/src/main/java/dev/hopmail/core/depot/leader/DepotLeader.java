@@ -252,7 +252,8 @@ public final class DepotLeader implements DepotEvents {
                 context.confirm(() -> link.send(CallFrame.Return.of(
                         id,
                         reports.remembersSince(list.departures())
-                                ? new Page(state, hosts, list.query()).answer(context.group(), list.departures())
+                                ? new Page(state, hosts, list.query())
+                                        .answer(context.group(), context.topology(), list.departures())
                                 : Page.TOO_LATE)));
             case ServerRequest.ListParcels _ ->
                 context.confirm(() -> link.send(CallFrame.Return.of(

@@ -47,8 +47,11 @@ public final class ClientRules {
             case AgentRequest.Close close -> close(agent, close, query.ticket().caller());
             case AgentRequest.Command command ->
                 order(agent, command, query.ticket().caller());
-            case AgentRequest.Look _, AgentRequest.AwaitReply _, AgentRequest.ReadFailure _, AgentRequest.Offer _ ->
-                null;
+            case AgentRequest.Look _,
+                    AgentRequest.AwaitReply _,
+                    AgentRequest.ReadFailure _,
+                    AgentRequest.Offer _,
+                    AgentRequest.Match _ -> null;
         };
     }
 

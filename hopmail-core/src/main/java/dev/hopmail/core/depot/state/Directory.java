@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Directory extends AbstractCollection<Resident> {
     private static final int CAPACITY = 256;
+    private static final int MOST_READS = 16 * CAPACITY;
     private static final Comparator<Resident> BY_NAME = Comparator.comparing(agent -> agent.name);
 
     /** The agents from one name up to that of the next range. */
@@ -55,6 +56,10 @@ public final class Directory extends AbstractCollection<Resident> {
             set(slot, traits[size]);
             set(size, 0);
             Arrays.fill(agents, size, size + 1, null);
+        }
+
+        String lastName() {
+            return Arrays.stream(agents, 0, size).max(BY_NAME).orElseThrow().name;
         }
 
         void moveTo(Range other, Predicate<Resident> which) {
@@ -121,26 +126,42 @@ public final class Directory extends AbstractCollection<Resident> {
         Objects.requireNonNull(agent.range).set(agent.slotInRange, traits);
     }
 
-    /** In order, the first agents after a name that have the prefix, whose traits fit, and that are wanted. */
-    public List<Resident> find(String after, String prefix, LongPredicate fit, Predicate<Resident> wanted, int limit) {
+    /** {@code stoppedAt} is the last name that the search covers, or null if it covers all the rest. */
+    public record Found(List<Resident> agents, @Nullable String stoppedAt) {}
+
+    /**
+     * In order, the first agents after a name that have the prefix, whose traits fit, and that are wanted. It stops early once it has
+     * read {@link #MOST_READS}, so that a search for a rare tag holds up no mail.
+     */
+    public Found find(String after, String prefix, LongPredicate fit, Predicate<Resident> wanted, int limit) {
         List<Resident> found = new ArrayList<>();
         String start = after.compareTo(prefix) > 0 ? after : prefix;
+        int reads = 0;
         for (Range range : ranges.tailMap(rangeOf(start).from).values()) {
-            if (found.size() >= limit || (range.from.compareTo(prefix) > 0 && !range.from.startsWith(prefix))) {
+            if (range.from.compareTo(prefix) > 0 && !range.from.startsWith(prefix)) {
                 break;
             }
             int before = found.size();
+            // Reading a name costs two more misses of the cache.
+            boolean whole = prefix.isEmpty() && range.from.compareTo(after) > 0;
             for (int slot = 0; slot < range.size; slot++) {
                 if (fit.test(range.traits[slot])) {
                     Resident agent = range.agents[slot];
-                    if (agent.name.compareTo(after) > 0 && agent.name.startsWith(prefix) && wanted.test(agent)) {
+                    reads++;
+                    if ((whole || (agent.name.compareTo(after) > 0 && agent.name.startsWith(prefix)))
+                            && wanted.test(agent)) {
                         found.add(agent);
                     }
                 }
             }
             found.subList(before, found.size()).sort(BY_NAME);
+            if (found.size() >= limit) {
+                return new Found(found.subList(0, limit), found.get(limit - 1).name);
+            } else if (reads >= MOST_READS) {
+                return new Found(found, range.lastName());
+            }
         }
-        return found.subList(0, Math.min(limit, found.size()));
+        return new Found(found, null);
     }
 
     /** Costs nothing to begin, and outlasts any change. It gives once each agent that is here now, unless that leaves first. */

@@ -15,6 +15,7 @@ import dev.hopmail.core.uplink.Delta;
 import dev.hopmail.core.uplink.Memory;
 import dev.hopmail.core.uplink.MemorySizes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -229,6 +230,17 @@ public final class StoredMemory implements MemorySizes, Memory.Image {
                 readDue(in),
                 new Payload(in.readString(), in.readBytes()),
                 in.readBoolean() ? in.readString() : null);
+    }
+
+    /** Whether the key has just that value. */
+    public boolean holds(Name key, byte[] value) {
+        NameTables tables = agent.tables();
+        int item = tables.find(agent.values, key);
+        if (item == ABSENT || tables.dataLength(agent.values, item) != value.length) {
+            return false;
+        }
+        int from = tables.dataFrom(agent.values, item);
+        return Arrays.equals(tables.dataArray(agent.values, item), from, from + value.length, value, 0, value.length);
     }
 
     boolean hasTimer(Name name) {

@@ -47,7 +47,9 @@ class DirectoryTest {
             String prefix = random.nextBoolean() ? "" : "a" + random.nextInt(20);
             int limit = 1 + random.nextInt(700);
 
-            assertThat(directory.find(after, prefix, _ -> true, _ -> true, limit))
+            assertThat(directory
+                            .find(after, prefix, _ -> true, _ -> true, limit)
+                            .agents())
                     .isEqualTo(model.tailMap(after, false).values().stream()
                             .filter(agent -> agent.name.startsWith(prefix))
                             .limit(limit)
@@ -76,10 +78,12 @@ class DirectoryTest {
         int host = state.totals.traits.numberOf("other-host");
         List<Resident> read = new ArrayList<>();
 
-        assertThat(directory.find("", "", traits -> Traits.host(traits) == host, read::add, 10))
+        assertThat(directory
+                        .find("", "", traits -> Traits.host(traits) == host, read::add, 10)
+                        .agents())
                 .containsExactly(rare)
                 .isEqualTo(read);
-        assertThat(directory.find("a3", "", _ -> true, read::add, 10)).hasSize(10);
+        assertThat(directory.find("a3", "", _ -> true, read::add, 10).agents()).hasSize(10);
         assertThat(read).hasSizeLessThan(300);
     }
 

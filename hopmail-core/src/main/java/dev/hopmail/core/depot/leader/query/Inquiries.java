@@ -105,6 +105,7 @@ public final class Inquiries implements Reviewer {
             // Behind what is proposed, so that a message that is only slow to commit is not asked for again.
             context.afterCommit(() -> answer(agent, envelope, offered(agent, offer)));
         } else if (query.op() instanceof AgentRequest.Look
+                || query.op() instanceof AgentRequest.Match
                 || query.op() instanceof AgentRequest.AwaitReply
                 || query.op() instanceof AgentRequest.ReadFailure) {
             // A deposed leader's state is committed, but it may be old.
@@ -272,6 +273,8 @@ public final class Inquiries implements Reviewer {
     private boolean settle(Resident agent, Waiter waiter) {
         Answer answer = switch (waiter.query().op()) {
             case AgentRequest.Look look -> look(agent, look.view(), waiter.taken());
+            case AgentRequest.Match match ->
+                new Criteria(match.query(), context.topology()).answerFor(agent, context.group());
             case AgentRequest.AwaitReply await -> reply(agent, await);
             case AgentRequest.ReadFailure read -> Diagnoses.failure(agent, read.id());
             case AgentRequest.Command order ->

@@ -2,26 +2,26 @@ package dev.hopmail.core.depot.leader.query;
 
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.leader.host.Parking;
 import dev.hopmail.core.depot.state.DepotItem;
 import dev.hopmail.core.depot.state.DepotState;
-import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.depot.state.Directory;
 import dev.hopmail.core.depot.state.Traits;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
-/** A depot's part of one page of a listing. It reads little more than the agents that it shows. */
+/** A depot's part of one page of a listing. Unless it seeks a tag or a region, it reads little more than the agents that it shows. */
 public final class Page {
     public static final ServerAnswer TOO_LATE = new ServerAnswer.Refused(
             Problem.TOO_OLD, "a depot no longer knows who has left it since the listing began; list again");
-
-    private static final int MOST_AGENTS = 10_000;
 
     private final DepotState state;
     private final HostSessions hosts;
@@ -34,37 +34,30 @@ public final class Page {
     }
 
     /** An agent that was here at that count of departures is either shown, past the page, or named as departed. */
-    public ServerAnswer.Agents answer(int depot, long sinceDepartures) {
-        List<Resident> found = state.totals.directory.find(
-                query.after(),
-                query.prefix(),
-                fittingTraits(),
-                agent -> query.matches(agent.type, agent.host, listedAs(agent)),
-                Math.clamp(query.limit(), 1, MOST_AGENTS));
+    public Answer answer(int depot, Topology topology, long sinceDepartures) {
+        Criteria criteria = new Criteria(query, topology);
+        Directory.Found found = state.totals.directory.find(
+                query.after(), query.filter().prefix(), fittingTraits(), criteria::matches, Math.max(1, query.limit()));
+        String last = found.stoppedAt();
         List<String> departed = state.pointers.sequencedValues().reversed().stream()
                 .takeWhile(pointer -> pointer.departure() > sinceDepartures)
                 .map(DepotItem.Pointer::agent)
-                .filter(query::covers)
+                .filter(name -> query.covers(name) && (last == null || name.compareTo(last) <= 0))
                 .toList();
-        return new ServerAnswer.Agents(
-                found.stream()
+        List<AgentInfo> described = query.namesOnly()
+                ? List.of()
+                : found.agents().stream()
                         .map(agent -> Census.describe(agent, depot, false))
-                        .toList(),
-                departed);
-    }
-
-    /** One that is paused or retiring too shows that, but holds up its host's removal like any that is parked. */
-    private AgentInfo.Phase listedAs(Resident agent) {
-        return query.phase() == AgentInfo.Phase.PARKED && Parking.parked(agent)
-                ? AgentInfo.Phase.PARKED
-                : Census.phase(agent);
+                        .toList();
+        return criteria.ifSure(new ServerAnswer.Agents(
+                found.agents().stream().map(agent -> agent.name).toList(), described, departed, last));
     }
 
     private LongPredicate fittingTraits() {
-        boolean anyType = query.type().isEmpty();
-        boolean anyHost = query.host().isEmpty();
-        int type = state.totals.traits.numberOf(query.type());
-        int host = state.totals.traits.numberOf(query.host());
+        boolean anyType = query.filter().type().isEmpty();
+        boolean anyHost = query.filter().host().isEmpty();
+        int type = state.totals.traits.numberOf(query.filter().type());
+        int host = state.totals.traits.numberOf(query.filter().host());
         LongPredicate inPhase = mayBeInPhase();
         return traits -> (anyType || Traits.type(traits) == type)
                 && (anyHost || Traits.host(traits) == host)

@@ -1,0 +1,157 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.client.AgentFilter;
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.client.Broadcast;
+import dev.hopmail.core.broadcast.Coordinator;
+import dev.hopmail.core.broadcast.Courier;
+import dev.hopmail.core.call.AgentRequest;
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.parcel.ParcelFrame;
+import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** Races that {@code BroadcastSimulation} meets seldom or never. */
+class BroadcastTest {
+    private static final AgentFilter FEEDER = AgentFilter.tagged("feeder", "12");
+
+    private final Rig rig = Rig.forBacklogs();
+
+    private void createTagged(List<String> names, String host) {
+        rig.on("join", (turn, _) -> turn.tag("feeder", "12"));
+        create(names, host, "join");
+    }
+
+    private void create(List<String> names, String host, String first) {
+        names.stream()
+                .map(name -> rig.client.create(name, Rig.TYPE, host, first))
+                .toList()
+                .forEach(rig::await);
+        rig.runSeconds(2);
+    }
+
+    private List<String> couriers() {
+        return rig.await(rig.client.agents(new ServerRequest.ListAgents("", 100, "", Courier.TYPE, "", null))).stream()
+                .map(AgentInfo::name)
+                .toList();
+    }
+
+    private Broadcast awaitDone() {
+        rig.until(() -> rig.await(rig.client.broadcastStatus("storm")).done());
+        return rig.await(rig.client.broadcastStatus("storm"));
+    }
+
+    private void dieBeforeTheCommit() {
+        Runnable mend = rig.drop(frame -> frame instanceof CallFrame.Call call
+                && call.request() instanceof AgentRequest.Create create
+                && create.type().equals(Coordinator.TYPE));
+        SimMachine machine = rig.cluster.addClientMachine();
+        var _ = rig.cluster.connect(machine, Duration.ofSeconds(30)).broadcast("storm", FEEDER, "brace");
+        rig.runSeconds(1);
+        machine.kill();
+        rig.runSeconds(1);
+        mend.run();
+    }
+
+    @Test
+    void aDeadCallersCourierSendsNothingAndRaisesAnAlertUntilTheRepeat() {
+        createTagged(List.of("a"), "host-1");
+        dieBeforeTheCommit();
+        String spare = couriers().getFirst();
+        rig.await(rig.sender.send(spare, new Courier.Verdict(true)));
+        rig.runSeconds(70);
+
+        assertThat(rig.alerts()).containsExactly("unknown-receiver " + spare);
+        assertThat(rig.diary("a")).containsExactly("join");
+        assertThatThrownBy(() -> rig.await(rig.client.broadcastStatus("storm"))).hasMessageContaining("no broadcast");
+
+        rig.await(rig.client.broadcast("storm", FEEDER, "brace"));
+        rig.until(() -> couriers().isEmpty());
+
+        assertThat(rig.diary("a")).containsExactly("join", "brace");
+        assertThat(rig.alerts()).isEmpty();
+    }
+
+    @Test
+    void recallingItsQuestionEndsADeadCallersCourier() {
+        createTagged(List.of("a"), "host-1");
+        dieBeforeTheCommit();
+        rig.runSeconds(70);
+        rig.await(rig.client.recall(couriers().getFirst(), null, false));
+        rig.until(() -> couriers().isEmpty());
+
+        assertThat(rig.diary("a")).containsExactly("join");
+    }
+
+    @Test
+    void severalCouriersShareNamesOfTheGreatestLength() {
+        List<String> names = Rig.numbered("電".repeat(196), 2_700);
+        createTagged(names, "host-1");
+
+        assertThat(rig.await(rig.client.broadcast("storm", FEEDER, "brace")).receivers())
+                .isEqualTo(names.size());
+        assertThat(awaitDone()).isEqualTo(new Broadcast("storm", names.size(), names.size(), 0, true, List.of()));
+        assertThat(rig.await(rig.client.peek("broadcast/storm"))
+                        .get(Coordinator.PLAN)
+                        .orElseThrow()
+                        .couriers())
+                .hasSize(2);
+        assertThat(names.stream().map(rig.client::read).toList())
+                .allMatch(state -> rig.await(state).get(Rig.COUNT).orElseThrow() == 2);
+    }
+
+    private static boolean readsOn(Frame frame) {
+        return frame instanceof CallFrame.Call call
+                && call.request() instanceof ServerRequest.ListResidents list
+                && !list.query().after().isEmpty();
+    }
+
+    @Test
+    void aLargeDepotIsReadInSlicesAndAnAgentThatLeavesBetweenThemIsFound() {
+        create(Rig.numbered("m", 5_000), "host-1", "hello");
+        createTagged(List.of("a", "y", "z"), "host-1");
+        rig.on("go", (turn, _) -> turn.hop("host-5"));
+        AtomicInteger cutShort = new AtomicInteger();
+        rig.network.tap((_, _, frame, _) -> {
+            if (frame instanceof CallFrame.Return answer
+                    && answer.answer() instanceof ServerAnswer.Agents page
+                    && page.stoppedAt() != null) {
+                cutShort.incrementAndGet();
+            }
+            return true;
+        });
+        Runnable mend = rig.drop(BroadcastTest::readsOn);
+        var found = rig.newClient().find(FEEDER);
+        rig.runSeconds(0.5);
+        rig.send("z", "go");
+        rig.runSeconds(0.5);
+        mend.run();
+
+        assertThat(rig.await(found)).containsExactly("a", "y", "z");
+        assertThat(cutShort).hasValue(1);
+    }
+
+    @Test
+    void anAgentInAParcelIsInTheRegionWhereItLands() {
+        createTagged(List.of("a", "b"), "host-1");
+        String there = rig.cluster.founding().host("host-5").region();
+        rig.on("go", (turn, _) -> turn.hop("host-5"));
+        rig.world.after(World.SECOND, rig.drop(frame -> frame instanceof ParcelFrame.Piece));
+        rig.send("b", "go");
+        rig.runSeconds(0.2);
+
+        assertThat(rig.await(rig.client.find(FEEDER.inRegion(there)))).containsExactly("b");
+        assertThatThrownBy(() -> rig.await(rig.client.broadcast("storm", FEEDER.inRegion("nroth"), "brace")))
+                .hasMessageContainingAll("nroth", there);
+    }
+}
