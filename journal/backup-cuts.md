@@ -23,7 +23,8 @@ restoring them lost mail in silence. The goal was one consistent cut at full loa
 - **`latest` names the newest manifest.** Otherwise losing that would silently verify an older cut.
 - **Single backups and earlier eras are never pruned.** A `--follow` that was pointed at a year of nightly cuts, or that went on after a restore, would delete them in ten seconds.
 - **`verify` does not check mail between groups.** Checksums already tie each file to its cut, so only a bug could make lanes disagree, and the simulator checks every letter. A false alarm would block a restore.
-- **Members hold nothing for a backup.** A copy that falls behind starts again, and after two such losses it drops its pace.
+- **A cut does not wait for a copy that is outrun.** At first members held nothing for a backup, and a cut waited until every copy had caught up. A log that grew faster than its copy then [prevented any cut](stuck-or-slow.md#the-checks-own-load-grew).
+  Larger or overlapping reads only move that limit. Now such a cut is taken at once, which fixes how much is left to copy, and the member puts off its snapshots within the bound that it has for a lagging follower (`DistantBackupTest`).
 
 ## What went wrong
 

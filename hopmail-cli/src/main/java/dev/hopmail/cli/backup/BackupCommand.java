@@ -3,6 +3,8 @@ package dev.hopmail.cli.backup;
 import dev.hopmail.cli.Connection;
 import dev.hopmail.cli.Failures;
 import dev.hopmail.cli.Output;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
 import dev.hopmail.core.backup.BackupException;
 import dev.hopmail.core.backup.BackupJob;
 import dev.hopmail.core.backup.Manifest;
@@ -33,6 +35,7 @@ public final class BackupCommand implements Callable<Integer> {
     private static final Duration FOLLOW_INTERVAL = Duration.ofSeconds(1);
     private static final Retention USUAL_RETENTION = new Retention(10, Duration.ZERO);
     private static final Duration LEAST_ALERT = Duration.ofMinutes(1);
+    private static final Duration REDIAL = Duration.ofSeconds(1);
     // A daily backup may start a little late.
     private static final Duration SINGLE_ALERT = Duration.ofHours(26);
 
@@ -69,7 +72,7 @@ public final class BackupCommand implements Callable<Integer> {
     @Option(
             names = "--wait",
             paramLabel = "TIME",
-            description = "How long a single backup waits for a group that does not answer. Default: 1m.")
+            description = "How long to wait for a first server, and a single backup for a silent group. Default: 1m.")
     private Duration patience = Duration.ofMinutes(1);
 
     @Option(
@@ -80,7 +83,7 @@ public final class BackupCommand implements Callable<Integer> {
     private @Nullable Duration alertAfter;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         if (folder == null) {
             throw new IllegalArgumentException("name the folder, as in: hopmail backup /backups/hopmail");
         }
@@ -91,7 +94,7 @@ public final class BackupCommand implements Callable<Integer> {
         }
         BackupFolder store = new BackupFolder(folder);
         try (BackupFolder.Lock _ = store.lock();
-                ClientNode client = connection.open()) {
+                ClientNode client = connect()) {
             BackupJob.start(client, store, settings, new Narrator(folder, settings.every() == null))
                     .join();
             return 0;
@@ -99,6 +102,23 @@ public final class BackupCommand implements Callable<Integer> {
             throw Failures.unwrap(e) instanceof BackupException failure
                     ? new IOException(folder + ": " + failure.getMessage(), failure)
                     : new IOException(Failures.describe(e), e);
+        }
+    }
+
+    /** Every server may be restarting just as a scheduled backup begins. */
+    private ClientNode connect() throws InterruptedException {
+        long began = System.nanoTime();
+        for (int failures = 0; ; failures++) {
+            try {
+                return connection.open();
+            } catch (HopmailException e) {
+                if (e.problem() != Problem.TIMEOUT || System.nanoTime() - began >= patience.toNanos()) {
+                    throw e;
+                } else if (failures == 0) {
+                    output.progress("hopmail: the backup waits, since " + e.getMessage());
+                }
+                Thread.sleep(REDIAL);
+            }
         }
     }
 

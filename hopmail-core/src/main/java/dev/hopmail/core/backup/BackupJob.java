@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Takes cuts of a running cluster into a {@link BackupStore}. Nothing in the cluster pauses for it.
  *
  * <ol>
- *   <li>Copy each group's snapshot, and its log until that has caught up.
+ *   <li>Copy each group's snapshot, and its log until that has caught up, or is seen to fall further behind.
  *   <li>Have each depot and home commit an entry. The highest of their cut numbers is {@code n}, so cut {@code n} has
  *       those snapshots, and all that has been acknowledged. It must be later than every cut in the store.
  *   <li>Have each commit an entry with {@code n + 1}, which ends its part of the cut.
@@ -174,7 +174,7 @@ public final class BackupJob {
                 () -> {
                     copies.values().forEach(GroupCopy::mend);
                     return copies.values().stream()
-                            .allMatch(copy -> copy.current().caughtUp());
+                            .allMatch(copy -> copy.current().ready());
                 },
                 () -> new Cut(map).take());
     }
@@ -392,7 +392,7 @@ public final class BackupJob {
         List<LogCopy> all = copies.values().stream().map(GroupCopy::current).toList();
         if (objection.isEmpty()) {
             listener.progress(
-                    (int) all.stream().filter(LogCopy::caughtUp).count(),
+                    (int) all.stream().filter(LogCopy::ready).count(),
                     all.size(),
                     all.stream().mapToLong(LogCopy::bytes).sum());
         }

@@ -52,7 +52,7 @@ final class GroupCopy {
         } else if (successor.lost()) {
             successor.close();
             successor = fresh.apply(false);
-        } else if (successor.caughtUp()) {
+        } else if (successor.ready()) {
             replace();
         }
     }

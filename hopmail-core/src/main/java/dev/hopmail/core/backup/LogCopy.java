@@ -10,7 +10,8 @@ import java.util.function.Consumer;
 
 /**
  * Copies one member's snapshot of a group, and then the committed entries after it, from whichever member serves. It has
- * one call under way at most. Members keep nothing for it, so it is <b>lost</b> if what it needs next has gone.
+ * one call under way at most. Members keep their logs for it only while their disks allow, and it is <b>lost</b> if what it
+ * needs next has gone.
  */
 final class LogCopy {
     private static final long UNKNOWN = -1;
@@ -20,6 +21,7 @@ final class LogCopy {
     private static final long LAG_NANOS = 1_000_000_000;
     private static final long LEAST_OVERGROWN_BYTES = 64 << 20;
     private static final long QUICK_READ_NANOS = 400_000_000;
+    private static final long TREND_NANOS = 2_000_000_000L;
 
     private final Session session;
     private final Archive archive;
@@ -36,7 +38,12 @@ final class LogCopy {
     /** How many entries it was behind after its last read. Only what a read gains on that is paced. */
     private long lag = UNKNOWN;
 
-    private boolean caughtUp;
+    private long earlierLag;
+    private long earlierLagAt;
+    /** The log has grown faster than it was copied. */
+    private boolean outrun;
+    /** It has caught up or been outrun, so a cut gains nothing by waiting for it. */
+    private boolean ready;
 
     private long wanted;
     private long advancedAt;
@@ -127,9 +134,15 @@ final class LogCopy {
         long lagBefore = lag;
         lag = Math.max(0, extent.commitIndex() - last.index());
         long gain = lagBefore == UNKNOWN ? count : Math.clamp(lagBefore - lag, 0, count);
+        if (lagBefore == UNKNOWN || now - earlierLagAt >= TREND_NANOS) {
+            outrun |= lagBefore != UNKNOWN && lag > earlierLag;
+            earlierLag = lag;
+            earlierLagAt = now;
+        }
         // A busy log always has a few more entries than the last read could give.
-        if (lag <= count) {
-            caughtUp = true;
+        outrun &= lag > count;
+        if (lag <= count || outrun) {
+            ready = true;
             pace.leave(this);
         }
         if (bytes > 0 || last.index() >= wanted) {
@@ -137,7 +150,7 @@ final class LogCopy {
             switchedAt = now;
         }
         if (last.index() < extent.commitIndex()) {
-            later(caughtUp || gain == 0 ? 0 : delayAfter(bytes * gain / count), this::readLog);
+            later(ready || gain == 0 ? 0 : delayAfter(bytes * gain / count), this::readLog);
             return;
         }
         if (now - switchedAt > LAG_NANOS) {
@@ -176,7 +189,9 @@ final class LogCopy {
     /** One small read in each round trip to a busy or distant member can be slower than its log. */
     private void resize(long tookNanos) {
         steps = Math.clamp(
-                !paced && tookNanos < QUICK_READ_NANOS ? 2L * steps : steps / 2L, 1, BackupRequest.MOST_STEPS);
+                (outrun || !paced) && tookNanos < QUICK_READ_NANOS ? 2L * steps : steps / 2L,
+                1,
+                BackupRequest.MOST_STEPS);
     }
 
     private void later(long nanos, Runnable step) {
@@ -197,8 +212,8 @@ final class LogCopy {
         return lost;
     }
 
-    boolean caughtUp() {
-        return !lost && caughtUp;
+    boolean ready() {
+        return !lost && ready;
     }
 
     long lastIndex() {
@@ -229,7 +244,7 @@ final class LogCopy {
         }
     }
 
-    /** Only once it has caught up, unless it is for good. */
+    /** Only once it is ready, unless it is for good. */
     void pause() {
         run++;
         polling = false;
@@ -238,7 +253,8 @@ final class LogCopy {
 
     void resume() {
         lag = UNKNOWN;
-        caughtUp = false;
+        ready = false;
+        outrun = false;
         whenItsTurn(this::readLog);
     }
 

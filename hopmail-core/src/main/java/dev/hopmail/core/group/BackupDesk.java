@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** A member's part in backups. It holds nothing for them, so one that is slow or dead costs it nothing. */
+/** A member's part in backups. One that is slow costs it a bounded amount of disk, and one that is dead nothing. */
 final class BackupDesk {
     private static final byte[] ROLL = {};
 

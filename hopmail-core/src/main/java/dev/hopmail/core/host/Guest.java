@@ -54,7 +54,7 @@ final class Guest {
     /** Evicted or failed: nothing that it runs will count. */
     volatile boolean dropped;
 
-    /** Its depot has committed this many turns, and not moved it. */
+    /** Its depot does not expect to move it within this many turns. */
     volatile long turnsStayed;
 
     Caution caution;

@@ -1,19 +1,36 @@
 package dev.hopmail.core.log;
 
+import dev.hopmail.core.node.Env;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads what a member knows to be committed, for a backup. It keeps nothing from being snapshotted or freed. */
+/** Reads what a member knows to be committed, for a backup. While a reader is behind, the member puts off its snapshots as far as its disk allows. */
 public final class CommittedLog {
+    // Longer than a reader on a slow line takes for one read.
+    private static final long READER_NANOS = 10_000_000_000L;
+
+    private final Env env;
     private final LocalLog log;
     private final Storage storage;
     private final int stepBytes;
+    private long neededUntilNanos;
 
     CommittedLog(LocalLog log, Raft.Setup setup) {
         this.log = log;
         this.storage = setup.storage();
         this.stepBytes = setup.tuning().frameBytes();
+        this.env = setup.env();
+        this.neededUntilNanos = env.nanos();
+    }
+
+    /** Whether a reader will probably ask for something that another snapshot would free. */
+    boolean readerIsBehind() {
+        return env.nanos() - neededUntilNanos < 0;
+    }
+
+    private void keepForReader() {
+        neededUntilNanos = env.nanos() + READER_NANOS;
     }
 
     /** The last entry that its snapshot covers. */
@@ -35,6 +52,7 @@ public final class CommittedLog {
         if (index == 0 || index != log.snapshot().index()) {
             found.accept(new Storage.Piece(List.of(), Storage.Piece.GONE));
         } else {
+            keepForReader();
             storage.readSnapshot(index, position, steps * stepBytes, found);
         }
     }
@@ -46,8 +64,12 @@ public final class CommittedLog {
     public void readAfter(LogPosition last, long through, int steps, Consumer<@Nullable List<LogEntry>> found) {
         // An entry that is not committed yet may be replaced while the read is under way.
         long available = through - last.index();
-        Consumer<List<LogEntry>> committed = entries ->
-                found.accept(entries.isEmpty() ? null : entries.subList(0, (int) Math.min(available, entries.size())));
+        Consumer<List<LogEntry>> committed = entries -> {
+            if (!entries.isEmpty() && entries.size() < available) {
+                keepForReader();
+            }
+            found.accept(entries.isEmpty() ? null : entries.subList(0, (int) Math.min(available, entries.size())));
+        };
         if (last.index() < log.base() || (available >= 0 && log.termAt(last.index()) != last.term())) {
             found.accept(null);
         } else if (available <= 0) {

@@ -151,7 +151,7 @@ public final class Raft implements ReplicatedLog {
 
     @Override
     public CommittedLog committed() {
-        return new CommittedLog(replica().log, setup);
+        return replica().committed;
     }
 
     @Override

@@ -25,6 +25,7 @@ final class Replica {
     final LocalLog log;
     final Applier applier;
     final Snapshots snapshots;
+    final CommittedLog committed;
     final Resumption resumption;
     final Patience patience;
     final Lineage lineage = new Lineage(this);
@@ -65,6 +66,7 @@ final class Replica {
         lastIndexAtStart = log.lastIndex();
         applier = new Applier(log, setup, new ReplayPace(this), () -> role().applied());
         snapshots = new Snapshots(log, applier, setup);
+        committed = new CommittedLog(log, setup);
         copied = storage.copied() || log.roll().held();
         resumption = new Resumption(this);
         vouched = !copied && damage.isEmpty() && !resumption.rolledBack();
@@ -168,7 +170,7 @@ final class Replica {
         resumption.tick();
         role.tick();
         applier.advance();
-        if (!role.transferringSnapshot() || !storage.canKeepLog()) {
+        if (!(role.transferringSnapshot() || committed.readerIsBehind()) || !storage.canKeepLog()) {
             snapshots.takeIfWanted();
         }
     }

@@ -116,7 +116,7 @@ public sealed interface DepotFrame extends Frame {
         }
     }
 
-    /** That many turns have committed, and the agent is not leaving yet. So it may run on behind a hop among them. */
+    /** The agent is not expected to leave within that many turns, counted from its first. So it may run on behind a hop among them. */
     @Tag(103)
     record HopWaits(long attachment, long turns) implements DepotFrame {
         @Override

@@ -7,6 +7,7 @@ import dev.hopmail.api.Turn;
 import dev.hopmail.sim.world.Fiber;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** An agent that keeps hopping still finishes work that takes longer than its stays. */
@@ -77,5 +78,38 @@ class RestlessAgentsTest {
         grid.runSeconds(0.9);
 
         assertThat(grid.operated).containsExactly("open@host-5");
+    }
+
+    /** Each message asks for the next host of six, and they come all at once. Gives how many hops it made. */
+    private long hopsToWorkOff(int messages) {
+        for (int host = 1; host <= 6; host++) {
+            String name = "host-" + host;
+            rig.on(name, (turn, _) -> {
+                Rig.forgetLastLine(turn);
+                turn.hop(name);
+            });
+        }
+        rig.create("a", "host-6");
+        Runnable unblock = rig.block("a");
+        IntStream.range(0, messages)
+                .mapToObj(i -> rig.sender.send("a", "host-" + (1 + i % 6)))
+                .toList()
+                .forEach(rig::await);
+        unblock.run();
+        rig.runSeconds(3);
+
+        assertThat(rig.handled("a")).isEqualTo(messages);
+        assertThat(rig.hostOf("a")).isEqualTo("host-" + (1 + (messages - 1) % 6));
+        return rig.inspect("a").location().incarnation() - 1;
+    }
+
+    @Test
+    void aLongBacklogOfHopsIsWorkedOffAndNotCarriedFromHostToHost() {
+        assertThat(hopsToWorkOff(3_001)).isLessThan(10);
+    }
+
+    @Test
+    void aShortBacklogHoldsNoHop() {
+        assertThat(hopsToWorkOff(5)).isEqualTo(5);
     }
 }

@@ -190,7 +190,9 @@ public final class DepotLeader implements DepotEvents {
         notices = new Notices(context);
         // The hop comes first, or the next effect of an agent that always has one would hold it again.
         reviews = new Reviews(
-                context.env(), List.of(departures, effects), List.of(new HopWaits(), recalls, roomRequests, inquiries));
+                context.env(),
+                List.of(departures, effects),
+                List.of(new HopWaits(context.env()), recalls, roomRequests, inquiries));
         rounds = new AgentScan(context.env(), state, survey, this::heldUp);
         revokedLanes = new RevokedLanes(context, state.totals.directory);
     }

@@ -18,11 +18,17 @@ import org.jspecify.annotations.Nullable;
  * The work that an agent brought to its host. Turns behind a hop are fenced, and so are its effects' outcomes. An agent
  * that always left at once would therefore finish none of it. So its next hop waits a second for all of it, and beyond
  * that for the first message, the first timer and each device's first command, however slow they are.
+ *
+ * <p>A hop also copies the mailbox through the logs. With a hop for each few messages of a long backlog, the agent would fall
+ * further behind for ever. So it first works off a backlog that it brought, and later requests replace the one that waits.
  */
 public final class HopDelay {
     private static final long PATIENCE_NANOS = 1_000_000_000;
     private static final long STARVED_MICROS = 1_000_000;
     private static final long OVERDUE_NANOS = 10_000_000_000L;
+    private static final int BACKLOG_MESSAGES = 128;
+    // Slow handlers must not keep it for long, nor raise an alert.
+    private static final long BACKLOG_NANOS = 5_000_000_000L;
 
     private long incarnation = -1;
     private long loadedNanos;
@@ -88,6 +94,9 @@ public final class HopDelay {
             }
         }
         boolean mailLeft = agent.mailbox().size() > 0 && agent.mailbox().taken() < mailThrough;
+        if (askedBy != null && backlogLeft(agent, now) > 0) {
+            return true;
+        }
         if (patient
                 && askedBy == Input.Kind.ARRIVAL
                 && (mailLeft || wasDue(agent, agent.memory().nextTimer(), 0))) {
@@ -105,6 +114,16 @@ public final class HopDelay {
                 && firstTimer.equals(agent.memory().timer(firstTimer.name()))
                 && wasDue(agent, firstTimer, askedBy == Input.Kind.ARRIVAL ? 0 : STARVED_MICROS);
         return mailStarved || timerStarved;
+    }
+
+    /** How many more messages it is to handle before a hop of its own may go. */
+    long backlogLeft(Resident agent, long now) {
+        return mailThrough - mailFrom >= BACKLOG_MESSAGES && now - loadedNanos < BACKLOG_NANOS
+                ? Math.clamp(
+                        mailThrough - agent.mailbox().taken(),
+                        0,
+                        agent.mailbox().size())
+                : 0;
     }
 
     private boolean reloading(Resident agent) {
@@ -126,6 +145,7 @@ public final class HopDelay {
         long since = waitsFor(null, now);
         OptionalLong next = LongStream.of(
                         loadedNanos + PATIENCE_NANOS,
+                        loadedNanos + BACKLOG_NANOS,
                         begunNanos + handlerNanos + 2 * PATIENCE_NANOS,
                         since + OVERDUE_NANOS)
                 .map(time -> time - now + 1)
