@@ -7,6 +7,7 @@ import type { Page } from "./page";
 import { agentPage } from "./pages/agent";
 import { agentsPage } from "./pages/agents";
 import { clusterPage } from "./pages/cluster";
+import { feedsPage } from "./pages/feeds";
 import { auditPage, eventsPage } from "./pages/history";
 import { hostsPage } from "./pages/hosts";
 import { locksPage } from "./pages/locks";
@@ -19,10 +20,11 @@ const PAGES = new Map<string, Page>([
   ["cluster", clusterPage],
   ["hosts", hostsPage],
   ["locks", locksPage],
+  ["history", feedsPage],
   ["events", eventsPage],
   ["audit", auditPage],
 ]);
-const TABS = ["overview", "agents", "hosts", "cluster", "locks", "events", "audit"];
+const TABS = ["overview", "agents", "hosts", "cluster", "locks", "history", "events", "audit"];
 const CAUSES: Record<Cause, { badge: string; banner: string }> = {
   "sign-in": { badge: "Signed out", banner: "You are signed out" },
   connection: { badge: "Not connected", banner: "This page has lost its connection" },

@@ -2,7 +2,7 @@ import { agentPath, describe, poll } from "../api";
 import { badge, card, display, el, empty, fill, table } from "../dom";
 import { repeat } from "../feed";
 import { bytes, clock, count } from "../format";
-import { hostLink } from "../links";
+import { hostLink, href } from "../links";
 import type { Agent, AgentState, Diagnosis } from "../model";
 import type { Page } from "../page";
 import { valueView } from "../values";
@@ -81,7 +81,8 @@ export const agentPage: Page = (visit) => {
     details.hidden = true;
   };
   repeat(() => look().then((seen) => show(seen).catch(complain), outOfDate), visit.signal);
-  return el("div", "stack", title, problem, details);
+  const past = el("a", { href: href("history", { agent: name }) }, "Its history");
+  return el("div", "stack", title, problem, details, past);
 };
 
 function factList(agent: Agent): HTMLElement[] {

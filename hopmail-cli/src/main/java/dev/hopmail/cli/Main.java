@@ -1,9 +1,11 @@
 package dev.hopmail.cli;
 
+import dev.hopmail.cli.agent.AgentHistoryCommand;
 import dev.hopmail.cli.agent.AgentsCommand;
 import dev.hopmail.cli.agent.AuditCommand;
 import dev.hopmail.cli.agent.BroadcastCommand;
 import dev.hopmail.cli.agent.EventsCommand;
+import dev.hopmail.cli.agent.FeedsCommand;
 import dev.hopmail.cli.agent.InspectCommand;
 import dev.hopmail.cli.agent.LanesCommand;
 import dev.hopmail.cli.agent.Orders;
@@ -13,6 +15,8 @@ import dev.hopmail.cli.agent.RetryCommand;
 import dev.hopmail.cli.agent.SendCommand;
 import dev.hopmail.cli.agent.SourcesCommand;
 import dev.hopmail.cli.agent.SpawnCommand;
+import dev.hopmail.cli.agent.WatchCommand;
+import dev.hopmail.cli.agent.WhyCommand;
 import dev.hopmail.cli.backup.BackupCommand;
 import dev.hopmail.cli.bench.BenchCommand;
 import dev.hopmail.cli.cluster.AllowCommand;
@@ -62,6 +66,10 @@ public final class Main {
             BroadcastCommand.class,
             AgentsCommand.class,
             InspectCommand.class,
+            WatchCommand.class,
+            AgentHistoryCommand.class,
+            WhyCommand.class,
+            FeedsCommand.class,
             Orders.Move.class,
             Orders.Pause.class,
             Orders.Resume.class,

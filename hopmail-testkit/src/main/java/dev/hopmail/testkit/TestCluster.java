@@ -10,6 +10,9 @@ import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
 import dev.hopmail.client.Broadcast;
 import dev.hopmail.client.Client;
+import dev.hopmail.client.FeedPage;
+import dev.hopmail.client.FeedQuery;
+import dev.hopmail.client.FeedRecord;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Sender;
@@ -169,6 +172,24 @@ public final class TestCluster {
     /** A copy of one map of an agent's committed state. */
     public <K, V> SortedMap<K, V> get(String agent, StateMap<K, V> map) {
         return read(agent).get(map);
+    }
+
+    /** The values that agents have emitted under that topic, each agent's in order. */
+    public <T> List<T> emitted(String topic, Class<T> type) {
+        return feed(FeedQuery.of("emits").topic(topic)).stream()
+                .map(record -> record.as(type))
+                .toList();
+    }
+
+    /** All the records of a feed that match, each agent's in order. */
+    public List<FeedRecord> feed(FeedQuery query) {
+        List<FeedRecord> records = new ArrayList<>();
+        FeedPage page = new FeedPage(List.of(), FeedPage.START, true);
+        while (page.more()) {
+            page = await(client.feed(query, page.cursor()));
+            records.addAll(page.records());
+        }
+        return records;
     }
 
     public AgentState read(String agent) {

@@ -85,7 +85,8 @@ public final class SendCommand extends AgentCommand {
         Numbering numbering = Objects.requireNonNullElseGet(given, Numbering::new);
         String sender = Limits.checkName("a sender's", connection.identity().name() + "/" + numbering.lane);
         Lane lane = client.openLane(sender, agent).join();
-        Receipt receipt = client.post(lane, numbering.number, payload, null).join();
+        Receipt receipt =
+                client.post(lane, numbering.number, payload, newTrace()).join();
         Sent sent = new Sent(agent, Words.of(receipt.status()), numbering.lane, numbering.number, false, null);
         if (!receipt.acknowledged()) {
             if (given == null && receipt.status() == Receipt.Status.REFUSED) {
@@ -112,6 +113,12 @@ public final class SendCommand extends AgentCommand {
         if (given == null) {
             forget(client, lane);
         }
+    }
+
+    /** So that {@code hopmail why} can trace a command back to the operator's message. */
+    private static String newTrace() {
+        String id = UUID.randomUUID().toString().replace("-", "");
+        return "00-" + id + "-" + id.substring(0, 16) + "-00";
     }
 
     /** Nobody will retry on a lane made for this run, and an agent holds only so many. A failure changes no message's fate. */

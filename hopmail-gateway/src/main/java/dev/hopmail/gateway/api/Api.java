@@ -38,6 +38,7 @@ public final class Api {
                         AgentRoutes.ALL,
                         BroadcastRoutes.ALL,
                         FailureRoutes.ALL,
+                        FeedRoutes.ALL,
                         LockRoutes.ALL,
                         MailRoutes.ALL,
                         SourceRoutes.ALL,

@@ -80,6 +80,8 @@ public final class Site {
             Server server, HttpConfiguration http, InetSocketAddress address, @Nullable SSLContext tls) {
         // Names may hold slashes, dots and percent signs. No path names a file, so none of them is ambiguous here.
         http.setUriCompliance(UriCompliance.LEGACY.with("names", UriCompliance.Violation.SUSPICIOUS_PATH_CHARACTERS));
+        // A feed's cursor has a few bytes for each home and each restore.
+        http.setRequestHeaderSize(32 << 10);
         ServerConnector connector = new ServerConnector(server, tlsFactory(tls, http), new HttpConnectionFactory(http));
         connector.setHost(address.getHostString());
         connector.setPort(address.getPort());

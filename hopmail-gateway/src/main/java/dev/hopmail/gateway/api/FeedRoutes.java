@@ -1,0 +1,82 @@
+package dev.hopmail.gateway.api;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.client.FeedBreak;
+import dev.hopmail.client.FeedPage;
+import dev.hopmail.client.FeedQuery;
+import dev.hopmail.core.store.Footprint;
+import dev.hopmail.gateway.http.HttpProblem;
+import dev.hopmail.runtime.operate.History;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+
+/** History, and live feeds. */
+final class FeedRoutes {
+    static final List<Route> ALL = List.of(
+            Route.get(
+                    "/v1/feeds",
+                    call -> call.answer(Map.of("feeds", call.client().feeds().join()))),
+            Route.get(
+                    "/v1/feeds/{feed}",
+                    FeedRoutes::read,
+                    "after",
+                    "topic",
+                    "agent",
+                    "prefix",
+                    "device",
+                    "limit",
+                    "wait"),
+            Route.get("/v1/agents/{agent}/history", FeedRoutes::history, "limit"),
+            Route.get("/v1/why", FeedRoutes::why, "device", "agent", "limit"));
+
+    private static final int MOST_WAIT_SECONDS = 60;
+    private static final int USUAL_FOUND = 50;
+    private static final int MOST_FOUND = 200;
+
+    private FeedRoutes() {}
+
+    private static void read(Call call) {
+        int wait = call.query("wait").equals("0") ? 0 : call.queryNumber("wait", 0, MOST_WAIT_SECONDS);
+        FeedQuery query = new FeedQuery(
+                call.context().pathParam("feed"),
+                call.query("topic"),
+                call.query("agent"),
+                call.query("prefix"),
+                call.query("device"),
+                call.queryNumber("limit", FeedQuery.USUAL_LIMIT, FeedQuery.MOST_LIMIT),
+                Duration.ofSeconds(wait));
+        // An empty one is refused, since a script that has lost its cursor would read all again.
+        String cursor = Objects.requireNonNullElse(call.context().queryParam("after"), FeedPage.START);
+        try {
+            call.answer(FeedViews.page(call.await(
+                    call.client().feed(query, cursor),
+                    page -> page.records().stream()
+                            .mapToLong(record -> 3L * Footprint.ENTRY + 2 * Payloads.bytes(record.value()))
+                            .sum())));
+        } catch (CompletionException e) {
+            HttpProblem problem = HttpProblem.from(e);
+            if (e.getCause() instanceof FeedBreak broken) {
+                FeedViews.broken(broken).forEach(problem::with);
+            }
+            throw problem;
+        }
+    }
+
+    private static void history(Call call) {
+        call.answer(FeedViews.history(History.of(call.client(), call.agent(), coveredLimit(call))));
+    }
+
+    private static void why(Call call) {
+        call.answer(FeedViews.why(
+                History.why(call.client(), call.query("device"), call.query("agent"), coveredLimit(call))));
+    }
+
+    private static int coveredLimit(Call call) {
+        int limit = call.queryNumber("limit", USUAL_FOUND, MOST_FOUND);
+        call.share().cover((long) Math.max(limit, USUAL_FOUND) * Limits.EMIT_BYTES);
+        return limit;
+    }
+}
