@@ -86,8 +86,7 @@ public final class Catalog {
 
     private <T> void write(String name, Class<T> type, T value) {
         Out out = new Out(1024);
-        out.writeByte(Codec.FORMAT);
-        Codec.of(type).write(out, value);
+        Codec.of(type).writeLowest(out, value, Codec.FORMAT, Out::writeByte);
         out.writeRaw(Sha256.of(out.toBytes()), 0, DIGEST_BYTES);
         store.publish(name, out.toBytes());
     }

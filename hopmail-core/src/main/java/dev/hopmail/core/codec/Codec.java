@@ -1,5 +1,6 @@
 package dev.hopmail.core.codec;
 
+import java.util.function.ObjIntConsumer;
 /**
  * Encodes a record, or an interface whose alternatives are records, from its declaration alone.
  *
@@ -16,8 +17,11 @@ package dev.hopmail.core.codec;
  * <p>So a record's declaration is its format: a component that is added to a released one needs {@link Since}.
  */
 public abstract class Codec<T> {
-    /** The format that this release writes, in log entries, snapshots and parcels. It reads all earlier ones. */
+    /** The newest format, which this release writes once it is the cluster's level. It reads all earlier ones. */
     public static final int FORMAT = 5;
+
+    /** The first format from which a cluster can be upgraded while it runs. Earlier ones are only read. */
+    public static final int FIRST_LEVEL = 5;
 
     private static final ClassValue<Codec<?>> BY_TYPE = new ClassValue<>() {
         @Override
@@ -43,10 +47,41 @@ public abstract class Codec<T> {
 
     public abstract T read(In in);
 
-    public final byte[] encode(T value) {
+    /**
+     * Writes the value in the lowest format that holds all of it, and gives that format. If it is above {@code highest},
+     * the bytes are of that format instead and lack what is newer, or are {@linkplain Out#spoiled useless}.
+     *
+     * @param label writes what precedes a value of that format
+     */
+    public final int writeLowest(Out out, T value, int highest, ObjIntConsumer<Out> label) {
+        int start = out.size();
+        for (int format = FIRST_LEVEL; ; format++) {
+            out.useFormat(format);
+            label.accept(out, format);
+            write(out, value);
+            if (out.wanted() == format || format >= highest) {
+                return out.wanted();
+            }
+            out.resize(start);
+        }
+    }
+
+    /** The same, for a caller that notes the format elsewhere. */
+    public final int writeLowest(Out out, T value) {
+        return writeLowest(out, value, FORMAT, (_, _) -> {});
+    }
+
+    /** The format must hold all of the value. */
+    public final byte[] encode(T value, int format) {
         Out out = new Out(256);
+        out.useFormat(format);
         write(out, value);
+        out.checkWhole();
         return out.toBytes();
+    }
+
+    public final byte[] encode(T value) {
+        return encode(value, FORMAT);
     }
 
     /** Decodes exactly one value. */

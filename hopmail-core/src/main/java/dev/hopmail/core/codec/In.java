@@ -54,7 +54,7 @@ public final class In {
         return named;
     }
 
-    void useFormat(int older) {
+    public void useFormat(int older) {
         format = older;
     }
 

@@ -7,9 +7,61 @@ import java.util.Arrays;
 public final class Out {
     private byte[] buffer;
     private int size;
+    private int format = Codec.FORMAT;
+    private int wanted = Codec.FORMAT;
+    private boolean spoiled;
 
     public Out(int capacity) {
         buffer = new byte[capacity];
+    }
+
+    /** Writes what follows in that format, and so leaves out what is newer. */
+    public void useFormat(int older) {
+        format = older;
+        wanted = older;
+        spoiled = false;
+    }
+
+    public int format() {
+        return format;
+    }
+
+    /** Its format, or that of the newest thing that it has left out since {@link #useFormat}. */
+    public int wanted() {
+        return wanted;
+    }
+
+    /** Whether it has been given something that its format can neither hold nor do without. */
+    public boolean spoiled() {
+        return spoiled;
+    }
+
+    public void checkWhole() {
+        if (wanted > format) {
+            throw new IllegalStateException("broken invariant: a value of format " + wanted + " is written in " + format);
+        }
+    }
+
+    /** Whether its format lacks something of the format {@code since} that is to be written. */
+    boolean lacks(int since, boolean essential) {
+        if (since <= format) {
+            return false;
+        }
+        wanted = Math.max(wanted, since);
+        spoiled |= essential;
+        return true;
+    }
+
+    /** Takes back the component that began at that size, if its format is older than {@code since}. Public for the generated codecs. */
+    public void endComponent(int start, boolean spoiledBefore, int since) {
+        if (since > format) {
+            // A reader is given zeros in its place, so with nothing but zeros nothing is lost.
+            for (int i = start; i < size; i++) {
+                wanted = buffer[i] == 0 ? wanted : Math.max(wanted, since);
+            }
+            size = start;
+            spoiled = spoiledBefore;
+        }
     }
 
     public void writeByte(int value) {

@@ -51,7 +51,7 @@ final class Parts {
         } else if (type == Integer.class) {
             return codec((out, value) -> out.writeInt((Integer) value), In::readInt);
         }
-        return type.isEnum() ? enumeration(type) : (Codec<Object>) Codec.of(type);
+        return type.isEnum() ? new EnumCodec(type) : (Codec<Object>) Codec.of(type);
     }
 
     private static void writeLongs(Out out, long[] values) {
@@ -75,17 +75,6 @@ final class Parts {
         } catch (DateTimeException | ArithmeticException e) {
             throw new MalformedException("a time is out of range");
         }
-    }
-
-    private static Codec<Object> enumeration(Class<?> type) {
-        Object[] constants = type.getEnumConstants();
-        return codec((out, value) -> out.writeInt(((Enum<?>) value).ordinal()), in -> {
-            int ordinal = in.readInt();
-            if (ordinal < 0 || ordinal >= constants.length) {
-                throw new MalformedException("no " + type.getSimpleName() + " has number " + ordinal);
-            }
-            return constants[ordinal];
-        });
     }
 
     private static Codec<Object> map(Codec<Object> keys, Codec<Object> values) {

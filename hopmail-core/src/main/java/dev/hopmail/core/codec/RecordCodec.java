@@ -1,5 +1,6 @@
 package dev.hopmail.core.codec;
 
+import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
@@ -107,6 +108,12 @@ final class RecordCodec {
         for (RecordComponent component : components) {
             String builtIn = builtIn(component);
             ClassDesc type = describe(component.getType());
+            Origin origin = Origin.of(component);
+            if (origin.late()) {
+                // The first arguments of endComponent wait on the stack.
+                code.aload(1).dup().invokevirtual(OUT, "size", MethodTypeDesc.of(CD_int));
+                code.aload(1).invokevirtual(OUT, "spoiled", MethodTypeDesc.of(CD_boolean));
+            }
             if (builtIn == null) {
                 code.aload(0).getfield(self, component.getName(), CODEC);
             }
@@ -117,16 +124,20 @@ final class RecordCodec {
             } else {
                 code.invokevirtual(OUT, "write" + builtIn, MethodTypeDesc.of(CD_void, type));
             }
+            if (origin.late()) {
+                code.loadConstant(origin.format());
+                code.invokevirtual(OUT, "endComponent", MethodTypeDesc.of(CD_void, CD_int, CD_boolean, CD_int));
+            }
         }
         code.return_();
     }
 
     private static CodeBuilder input(CodeBuilder code, RecordComponent component) {
-        Since since = component.getAnnotation(Since.class);
+        int since = Origin.of(component).format();
         code.aload(1);
-        return since == null
+        return since == 0
                 ? code
-                : code.loadConstant(since.value()).invokevirtual(IN, "since", MethodTypeDesc.of(IN, CD_int));
+                : code.loadConstant(since).invokevirtual(IN, "since", MethodTypeDesc.of(IN, CD_int));
     }
 
     private void read(CodeBuilder code) {

@@ -19,6 +19,7 @@ final class UnionCodec extends Codec<Object> {
     private final @Nullable Class<?>[] types = new Class<?>[256];
     // Filled on first use: a process makes codecs only for the records that it meets.
     private final @Nullable Codec<?>[] codecs = new Codec<?>[256];
+    private final int[] since = new int[256];
     private final Map<Class<?>, Integer> tags = new HashMap<>();
 
     UnionCodec(Class<?> type) {
@@ -30,10 +31,13 @@ final class UnionCodec extends Codec<Object> {
         if (alternative.isRecord()) {
             int tag = Objects.requireNonNull(alternative.getAnnotation(Tag.class), alternative + " needs a @Tag")
                     .value();
-            if (types[tag] != null && types[tag] != alternative) {
+            if (tag == Labelled.MARK) {
+ throw new IllegalArgumentException(alternative + " has the tag that begins a label");
+} else if (types[tag] != null && types[tag] != alternative) {
                 throw new IllegalArgumentException(alternative + " and " + types[tag] + " share tag " + tag);
             }
             types[tag] = alternative;
+ since[tag] = Origin.of(alternative).format();
             tags.put(alternative, tag);
             return;
         }
@@ -54,13 +58,18 @@ final class UnionCodec extends Codec<Object> {
         if (tag == null) {
             throw new IllegalArgumentException(value.getClass() + " is not listed in " + type);
         }
-        out.writeByte(tag);
+        var _ = out.lacks(since[tag], true);
+out.writeByte(tag);
         codec(tag).write(out, value);
     }
 
     @Override
     public Object read(In in) {
-        return codec(in.readByte()).read(in);
+        int tag = in.readByte();
+        if (since[tag] > in.format()) {
+            throw new MalformedException("no " + type.getSimpleName() + " of format " + in.format() + " has tag " + tag);
+        }
+        return codec(tag).read(in);
     }
 
     @SuppressWarnings("unchecked")

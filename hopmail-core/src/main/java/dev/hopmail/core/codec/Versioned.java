@@ -15,8 +15,7 @@ public final class Versioned<T> extends Codec<T> {
 
     @Override
     public void write(Out out, T value) {
-        out.writeLong(-FORMAT);
-        record.write(out, value);
+        record.writeLowest(out, value, FORMAT, (bytes, format) -> bytes.writeLong(-format));
     }
 
     @Override

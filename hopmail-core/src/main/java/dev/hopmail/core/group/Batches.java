@@ -1,5 +1,6 @@
 package dev.hopmail.core.group;
 
+import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Slice;
@@ -28,6 +29,7 @@ final class Batches<R> implements OpenEntry {
     private final BatchPace pace;
     private final GroupState state;
     private final CutNumber cut;
+    private final Levels levels;
     private final ArrayDeque<Batch> full = new ArrayDeque<>();
     private final ArrayDeque<Batch> uncommitted = new ArrayDeque<>();
     private Out open = new Out(4096);
@@ -45,6 +47,7 @@ final class Batches<R> implements OpenEntry {
     Batches(GroupContext<R> context, Service<R> service, GroupState state, CutNumber cut) {
         this.state = state;
         this.cut = cut;
+ this.levels = context.env().levels();
         this.context = context;
         this.layout = service.layout();
         this.pace = new BatchPace(context.tuning().batchMicros());
@@ -83,18 +86,20 @@ final class Batches<R> implements OpenEntry {
     }
 
     private void begin() {
-        if (open.size() > 0 && openCut != cut.get()) {
-            // What follows may rest on the frame that raised the number.
+        if (open.size() > 0 && (openCut != cut.get() || open.format() != levels.current())) {
+            // What follows may rest on the frame that raised the number or the level.
             close(Slice.of(open.toBytes()));
         }
         if (open.size() == 0) {
             micros = context.env().micros();
             openCut = cut.get();
-            new EntryHeader(Codec.FORMAT, micros, openCut, context.steady()).write(open);
+            open.useFormat(levels.current());
+ new EntryHeader(open.format(), micros, openCut, context.steady()).write(open);
         }
     }
 
     private void close(Slice entry) {
+ open.checkWhole();
         full.add(new Batch(entry, records, afterwards));
         pendingBytes += open.size();
         open = open.size() > 2 * FULL_BYTES ? new Out(4096) : open;

@@ -1,5 +1,6 @@
 package dev.hopmail.core.group;
 
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.Out;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Packs a snapshot's items into chunks, and unpacks them.
  *
  * <pre>chunk = format version (1 byte), items</pre>
+ *
+ * <p>The format is the lowest that holds the items so far.
  */
 public final class Chunks<T> implements Iterator<byte[]>, Overflowing {
     // A burst of chunks outlives young collections. At this size the collector leaves them in place and does not copy
@@ -28,6 +31,8 @@ public final class Chunks<T> implements Iterator<byte[]>, Overflowing {
     private final ArrayDeque<byte[]> ready = new ArrayDeque<>(1024);
     private Out open = new Out(4096);
     private long readyBytes;
+    private int format = Codec.FIRST_LEVEL;
+    private int level = Codec.FORMAT;
     private LongSupplier room = () -> Long.MAX_VALUE;
     private @Nullable Consumer<byte[]> overflow;
 
@@ -44,6 +49,11 @@ public final class Chunks<T> implements Iterator<byte[]>, Overflowing {
         return this;
     }
 
+    /** Sets the format that no item can be newer than. */
+    void within(int newest) {
+        level = newest;
+    }
+
     @Override
     public void overflowTo(Consumer<byte[]> sink) {
         overflow = sink;
@@ -51,11 +61,21 @@ public final class Chunks<T> implements Iterator<byte[]>, Overflowing {
 
     /** Encodes an item now, ahead of its turn, because it is about to change. */
     public void add(T item) {
-        if (open.size() == 0) {
-            open.writeByte(Codec.FORMAT);
+        int start = open.size();
+        if (start == 0) {
+            open.useFormat(format);
+            open.writeByte(format);
         }
         codec.write(open, item);
-        if (open.size() >= CHUNK_BYTES) {
+        if (open.wanted() > format) {
+            format = open.wanted();
+            Invariant.atMost("a state has nothing newer than its entries", format, level);
+            open.resize(start);
+            if (start > 0) {
+                close();
+            }
+            add(item);
+        } else if (open.size() >= CHUNK_BYTES) {
             close();
         }
     }

@@ -25,6 +25,7 @@ public final class GroupState {
 
     private final Service<?> service;
     private long cut;
+    private int format;
 
     public GroupState(Service<?> service) {
         this.service = service;
@@ -39,11 +40,17 @@ public final class GroupState {
         return cut;
     }
 
+    /** The newest of any entry in this state, or 0. */
+    public int format() {
+        return format;
+    }
+
     public void apply(Slice entry) {
         In in = entry.in();
         EntryHeader header = EntryHeader.read(in);
         Invariant.atMost("a log's cut numbers never fall", cut, header.cut());
         cut = header.cut();
+ format = Math.max(format, header.format());
         service.beginEntry(header);
         service.applyAll(in, header.micros());
     }
@@ -55,23 +62,25 @@ public final class GroupState {
      */
     public Iterator<byte[]> snapshot(int stepBytes, LongSupplier keptBytes) {
         Iterator<byte[]> source = service.snapshot(stepBytes);
+        int level = Math.max(format, Codec.FIRST_LEVEL);
         if (source instanceof Chunks<?> chunks) {
-            chunks.keepingAtMost(keptBytes);
+            chunks.keepingAtMost(keptBytes).within(level);
         }
-        return new Headed(heading(cut), source);
+        return new Headed(heading(cut, level), source);
     }
 
-    /** The first chunk of a snapshot with that cut number. */
-    public static byte[] heading(long cut) {
+    /** The first chunk of a snapshot with that cut number, of entries up to that level. */
+    public static byte[] heading(long cut, int level) {
         Out out = new Out(16);
         out.writeByte(HEADING);
-        out.writeByte(Codec.FORMAT);
+        out.writeByte(level);
         out.writeLong(cut);
         return out.toBytes();
     }
 
     public void clear() {
         cut = 0;
+ format = 0;
         service.clear();
     }
 
@@ -79,7 +88,7 @@ public final class GroupState {
     public void restore(byte[] chunk) {
         In in = new In(chunk);
         if (in.readByte() == HEADING) {
-            in.readFormat();
+            format = in.readFormat();
             cut = in.readLong();
         } else {
             service.restore(chunk);

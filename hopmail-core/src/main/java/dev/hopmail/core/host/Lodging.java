@@ -1,5 +1,6 @@
 package dev.hopmail.core.host;
 
+import dev.hopmail.core.codec.Labelled;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Slice;
@@ -169,7 +170,7 @@ final class Lodging {
     }
 
     private static Guest decode(long attachment, Slice whole) {
-        return new Guest(attachment, Codec.of(WorkingCopy.class).decode(whole, Codec.FORMAT));
+        return new Guest(attachment, Labelled.decode(Codec.of(WorkingCopy.class), whole, Codec.FIRST_LEVEL));
     }
 
     /** While it is decoded, everything is there twice. */

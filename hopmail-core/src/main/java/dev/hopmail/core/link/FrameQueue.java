@@ -1,5 +1,8 @@
 package dev.hopmail.core.link;
 
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.codec.Labelled;
+import dev.hopmail.core.codec.Codec;
 import static dev.hopmail.core.link.Wire.HEADER_BYTES;
 
 import dev.hopmail.core.codec.Out;
@@ -70,19 +73,23 @@ public final class FrameQueue {
         this.fragmentBytes = fragmentBytes;
     }
 
-    /** Returns the frame's encoded length. */
     public int add(Frame frame) {
+        return add(frame, Codec.FORMAT);
+    }
+
+    /** Returns the frame's encoded length. Only an answer may have more than that level holds, which it then loses. */
+    public int add(Frame frame, int level) {
         Priority priority = frame.priority();
         if (priority == Priority.BULK && !mustWait(frame.orderKey(), true)) {
             int from = beginBulk();
-            Wire.FRAMES.write(bulk.tail(), frame);
+            write(bulk.tail(), frame, level);
             return endBulk(from, frame.orderKey());
         }
         Out out = (priority == Priority.CONTROL ? control : ordinary).tail();
         int at = out.size();
         int from = at + HEADER_BYTES;
         out.resize(from);
-        Wire.FRAMES.write(out, frame);
+        write(out, frame, level);
         int length = out.size() - from;
         boolean isBulk = priority == Priority.BULK || (length > fragmentBytes && length > mostSmallBytes(frame));
         if (!isBulk && (priority == Priority.CONTROL || busyKeys.isEmpty() || !mustWait(frame.orderKey(), false))) {
@@ -100,6 +107,14 @@ public final class FrameQueue {
         }
         ordinary.shed();
         return length;
+    }
+
+    private static void write(Out out, Frame frame, int level) {
+        int needed = Labelled.write(Wire.FRAMES, out, frame, level);
+        if (needed > level && (out.spoiled() || !(frame instanceof CallFrame.Return))) {
+            throw new IllegalStateException(
+                    "broken invariant: " + frame.getClass().getSimpleName() + " of level " + needed + " is sent at " + level);
+        }
     }
 
     private int mostSmallBytes(Frame frame) {
@@ -169,6 +184,13 @@ public final class FrameQueue {
     /** Adds a record that the peer's node never sees. */
     public void addHeartbeat() {
         addHeader(control, 0);
+    }
+
+    /** Adds a {@link LinkLevel.Reached}. */
+    void addLevel(int level) {
+        Out out = addHeader(control, 2);
+        out.writeByte(Labelled.MARK);
+        out.writeByte(level);
     }
 
     void addReceipt() {

@@ -1,5 +1,9 @@
 package dev.hopmail.core.link;
 
+import java.util.function.IntSupplier;
+import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.codec.Labelled;
 import static dev.hopmail.core.link.Wire.HEADER_BYTES;
 
 import dev.hopmail.core.codec.Codec;
@@ -23,16 +27,18 @@ public final class FrameReader {
     private final In in = new In(NO_BYTES);
     private final FrameBytes undecoded = new FrameBytes();
     private final IntPredicate inPlace;
+    private final IntSupplier level;
     private int lastBytes;
     private boolean sawFragment;
     private boolean sawReceipt;
 
     public FrameReader() {
-        this(_ -> false);
+        this(_ -> false, () -> Codec.FORMAT);
     }
 
-    /** Gives the frames whose tags pass as {@link FrameBytes}. */
-    FrameReader(IntPredicate inPlace) {
+    /** Gives the frames whose tags pass as {@link FrameBytes}, and takes none above that level. */
+    FrameReader(IntPredicate inPlace, IntSupplier level) {
+        this.level = level;
         this.inPlace = inPlace;
     }
 
@@ -64,7 +70,7 @@ public final class FrameReader {
     /** What comes before the records: one value behind a length of 32 bits. Null if it is not all here yet. */
     public <T> @Nullable T greeting(Codec<T> codec, int mostBytes) {
         int length = takeWithLength(records, mostBytes);
-        return length < 0 ? null : decode(codec, records.array(), records.start() - length, length);
+        return length < 0 ? null : decode(codec, records.array(), records.start() - length, length, Codec.FIRST_LEVEL);
     }
 
     /** Null if no whole frame is here. One that is too large is refused by its first fragment. */
@@ -105,9 +111,31 @@ public final class FrameReader {
 
     private Frame frame(byte[] bytes, int from, int length) {
         lastBytes = length;
-        return length > 0 && inPlace.test(bytes[from] & 0xFF)
-                ? undecoded.at(bytes, from, length)
-                : decode(Wire.FRAMES, bytes, from, length);
+        return length > 0 && (bytes[from] & 0xFF) == Labelled.MARK
+                ? labelled(new In(bytes, from + 1, length - 1))
+                : frame(bytes, from, length, Codec.FIRST_LEVEL);
+    }
+
+    private Frame frame(byte[] bytes, int from, int length, int format) {
+        if (length > 0 && inPlace.test(bytes[from] & 0xFF)) {
+            undecoded.in().useFormat(format);
+            return undecoded.at(bytes, from, length);
+        }
+        return decode(Wire.FRAMES, bytes, from, length, format);
+    }
+
+    private Frame labelled(In rest) {
+        int format = rest.readByte();
+        if (format < Codec.FIRST_LEVEL) {
+            throw new MalformedException("there is no level " + format);
+        } else if (!rest.hasMore()) {
+            return new LinkLevel.Reached(format);
+        } else if (format <= level.getAsInt()) {
+            return frame(rest.array(), rest.position(), rest.remaining(), format);
+        } else if (rest.readByte() == CallFrame.Call.class.getAnnotation(Tag.class).value()) {
+            return new LinkLevel.EarlyCall(rest.readLong(), format);
+        }
+        throw new MalformedException("it is of level " + format + ", and the cluster is at " + level.getAsInt());
     }
 
     /** Passes over a length and that many bytes. Gives the length, or -1 if they are not all here yet. */
@@ -127,8 +155,9 @@ public final class FrameReader {
         return length;
     }
 
-    private <T> T decode(Codec<T> codec, byte[] bytes, int from, int length) {
+    private <T> T decode(Codec<T> codec, byte[] bytes, int from, int length, int format) {
         in.reset(bytes, from, length);
+        in.useFormat(format);
         T value;
         try {
             value = codec.read(in);

@@ -1,5 +1,9 @@
 package dev.hopmail.core.link;
 
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.node.Frame;
@@ -21,16 +25,20 @@ public abstract class StreamLink implements Link {
     protected final FrameQueue queue;
     protected final FrameReader reader;
     private final LinkOwner owner;
+    private final Levels levels;
     private final List<Waiter> waiters = new ArrayList<>(0);
     private long receiptAt;
     private long heldUntil = NEVER;
     private long wakeAt = NEVER;
+    private int levelTold;
+    private int levelHeard;
     private boolean paused;
     private boolean heard;
 
     protected StreamLink(LinkOwner owner) {
         this.owner = owner;
-        reader = new FrameReader(owner::readsInPlace);
+        levels = owner.levels();
+ reader = new FrameReader(owner::readsInPlace, () -> Math.min(levels.current(), peerRelease().newest()));
         queue = new FrameQueue(owner.fragmentBytes());
         receiptAt = owner.nanos() - RECEIPT_NANOS;
     }
@@ -59,9 +67,14 @@ public abstract class StreamLink implements Link {
         if (ended()) {
             return;
         }
+        // Read once, so that the frame needs no more than the peer has been told.
+        int known = levels.known();
+        if (known != levelTold && !tell(known)) {
+            return;
+        }
         long waitNanos = frame.patient() ? Frame.PATIENCE_NANOS : mayWaitNanos;
         boolean first = queue.bytes() == 0;
-        int length = queue.add(frame);
+        int length = queue.add(frame, levelFor(frame, known));
         owner.sent(frame, length);
         if (length > Frame.MAX_BYTES) {
             refuse("its " + frame.getClass().getSimpleName() + " of " + length + " bytes is too big to send");
@@ -73,6 +86,57 @@ public abstract class StreamLink implements Link {
             heldUntil = NEVER;
             writeSoon();
         }
+    }
+
+    /** Says that this process has reached that level, or ends the link if the peer cannot follow. */
+    private boolean tell(int level) {
+        if (levels.outgrown(peer(), peerRelease())) {
+            leaveBehind(levels.tooOld(peer(), peerRelease()));
+            return false;
+        }
+        levelTold = level;
+        // A client that is one behind is told of no level that it lacks.
+        queue.addLevel(Math.min(level, peerRelease().newest()));
+        return true;
+    }
+
+    /** Ends the link to a peer that is too old. */
+    protected void leaveBehind(String cause) {
+        refuse(cause);
+    }
+
+    /** A call is judged by its receiver, since its sender may not have heard of the level yet. */
+    private int levelFor(Frame frame, int known) {
+        int level = Math.max(known, levels.release().oldest());
+        if (frame instanceof CallFrame.Return) {
+            return Math.min(level, peerRelease().newest());
+        }
+        return frame instanceof CallFrame.Call ? levels.release().newest() : level;
+    }
+
+    @Override
+    public final int level() {
+        return Math.max(levelHeard, levels.release().oldest());
+    }
+
+    private void take(LinkLevel said) {
+        switch (said) {
+            case LinkLevel.EarlyCall(long id, int level) ->
+                send(CallFrame.Return.of(id,
+                        new ServerAnswer.Refused(Problem.CONFLICT, Levels.notYet("this request", level, levels.current()))));
+            // Nobody else's word may end the time in which a cluster can go back.
+            case LinkLevel.Reached _ when peer().role() != Identity.Role.SERVER -> {}
+            case LinkLevel.Reached(int level) when level > levels.release().newest() -> outpaced(level);
+            case LinkLevel.Reached(int level) -> {
+                levels.learn(level);
+                levelHeard = level;
+            }
+        }
+    }
+
+    /** The level rose while this link was being dialled. */
+    private void outpaced(int level) {
+        leaveBehind(Levels.tooOld("this process", levels.release(), level, peerRelease().name()));
     }
 
     /** Whether all that is queued is waiting for company. */
@@ -135,9 +199,13 @@ public abstract class StreamLink implements Link {
     /** Gives the node all that {@link #reader} holds. */
     protected final void readFrames() {
         for (Frame frame = nextFrame(); frame != null; frame = nextFrame()) {
-            heard = true;
-            deliver(frame);
-            if (frame instanceof CallFrame.Call && backlogBytes() > MOST_UNREAD_ANSWER_BYTES) {
+            if (frame instanceof LinkLevel said) {
+                take(said);
+            } else {
+                heard = true;
+                deliver(frame);
+            }
+            if ((frame instanceof CallFrame.Call || frame instanceof LinkLevel.EarlyCall) && backlogBytes() > MOST_UNREAD_ANSWER_BYTES) {
                 pause();
             }
         }

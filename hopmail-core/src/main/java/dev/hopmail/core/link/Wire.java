@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
  * record     0, 15 bits of length, a whole frame      with no bytes, a heartbeat
  *            1, 15 bits of length, a fragment         with no bytes, a receipt for fragments
  * fragments  joined, they give: (32 bits of length, a whole frame)*
+ * frame      as {@link dev.hopmail.core.codec.Labelled} writes it. A label alone says that its sender has that level
  * </pre>
  */
 final class Wire {

@@ -44,6 +44,13 @@ public interface Env extends Executor {
         return new Eras(Identity.Role.READ);
     }
 
+    /** This process's release and the cluster's level, which all its nodes share. */
+    default Levels levels() {
+        Levels newest = new Levels(Release.CURRENT);
+        newest.learn(Release.CURRENT.newest());
+        return newest;
+    }
+
     /** Where this node's state may put what it does not keep in the heap. */
     default SpillDisk spill() {
         return SpillDisk.NONE;

@@ -2,7 +2,7 @@ package dev.hopmail.core.node;
 
 /** Anything sent over a {@link Link}. Its kinds are listed in {@code wire/WireTypes}. */
 public interface Frame {
-    /** Exchanged when a link starts. */
+    /** Opens a link. What follows has the cluster's {@linkplain Levels level}, so only a new kind of greeting changes it. */
     int VERSION = 6;
 
     int MAX_BYTES = 80 << 20;

@@ -18,6 +18,16 @@ public interface Link {
     /** The group whose member is at the other end, or {@link #SUPERVISOR}. */
     int peerGroup();
 
+    /** The level that the server at the other end is known to have reached. */
+    default int level() {
+        return Release.CURRENT.newest();
+    }
+
+    /** What the other end runs. */
+    default Release peerRelease() {
+        return Release.CURRENT;
+    }
+
     /** Encodes the frame before it returns, and never blocks. Does nothing once the link has ended. */
     void send(Frame frame);
 

@@ -1,5 +1,6 @@
 package dev.hopmail.core.parcel;
 
+import dev.hopmail.core.codec.Labelled;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Slice;
@@ -38,7 +39,7 @@ public final class Arriving {
             return;
         }
         if (fragment.mail()) {
-            backlog.add(Codec.of(Backlog.Piece.class).decode(part, format));
+            backlog.add(Labelled.decode(Codec.of(Backlog.Piece.class), part, format));
         } else {
             parts.add(part);
             bytes += part.length();
@@ -83,6 +84,6 @@ public final class Arriving {
     /** Decodes the next of {@link Cargo#parts} and lets go of it, so that an agent is not held twice while it is built. */
     public <T> T takePart(Class<T> type) {
         Invariant.check(open == null, "a parcel ends with a whole part");
-        return Codec.of(type).decode(parts.remove(), format);
+        return Labelled.decode(Codec.of(type), parts.remove(), format);
     }
 }

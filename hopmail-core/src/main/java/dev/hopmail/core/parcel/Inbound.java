@@ -49,7 +49,7 @@ public final class Inbound {
 
     /** Where the next piece of that parcel must begin, or its end if it has landed. */
     public Position have(Parcel.Id id) {
-        return have(id, Codec.FORMAT);
+        return have(id, Codec.FIRST_LEVEL);
     }
 
     /** An upgraded source cuts its parcel into other bytes, so pieces of another format count for nothing. */

@@ -13,7 +13,7 @@ public sealed interface ParcelFrame extends Frame {
      * One piece, which leads from one place in its parcel to another.
      *
      * @param hop on the first piece of a hop that was asked for, for observers
-     * @param format that of the cargo's bytes
+     * @param format that of the cargo's parts, but for those that are {@linkplain dev.hopmail.core.codec.Labelled labelled}
      * @param sent its sender's steady time, if the cargo has readings of that clock
      */
     @Tag(50)

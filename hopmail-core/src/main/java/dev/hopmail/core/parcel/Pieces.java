@@ -1,5 +1,6 @@
 package dev.hopmail.core.parcel;
 
+import dev.hopmail.core.codec.Labelled;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Slice;
@@ -17,7 +18,7 @@ public final class Pieces {
     /** {@code weight} is about the result's length, which spares copies. */
     public static <T> Slice encode(Class<T> type, T value, long weight) {
         Out out = new Out((int) weight + 512);
-        Codec.of(type).write(out, value);
+        Labelled.write(Codec.of(type), out, value, Codec.FORMAT);
         return new Slice(out.array(), 0, out.size());
     }
 

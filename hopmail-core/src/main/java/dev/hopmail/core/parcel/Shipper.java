@@ -220,7 +220,7 @@ public final class Shipper {
                             cut.to(),
                             cut.fragments(),
                             from.equals(Position.START) ? shipment.hop : null,
-                            Codec.FORMAT,
+                            Codec.FIRST_LEVEL,
                             parcel.cargo().timed() ? context.steady() : null));
         }
     }

@@ -130,6 +130,11 @@ public final class Plan {
         return map;
     }
 
+    /** That of its data, which every server must be able to read. */
+ int level() {
+ return remains.level();
+}
+
     public Losses losses() {
         return losses;
     }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.restore;
 
+import dev.hopmail.core.codec.Codec;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.backup.Backup;
@@ -32,6 +33,7 @@ public final class Remains {
 
     private SpillDisk disk = SpillDisk.NONE;
     private @Nullable GroupState replayed;
+    private int format;
 
     private Remains(
             Restore.Source source,
@@ -153,7 +155,13 @@ public final class Remains {
         replayed = null;
         GroupState state = fresh(kind, group);
         replayed = state;
+        format = Math.max(format, state.format());
         return state;
+    }
+
+    /** The level of all that has been replayed. Data from before levels takes the newest, as it does in an upgrade. */
+    int level() {
+        return format < Codec.FIRST_LEVEL ? Codec.FORMAT : format;
     }
 
     private GroupState fresh(ClusterMap.Kind kind, int group) {

@@ -37,7 +37,7 @@ public final class Restorer {
     /** Gives every server its folder. If it throws a {@link HopmailException}, the cluster is as it was. */
     public void stage() {
         try {
-            await(call(plan.servers(), new StagingRequest.Begin(plan.map())));
+            await(call(plan.servers(), new StagingRequest.Begin(plan.map(), plan.level())));
             List<ClusterMap.Group> groups = plan.map().groups();
             for (int i = 0; i < groups.size(); i++) {
                 progress.accept("Sending " + groups.get(i).label() + " (" + (i + 1) + " of " + groups.size() + ")");
@@ -59,7 +59,7 @@ public final class Restorer {
                 .toList();
         Iterator<byte[]> chunks = plan.snapshot(group);
         ArrayDeque<List<Call>> underWay = new ArrayDeque<>();
-        byte[] chunk = GroupState.heading(plan.map().restores().getLast().cut() + 1);
+        byte[] chunk = GroupState.heading(plan.map().restores().getLast().cut() + 1, plan.level());
         boolean last = false;
         for (int index = 0, from = 0; !last; index++) {
             int to = Math.min(chunk.length, from + PIECE_BYTES);

@@ -21,8 +21,7 @@ final class RosterChunks {
     static byte[] encode(RosterRecord record) {
         Out out = new Out(256);
         out.writeByte(0);
-        out.writeByte(Codec.FORMAT);
-        CODEC.write(out, record);
+        CODEC.writeLowest(out, record, Codec.FORMAT, Out::writeByte);
         return out.toBytes();
     }
 

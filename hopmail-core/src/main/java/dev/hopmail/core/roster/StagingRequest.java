@@ -16,9 +16,9 @@ public sealed interface StagingRequest extends Request {
     @Tag(110)
     record Survey() implements StagingRequest {}
 
-    /** Starts a folder for that map's era, and gives up any that an earlier restore left unfinished. */
+    /** Starts a folder for that map's era and for data of that level, and gives up any that an earlier restore left unfinished. */
     @Tag(111)
-    record Begin(ClusterMap map) implements StagingRequest {}
+    record Begin(ClusterMap map, int level) implements StagingRequest {}
 
     /**
      * The next piece of a group's snapshot, counted from 0. Groups come one after another. A chunk may be larger than a

@@ -313,7 +313,7 @@ public abstract sealed class Actions {
 
         @Override
         public Actions read(In in) {
-            return in.format() == FORMAT
+            return in.format() >= FIRST_LEVEL
                     ? borrow(in, new ActionReader()).copyBytes()
                     : Actions.of(readList(in)).encoded();
         }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.uplink;
 
+import dev.hopmail.core.codec.Labelled;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.In;
@@ -35,7 +36,7 @@ public record WorkingCopy(
     /** How many values an encoded copy has, without decoding them. */
     public static int valueCount(Slice encoded) {
         return Codec.of(Head.class)
-                .read(new In(encoded.array(), encoded.from(), encoded.length()))
+                .read(Labelled.open(encoded))
                 .values();
     }
 }

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.host;
 
+import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.codec.Slice;
@@ -109,11 +110,13 @@ final class CommandFile implements CommandStore, AutoCloseable {
     }
 
     private static byte[] encode(Block block) {
-        byte[] body = BLOCK.encode(block);
+        Out out = new Out(256);
+        int format = BLOCK.writeLowest(out, block);
+        byte[] body = out.toBytes();
         ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + body.length)
                 .putInt(body.length)
                 .putInt(0)
-                .putInt(Codec.FORMAT)
+                .putInt(format)
                 .put(body);
         return out.putInt(4, checksum(out.array(), 0, body.length)).array();
     }

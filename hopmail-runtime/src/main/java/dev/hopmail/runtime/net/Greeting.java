@@ -1,5 +1,7 @@
 package dev.hopmail.runtime.net;
 
+import dev.hopmail.core.node.Release;
+import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Frame;
@@ -35,21 +37,18 @@ public final class Greeting {
     }
 
     /**
-     * The link versions that its sender speaks, and its era.
+     * What its sender runs, and its era.
      *
+     * @param level as {@link Levels#known}
      * @param aside as {@link dev.hopmail.core.node.Eras#standAside}
      */
-    public record Standing(int lowestVersion, int highestVersion, Era era, boolean aside) {
-        static Standing of(Era era, boolean aside) {
-            return new Standing(Frame.VERSION, Frame.VERSION, era, aside);
-        }
-
-        boolean speaks(int version) {
-            return lowestVersion <= version && version <= highestVersion;
+    public record Standing(Release release, int level, Era era, boolean aside) {
+        static Standing of(Levels levels, Era era, boolean aside) {
+            return new Standing(levels.release(), levels.known(), era, aside);
         }
     }
 
-    /** From the end that dialled, with the highest version that it speaks. */
+    /** From the end that dialled. */
     public record Hello(int version, String cluster, int wantedGroup, int ownGroup) {}
 
     /**

@@ -1,5 +1,7 @@
 package dev.hopmail.runtime.net;
 
+import dev.hopmail.core.node.Release;
+import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.link.Exchange;
 import dev.hopmail.core.node.Eras;
 import dev.hopmail.core.node.Identity;
@@ -48,6 +50,7 @@ public final class Network implements AutoCloseable {
     private final Set<String> recentWarnings = new HashSet<>();
     private final Exchange exchange;
     private final Eras eras;
+    private final Levels levels = new Levels(Release.CURRENT);
     private volatile @Nullable LoopThread sharedThread;
     private long warningsSince = System.nanoTime();
     private volatile Set<Identity> revoked = Set.of();
@@ -149,6 +152,10 @@ public final class Network implements AutoCloseable {
     public void onDialFailure(BiConsumer<String, String> listener) {
         onDialFailure = listener;
     }
+
+    public Levels levels() {
+ return levels;
+}
 
     public Eras eras() {
         return eras;

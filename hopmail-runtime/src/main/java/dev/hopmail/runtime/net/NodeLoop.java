@@ -1,5 +1,7 @@
 package dev.hopmail.runtime.net;
 
+import dev.hopmail.core.node.Release;
+import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.link.Circuits;
 import dev.hopmail.core.link.LinkOwner;
 import dev.hopmail.core.node.Era;
@@ -159,6 +161,11 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
     public Eras eras() {
         return network.eras();
     }
+
+    @Override
+ public Levels levels() {
+ return network.levels();
+}
 
     Era era() {
         return era;
@@ -392,7 +399,7 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
     }
 
     /** Takes over an accepted channel, which no loop holds. Called on a handshake thread. */
-    void adopt(TlsConnection connection, Identity peer, int peerGroup, Era admittedIn) {
+    void adopt(TlsConnection connection, Identity peer, Release release, int peerGroup, Era admittedIn) {
         Channel channel = connection.channel();
         // The listener comes first, so that no event can reach the channel between its registration and its link.
         ChannelPromise registration = new DefaultChannelPromise(channel, io);
@@ -406,7 +413,7 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
             if (closing || network.isRevoked(peer) || !admittedIn.equals(era)) {
                 link.close();
             } else {
-                link.greet();
+                link.greet(release);
             }
         });
         channel.unsafe().register(io, registration);

@@ -69,15 +69,20 @@ final class Reception implements TlsConnection.Owner {
             refuse("the identity " + peer.name() + " has been revoked", false);
         } else if (Credentials.hasExpired(connection.peerCertificate())) {
             refuse("the certificate of " + peer.name() + " has expired", false);
-        } else if (standing == null || !standing.speaks(Frame.VERSION)) {
+        } else if (standing == null || hello.version() != Frame.VERSION) {
             refuse(
                     "the server speaks protocol version " + Frame.VERSION + ", not " + hello.version()
-                            + ": run the same release at both ends",
+                            + ": run release " + network.levels().release().name() + " at both ends",
                     false);
         } else if (!hello.cluster().equals(network.cluster())) {
             refuse("the server belongs to another cluster, " + network.cluster(), false);
         } else {
-            admit(hello, standing, peer);
+            String refusal = network.levels().admit(peer, standing.release(), standing.level());
+            if (refusal.isEmpty()) {
+                admit(hello, standing, peer);
+            } else {
+                refuse(refusal, false);
+            }
         }
     }
 
@@ -96,16 +101,16 @@ final class Reception implements TlsConnection.Owner {
             refuse("the server runs no member of group " + hello.wantedGroup() + " now", true, own);
         } else {
             // Only a server can speak for a group.
-            handOver(loop, peer, peer.role() == Identity.Role.SERVER ? hello.ownGroup() : Link.SUPERVISOR, own);
+            handOver(loop, peer, theirs.release(), peer.role() == Identity.Role.SERVER ? hello.ownGroup() : Link.SUPERVISOR, own);
         }
     }
 
-    private void handOver(NodeLoop loop, Identity peer, int peerGroup, Era era) {
+    private void handOver(NodeLoop loop, Identity peer, Release release, int peerGroup, Era era) {
         deadline.cancel(false);
         channel.config().setAutoRead(false);
         Executor thread = channel.eventLoop();
         // A task later, when this thread has done all that the last read set off.
-        channel.deregister().addListener(_ -> thread.execute(() -> loop.adopt(connection, peer, peerGroup, era)));
+        channel.deregister().addListener(_ -> thread.execute(() -> loop.adopt(connection, peer, release, peerGroup, era)));
     }
 
     private void refuse(String reason, boolean routine) {
@@ -119,7 +124,7 @@ final class Reception implements TlsConnection.Owner {
         connection.write(Greeting.encode(
                 Greeting.WELCOME,
                 new Greeting.Welcome(reason, routine),
-                standing == null ? null : Greeting.Standing.of(named, false)));
+                standing == null ? null : Greeting.Standing.of(network.levels(), named, false)));
         close();
     }
 

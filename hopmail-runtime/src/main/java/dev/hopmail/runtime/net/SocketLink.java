@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.net;
 
+import dev.hopmail.core.node.Release;
 import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.link.StreamLink;
 import dev.hopmail.core.node.Era;
@@ -47,6 +48,8 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
     private final Era era;
     private Greeting.@Nullable Welcome welcome;
     private Identity peer;
+    // Its own, until the greeting says.
+    private Release peerRelease = Release.CURRENT;
     private @Nullable X509Certificate certificate;
     private Instant firstExpiry = Instant.MAX;
     private Phase phase;
@@ -91,7 +94,8 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
     }
 
     /** Starts an accepted link. A heartbeat stands in for its hello, so that a fault can hold the welcome back. */
-    void greet() {
+    void greet(Release theirs) {
+ peerRelease = theirs;
         certificate = connection.peerCertificate();
         firstExpiry = connection.firstExpiry();
         conduit = network.hook().connected(connection, peer.name(), this);
@@ -102,6 +106,11 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
     public Identity peer() {
         return peer;
     }
+
+    @Override
+ public Release peerRelease() {
+ return peerRelease;
+}
 
     @Override
     public int peerGroup() {
@@ -267,7 +276,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
             transmit(Greeting.encode(
                     Greeting.HELLO,
                     hello,
-                    Greeting.Standing.of(era, network.eras().standsAside())));
+                    Greeting.Standing.of(network.levels(), era, network.eras().standsAside())));
         }
     }
 
@@ -279,7 +288,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
             reader.lend(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
         } else if (phase == Phase.GREETING) {
             phase = Phase.OPEN;
-            transmit(Greeting.encode(Greeting.WELCOME, Greeting.Welcome.YES, Greeting.Standing.of(era, false)));
+            transmit(Greeting.encode(Greeting.WELCOME, Greeting.Welcome.YES, Greeting.Standing.of(network.levels(), era, false)));
         } else if (phase == Phase.DIALLING) {
             reader.append(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
             readWelcome();
@@ -308,6 +317,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
         if (welcome == null || (theirs == null && welcome.refusal().isEmpty())) {
             return;
         }
+        peerRelease = theirs == null ? peerRelease : theirs.release();
         boolean sameEra = theirs != null && network.eras().welcomed(theirs.era(), loop.era());
         if (welcome.refusal().isEmpty() && sameEra) {
             phase = Phase.OPEN;

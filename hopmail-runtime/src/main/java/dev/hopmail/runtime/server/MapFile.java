@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.server;
 
+import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.MapHistory;
 import dev.hopmail.core.cluster.MapStamp;
@@ -156,7 +157,7 @@ public final class MapFile implements MapStore {
 
     /** Says whether it did. It does not once the edits would have cost as much as the whole map. */
     private boolean append(MapUpdate update) throws IOException {
-        byte[] bytes = sealed(Codec.of(MapUpdate.class).encode(update));
+        byte[] bytes = sealed(MapUpdate.class, update);
         editBytesLeft -= Math.max(bytes.length, BLOCK_BYTES);
         if (editBytesLeft < 0) {
             return false;
@@ -175,16 +176,19 @@ public final class MapFile implements MapStore {
 
     /** Writes a whole map, and gives its size in bytes. */
     static int write(Path data, String server, ClusterMap map) throws IOException {
-        byte[] bytes = sealed(Codec.of(Saved.class).encode(new Saved(server, map)));
+        byte[] bytes = sealed(Saved.class, new Saved(server, map));
         PrivateFiles.replace(in(data), bytes);
         Files.deleteIfExists(editsIn(data));
         return bytes.length;
     }
 
-    private static byte[] sealed(byte[] body) {
+    private static <T> byte[] sealed(Class<T> type, T value) {
+        Out out = new Out(4096);
+        int format = Codec.of(type).writeLowest(out, value);
+        byte[] body = out.toBytes();
         return ByteBuffer.allocate(HEADER_BYTES + body.length)
-                .putInt(Codec.FORMAT)
-                .putInt(checksum(Codec.FORMAT, body))
+                .putInt(format)
+                .putInt(checksum(format, body))
                 .put(body)
                 .array();
     }

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.server;
 
+import dev.hopmail.runtime.disk.LevelFile;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Era;
@@ -102,6 +103,7 @@ public final class ServerProcess implements AutoCloseable {
         MapFile maps = new MapFile(settings.data(), settings.seed().cluster(), name);
         // Only now, since a folder of an earlier release names its server nowhere but in the map.
         files.adopt(eraOf(files, maps.load()));
+        network.levels().resume(LevelFile.read(settings.data()), level -> LevelFile.write(settings.data(), level));
         eras.enter(files.identity().era());
         network.awaitNodes();
         eras.heard(files.identity().next());

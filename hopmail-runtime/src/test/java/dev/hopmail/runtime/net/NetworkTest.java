@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.net;
 
+import dev.hopmail.core.node.Release;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -561,7 +562,7 @@ final class NetworkTest {
         write(socket, Greeting.HELLO.encode(new Greeting.Hello(version, "tallow", 7, Link.SUPERVISOR)));
         boolean standing = version >= Greeting.FIRST_WITH_STANDING;
         if (standing) {
-            write(socket, Greeting.STANDING.encode(new Greeting.Standing(version, version, Era.NONE, false)));
+            write(socket, Greeting.STANDING.encode(new Greeting.Standing(Release.CURRENT, 0, Era.NONE, false)));
         }
         DataInputStream in = new DataInputStream(socket.getInputStream());
         Greeting.Welcome welcome = Greeting.WELCOME.decode(in.readNBytes(in.readInt()));

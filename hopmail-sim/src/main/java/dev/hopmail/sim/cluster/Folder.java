@@ -28,6 +28,7 @@ public final class Folder implements MapStore {
     Era era = Era.NONE;
 
     Era next = Era.NONE;
+    int level;
     /** What restores have staged in it, by era. */
     final Map<Long, Folder> staged = new TreeMap<>();
 
@@ -82,6 +83,7 @@ public final class Folder implements MapStore {
         copy.map = map;
         copy.era = era;
         copy.next = next;
+ copy.level = level;
         copy.left.putAll(left);
         copy.seen.putAll(seen);
         disks.forEach((group, disk) -> copy.disks.put(group, how.apply(disk)));

@@ -142,6 +142,7 @@ public final class SimServer {
         Folder staged = folder.staged.get(folder.next.number());
         if (staged != null) {
             staged.era = folder.next;
+ staged.level = folder.level;
             staged.staged.putAll(folder.staged);
             folder = staged;
             cluster.world().reach("a server switches to another era's folder");
@@ -154,6 +155,8 @@ public final class SimServer {
         folder.mend();
         SimProcess process =
                 machine.boot(cluster.network(), new Identity(Identity.Role.SERVER, machine.name()), folder.era);
+        Folder own = folder;
+        process.levels().resume(own.level, level -> own.level = level);
         Eras eras = process.eras();
         eras.heard(folder.next);
         long stoppedFor = eras.stopped() ? folder.next.number() : 0;

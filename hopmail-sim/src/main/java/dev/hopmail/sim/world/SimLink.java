@@ -1,5 +1,7 @@
 package dev.hopmail.sim.world;
 
+import dev.hopmail.core.node.Release;
+import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.link.StreamLink;
 import dev.hopmail.core.node.Era;
@@ -53,6 +55,17 @@ final class SimLink extends StreamLink {
     @Override
     public Identity peer() {
         return peer;
+    }
+
+    @Override
+    public Release peerRelease() {
+        return (far == null ? owner : far.owner).levels().release();
+    }
+
+    @Override
+    protected void leaveBehind(String cause) {
+        world.reach("a link to a process that is too old ends");
+        endWithEra();
     }
 
     @Override
@@ -188,8 +201,12 @@ final class SimLink extends StreamLink {
         }
     }
 
-    /** Exchanges eras with that server's process, and says whether both ends take the link. */
+    /** Exchanges releases and eras with that server's process, and says whether both ends take the link. */
     boolean greet(SimProcess server, @Nullable SimNode acceptor) {
+        Levels own = owner.levels();
+        if (!server.levels().admit(owner.process().identity(), own.release(), own.known()).isEmpty()) {
+            return false;
+        }
         Eras theirs = server.eras();
         boolean admitted = theirs.admit(
                         owner.process().identity(), era, owner.eras().standsAside())

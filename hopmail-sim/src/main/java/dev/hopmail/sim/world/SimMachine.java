@@ -1,5 +1,6 @@
 package dev.hopmail.sim.world;
 
+import dev.hopmail.core.node.Release;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Invariant;
@@ -20,6 +21,7 @@ public final class SimMachine {
     private final String name;
     private final String region;
     private final SortedMap<Long, Long> skewsUntil = new TreeMap<>();
+    private Release release = Release.CURRENT;
     private long skewMicros;
     private int driftPerThousand;
     private boolean powered = true;
@@ -43,6 +45,15 @@ public final class SimMachine {
 
     public String region() {
         return region;
+    }
+
+    /** What its next process runs. */
+    public Release release() {
+        return release;
+    }
+
+    public void install(Release other) {
+        release = other;
     }
 
     /** The process that is running or paused here, if any. */

@@ -1,5 +1,6 @@
 package dev.hopmail.sim.world;
 
+import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.link.Circuits;
 import dev.hopmail.core.link.LinkOwner;
 import dev.hopmail.core.link.StreamLink;
@@ -88,6 +89,11 @@ public final class SimNode implements LinkOwner {
     public Eras eras() {
         return process.eras();
     }
+
+    @Override
+ public Levels levels() {
+ return process.levels();
+}
 
     /** What its links state. */
     Era era() {

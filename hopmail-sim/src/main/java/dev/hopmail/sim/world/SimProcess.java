@@ -1,5 +1,6 @@
 package dev.hopmail.sim.world;
 
+import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.link.Exchange;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Eras;
@@ -20,6 +21,7 @@ public final class SimProcess {
     private final Map<Integer, SimNode> nodes = new TreeMap<>();
     private final Exchange exchange;
     private final Eras eras;
+    private final Levels levels;
     private boolean alive = true;
     private long pausedUntil;
 
@@ -32,6 +34,7 @@ public final class SimProcess {
         // Like System.nanoTime, whose origin means nothing.
         nanosOrigin = world.dice().between(0, 1_000_000 * World.SECOND);
         exchange = new Exchange(identity.name());
+        levels = new Levels(machine.release());
         eras = new Eras(identity.role());
         eras.enter(era);
         eras.onEntered(next -> nodes.values().forEach(node -> node.execute(() -> node.enter(next))));
@@ -61,6 +64,10 @@ public final class SimProcess {
     public SimMachine machine() {
         return machine;
     }
+
+    public Levels levels() {
+ return levels;
+}
 
     public Eras eras() {
         return eras;

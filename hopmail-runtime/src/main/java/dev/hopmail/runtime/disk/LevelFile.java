@@ -1,0 +1,57 @@
+package dev.hopmail.runtime.disk;
+
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import dev.hopmail.runtime.files.PrivateFiles;
+import dev.hopmail.core.node.Release;
+import dev.hopmail.core.node.Levels;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
+
+/**
+ * The cluster's level as a server last knew it, and a release that can read data of that level.
+ *
+ * <pre>level 6 of release 0.5.0</pre>
+ */
+public final class LevelFile {
+    private static final Logger LOG = LoggerFactory.getLogger(LevelFile.class);
+    private static final Pattern LINE = Pattern.compile("level ([0-9]{1,3}) of release (\\S+)");
+
+    private LevelFile() {}
+
+    /** Gives 0 if the folder names none, and refuses one at which this release cannot work. */
+    public static int read(Path folder) throws IOException {
+        Path file = folder.resolve("level");
+        if (Files.notExists(file)) {
+            return 0;
+        }
+        Matcher line = LINE.matcher(new String(Files.readAllBytes(file), StandardCharsets.UTF_8).strip());
+        if (!line.matches()) {
+            throw new IOException(file + " is damaged; delete it, and it is written again");
+        }
+        int level = Integer.parseInt(line.group(1));
+        if (level > Release.CURRENT.newest()) {
+            throw new IOException(Levels.tooOld("the server of " + folder, Release.CURRENT, level, line.group(2)));
+        } else if (level < Release.CURRENT.oldest()) {
+            throw new IOException(folder + " is at level " + level + ", and release " + Release.CURRENT.name() + " needs "
+                    + Release.CURRENT.oldest() + ". Install release " + Release.firstOf(level + 1).name()
+                    + " first, and run: hopmail upgrade finalize");
+        }
+        return level;
+    }
+
+    public static void write(Path folder, int level) {
+        String line = "level " + level + " of release " + Release.firstOf(level).name() + "\n";
+        try {
+            PrivateFiles.replace(folder.resolve("level"), line.getBytes(StandardCharsets.UTF_8));
+        } catch (IOException e) {
+            // A full disk must not end the server. Its next start learns the level from its log and its peers.
+            LOG.warn("cannot note the cluster's level in {}: {}", folder, e.toString());
+        }
+        LOG.info("The cluster is at level {}", level);
+    }
+}
