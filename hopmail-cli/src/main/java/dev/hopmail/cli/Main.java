@@ -1,6 +1,7 @@
 package dev.hopmail.cli;
 
 import dev.hopmail.cli.agent.AgentHistoryCommand;
+import dev.hopmail.cli.cluster.UpgradeCommand;
 import dev.hopmail.cli.agent.AgentsCommand;
 import dev.hopmail.cli.agent.AuditCommand;
 import dev.hopmail.cli.agent.BroadcastCommand;
@@ -97,6 +98,7 @@ public final class Main {
             ServersCommand.class,
             HostsCommand.class,
             DevicesCommand.class,
+            UpgradeCommand.class,
             CredentialsCommand.class,
             AllowCommand.class,
             TokenCommand.class,

@@ -1,5 +1,6 @@
 package dev.hopmail.cli.http;
 
+import dev.hopmail.core.node.Release;
 import static dev.hopmail.cli.http.Grid.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -472,6 +473,20 @@ class ApiTest {
         assertThat(admin.get("/v1/devices?after=zz-1").at("/devices/0/host")).isEqualTo("host-1");
         admin.order("/v1/devices/unassign", "{'devices':['zz-1','zz-2']}").expect(204);
         assertThat(admin.get("/v1/devices?after=zz").text()).doesNotContain("zz-");
+    }
+
+    @Test
+    void releasesAreCountedAndListedAndALevelThatNobodyHasIsRefused() throws Exception {
+        int level = Release.CURRENT.newest();
+        assertThat(admin.get("/v1/upgrade").at("/level")).isEqualTo("" + level);
+        assertThat(admin.get("/v1/upgrade/processes?after=server:&limit=1").at("/next")).isEqualTo("server:server-0");
+        assertThat(admin.get("/v1/upgrade/processes?after=server:server-0").at("/processes/0/release/name"))
+                .isEqualTo(Release.CURRENT.name());
+        assertThat(admin.get("/v1/upgrade/processes?behind=true").text()).doesNotContain("server-0");
+
+        admin.order("/v1/upgrade/finalize", "{'level':" + level + "}").expect(200);
+        admin.order("/v1/upgrade/finalize", "{'level':" + (level + 1) + "}").expect(409, "conflict");
+        admin.order("/v1/upgrade/finalize", "{'level':-1}").expect(400);
     }
 
     @Test

@@ -9,7 +9,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a host's labels and devices in the roster. Only the process that has the session reports them, and it does so
+ * Keeps a host's labels, devices and release in the roster. Only the process that has the session reports them, and it does so
  * again in each session, since another process may have had the name in between.
  */
 final class Description {
@@ -47,7 +47,7 @@ final class Description {
     private void report(HostProfile known, long begun) {
         CompletableFuture<Void> done = reported;
         fleet.insist(
-                new SupervisorRequest.Describe(known),
+                new SupervisorRequest.Describe(known, env.levels().release(), 0),
                 "report its labels and devices",
                 () -> round == begun && inSession.getAsBoolean(),
                 _ -> done.complete(null));

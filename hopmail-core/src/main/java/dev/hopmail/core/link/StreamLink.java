@@ -67,13 +67,13 @@ public abstract class StreamLink implements Link {
         if (ended()) {
             return;
         }
+        boolean first = queue.bytes() == 0;
         // Read once, so that the frame needs no more than the peer has been told.
         int known = levels.known();
         if (known != levelTold && !tell(known)) {
             return;
         }
         long waitNanos = frame.patient() ? Frame.PATIENCE_NANOS : mayWaitNanos;
-        boolean first = queue.bytes() == 0;
         int length = queue.add(frame, levelFor(frame, known));
         owner.sent(frame, length);
         if (length > Frame.MAX_BYTES) {

@@ -1,5 +1,6 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.core.node.Levels;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
@@ -68,6 +69,12 @@ final class BundleChanges {
     }
 
     void deploy(RosterRequest.Deploy deploy) {
+        int level = decision.state.releases.level;
+        if (deploy.level() > level) {
+            throw new HopmailException(
+                    Problem.CONFLICT,
+                    Levels.notYet(deploy.name() + " uses " + deploy.newestUse() + ", so it", deploy.level(), level));
+        }
         if (!deploy.dropTypes()) {
             decision.state.bundles().requireActiveTypes(deploy.agentTypes(), deploy.name());
         }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.core.node.Release;
 import dev.hopmail.api.HostFilter;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.HopmailException;
@@ -55,6 +56,7 @@ public final class Roster implements Service<RosterRecord> {
     private final Reshaping reshaping = new Reshaping();
     private RosterState state = new RosterState();
     private final WeakServers weak;
+    private final UpgradeDesk upgrades;
     private Watchers watchers;
     private Balancer balancer;
     private HostReports reports = new HostReports(0);
@@ -88,6 +90,7 @@ public final class Roster implements Service<RosterRecord> {
         this.context = context;
         this.watchers = new Watchers(context.env());
         this.balancer = new Balancer(context.env());
+        this.upgrades = new UpgradeDesk(context);
         this.weak = new WeakServers(context.env());
     }
 
@@ -126,6 +129,7 @@ public final class Roster implements Service<RosterRecord> {
         watchers = new Watchers(context.env());
         balancer = new Balancer(context.env());
         reports = new HostReports(context.env().random().nextLong() | 1);
+        upgrades.lead(state);
         long own = context.env().eras().own().number();
         if (!state.founded()) {
             // Not from the clock, or a roster that has lost all its disks would outrank its own cluster.
@@ -170,6 +174,7 @@ public final class Roster implements Service<RosterRecord> {
         Request change = request instanceof RosterRequest.Order order ? order.change() : request;
         if (change instanceof RosterRequest.RemoveServer
                 || change instanceof RosterRequest.AddHosts
+                || change instanceof RosterRequest.Finalize
                 || change instanceof RosterRequest.SetGroupSize
                 || change instanceof RosterRequest.SetNear) {
             long askedNanos = context.env().nanos();
@@ -265,6 +270,7 @@ public final class Roster implements Service<RosterRecord> {
             case RosterRequest.Allow allow -> new AccessChanges(decision).allow(allow.grant(), allow.allowed());
             case RosterRequest.PutToken token -> new AccessChanges(decision).put(token);
             case RosterRequest.Unlock unlock -> LockDesk.unlock(decision, unlock);
+            case RosterRequest.Finalize order -> upgrades.finalise(decision, order, watchers.up());
             case RosterRequest.Decline decline -> throw new HopmailException(decline.problem(), decline.detail());
             case RosterRequest.Note note -> decision.audit(note.action(), note.subject(), note.detail());
             case RosterRequest.Deploy deploy -> new BundleChanges(decision).deploy(deploy);
@@ -294,6 +300,8 @@ public final class Roster implements Service<RosterRecord> {
             case RosterRequest.ListLocks query -> () -> LockDesk.list(state, query);
             case RosterRequest.ListBundles _ -> state::bundles;
             case RosterRequest.ListDevices list -> () -> state.directory.list(list, state.map());
+            case RosterRequest.ReadUpgrade _ -> () -> upgrades.summary(state);
+            case RosterRequest.ListProcesses list -> () -> upgrades.list(state, list);
             case RosterRequest.ReadMap _ -> () -> new ServerAnswer.CurrentMap(state.map());
             case ServerRequest.GetAudit _ -> () -> new ServerAnswer.Audit(state.audit.entries());
             case SupervisorRequest.FetchPiece fetch -> constant(BundleChanges.fetch(state.shelf, fetch));
@@ -376,6 +384,11 @@ public final class Roster implements Service<RosterRecord> {
             watch(link, watch);
         } else if (frame instanceof RosterFrame.Fetched fetched && rollout != null) {
             rollout.heard(link.peerGroup(), fetched);
+        } else if (frame instanceof RosterFrame.TooOld(Identity who, Release release) && context.leading()) {
+            // The bearer of a join token passes for a host.
+            if (context.topology().server(who.name()) != null || context.topology().host(who.name()) != null) {
+                upgrades.reported(state, who, release);
+            }
         } else if (frame instanceof GroupFrame.Lagging(String why)) {
             weak.heard(link.peer().name(), link.peerGroup(), why);
         } else if (frame instanceof DistrictFrame.Moved(String host, long version) && context.leading()) {
@@ -406,7 +419,10 @@ public final class Roster implements Service<RosterRecord> {
             return;
         }
         switch (request) {
-            case SupervisorRequest.Describe describe -> describe(caller, describe.profile(), reply);
+            case SupervisorRequest.Describe describe -> {
+                upgrades.reported(state, new Identity(Identity.Role.HOST, caller), describe.release());
+                describe(caller, describe.profile(), reply);
+            }
             case SupervisorRequest.CheckLocks check -> {
                 // Otherwise it is asked again.
                 if (state.founded() && state.map().era() != 0) {
@@ -480,6 +496,7 @@ public final class Roster implements Service<RosterRecord> {
             return;
         }
         watchers.heard(link, watch.have());
+        upgrades.reported(state, link.peer(), link.peerRelease());
         watchers.formed.addAll(watch.formed());
         link.send(new RosterFrame.Pulse(true, state.version(), null));
         if (!watch.settled().isEmpty()) {
@@ -499,6 +516,7 @@ public final class Roster implements Service<RosterRecord> {
         }
         ServerAnswer.RosterStatus status = LockDesk.status(state);
         weak.addAlerts(state.map(), status.alerts());
+        UpgradeDesk.addAlerts(state, status.alerts());
         return NewestBackup.addTo(status, state, context.env().micros());
     }
 
@@ -520,6 +538,7 @@ public final class Roster implements Service<RosterRecord> {
 
     @Override
     public void tick() {
+        upgrades.tick(state);
         if (!context.leading() || !state.founded()) {
             return;
         }

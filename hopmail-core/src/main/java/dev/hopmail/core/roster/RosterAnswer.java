@@ -1,5 +1,6 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.core.node.Release;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
@@ -91,6 +92,30 @@ public sealed interface RosterAnswer extends Answer {
      * @param reportedBy the first few of the {@code reports} hosts that say that they have it
      */
     record Device(String name, String host, List<String> reportedBy, int reports) {}
+
+    /**
+     * How far an upgrade has come.
+     *
+     * @param offered the newest level of any server's release, which finalising would go to
+     * @param behind how many servers and hosts have not reported a release of that level
+     */
+    @Tag(250)
+    record Upgrade(int level, int offered, int behind, List<Installed> releases) implements RosterAnswer {}
+
+    /** How many last reported one release. {@code who} names a few of them. */
+    record Installed(Release release, int servers, int hosts, String who) {}
+
+    /** Servers and hosts in the order of their keys, and whether others follow. */
+    @Tag(251)
+    record Processes(List<Running> processes, boolean more) implements RosterAnswer {}
+
+    /** What a server or a host last reported. */
+    record Running(String name, boolean server, Release release) {
+        /** A server and a host may share a name. */
+        public String key() {
+            return (server ? "server:" : "host:") + name;
+        }
+    }
 
     /** What the next order, or a host's next report of one kind, must give as {@code after}. */
     @Tag(55)

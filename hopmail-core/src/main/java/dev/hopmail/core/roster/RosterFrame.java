@@ -2,6 +2,8 @@ package dev.hopmail.core.roster;
 
 import dev.hopmail.core.cluster.MapStamp;
 import dev.hopmail.core.cluster.MapUpdate;
+import dev.hopmail.core.node.Release;
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.log.Landmark;
 import dev.hopmail.core.log.Testimony;
@@ -39,6 +41,10 @@ public sealed interface RosterFrame extends Frame {
     /** A request that a supervisor passes to the roster's leader. Answered with {@code CallFrame.Return}. */
     @Tag(112)
     record Relay(long id, Identity caller, SupervisorRequest request) implements RosterFrame {}
+
+    /** A supervisor's word that it has refused that process, which therefore cannot say what it runs. */
+    @Tag(250)
+    record TooOld(Identity process, Release release) implements RosterFrame {}
 
     /** From the roster to each depot, again and again while a bundle is staged. Answered with {@link Fetched}. */
     @Tag(220)

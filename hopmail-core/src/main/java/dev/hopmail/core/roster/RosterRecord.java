@@ -1,5 +1,7 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.core.node.Release;
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.CreationGrant;
@@ -147,4 +149,12 @@ public sealed interface RosterRecord {
     /** A restore has ended all tokens. Versions of the map and of bundles go on above those that were lost. */
     @Tag(20)
     record Resumed(long stamp) implements RosterRecord {}
+
+    /** From now on the cluster may write and send that format. */
+    @Tag(250)
+    record LevelReached(int level) implements RosterRecord {}
+
+    /** What a server or a host was last seen to run. */
+    @Tag(251)
+    record Runs(Identity process, Release release) implements RosterRecord {}
 }

@@ -155,10 +155,49 @@ public sealed interface RosterRequest extends Request {
      * keeps its version.
      *
      * @param dropTypes allows it to lack types of the active bundle
+     * @param level that of the newest part of the API that it uses, which {@code newestUse} names
      */
     @Tag(58)
-    record Deploy(String sha256, int bytes, String name, List<String> agentTypes, boolean dropTypes)
-            implements Change {}
+    record Deploy(String sha256, int bytes, String name, List<String> agentTypes, boolean dropTypes, int level, String newestUse)
+            implements Change {
+        /** Of a jar that any level can run. */
+        public Deploy(String sha256, int bytes, String name, List<String> agentTypes, boolean dropTypes) {
+            this(sha256, bytes, name, agentTypes, dropTypes, 0, "");
+        }
+    }
+
+    /**
+     * Raises the cluster to that level, after which no process can go back to a release without it.
+     *
+     * @param without the servers and hosts that need not be ready
+     */
+    @Tag(250)
+    record Finalize(int level, List<String> without) implements Change {}
+
+    /** Answered with {@link RosterAnswer.Upgrade}. */
+    @Tag(251)
+    record ReadUpgrade() implements RosterRequest {
+        @Override
+        public Identity.Role needs() {
+            return Identity.Role.READ;
+        }
+    }
+
+    /**
+     * Answered with {@link RosterAnswer.Processes}.
+     *
+     * @param after the {@linkplain RosterAnswer.Running#key key} that ended the page before
+     * @param below leaves out those whose releases have that level
+     */
+    @Tag(252)
+    record ListProcesses(String after, int limit, int below) implements RosterRequest {
+        public static final int MOST = 5_000;
+
+        @Override
+        public Identity.Role needs() {
+            return Identity.Role.READ;
+        }
+    }
 
     /** Makes a stored version active, or none for 0. Answered with {@link RosterAnswer.Bundles}. */
     @Tag(59)

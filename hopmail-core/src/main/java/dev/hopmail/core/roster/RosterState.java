@@ -25,6 +25,7 @@ final class RosterState {
     final Balance balance = new Balance();
     final DeviceRegister register = new DeviceRegister();
     final HostDirectory directory = new HostDirectory(register);
+    final Releases releases = new Releases();
     final AuditTrail audit = new AuditTrail();
     final Orders orders = new Orders();
     final DeviceLocks locks = new DeviceLocks();
@@ -100,8 +101,11 @@ final class RosterState {
                 maps().edit(changesOf(edit));
                 directory.remove(edit.revoked());
                 register.remove(edit.revoked());
+ releases.remove(edit.revoked());
             }
             case RosterRecord.Described described -> directory.put(described.host(), described.profile());
+            case RosterRecord.LevelReached(int level) -> releases.level = Math.max(releases.level, level);
+            case RosterRecord.Runs runs -> releases.put(runs);
             case RosterRecord.Assigned assigned -> register.apply(assigned);
             case RosterRecord.RegisterOpened _ -> register.open();
             case RosterRecord.Stopping hosts ->
@@ -198,6 +202,7 @@ final class RosterState {
         records.addAll(balance.asRecords());
         directory.asRecords().forEach(records::add);
         register.asRecords().forEach(records::add);
+        releases.asRecords().forEach(records::add);
         audit.asRecords().forEach(records::add);
         records.addAll(orders.asRecords());
         if (newestBackup != null) {

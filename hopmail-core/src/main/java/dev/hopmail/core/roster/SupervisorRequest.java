@@ -1,5 +1,6 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.core.node.Release;
 import dev.hopmail.api.HostFilter;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.cluster.HostProfile;
@@ -60,16 +61,16 @@ public sealed interface SupervisorRequest extends Request {
     @Tag(74)
     record Restart(long boot) implements SupervisorRequest {}
 
-    /** The calling host's labels and devices, which replace those that it had. */
+    /** The calling host's labels, devices and release, which replace those that it had. */
     @Tag(75)
-    record Describe(HostProfile profile, long after) implements Report {
+    record Describe(HostProfile profile, Release release, long after) implements Report {
         public Describe(HostProfile profile) {
-            this(profile, 0);
+            this(profile, Release.CURRENT, 0);
         }
 
         @Override
         public Report following(long count) {
-            return new Describe(profile, count);
+            return new Describe(profile, release, count);
         }
     }
 

@@ -44,7 +44,7 @@ public final class Api {
                         SourceRoutes.ALL,
                         ClusterRoutes.all(status, authority),
                         BundleRoutes.ALL,
-                        DeviceRoutes.ALL)
+                        DeviceRoutes.ALL, UpgradeRoutes.ALL)
                 .flatMap(List::stream)
                 .toList();
     }

@@ -53,6 +53,7 @@ public final class Bundles {
      */
     public RosterAnswer.Bundles deploy(Path jar, String name, boolean dropTypes) throws IOException {
         List<String> types = Jars.typesIn(jar, name);
+        ApiUse newest = ApiUse.newestIn(jar);
         String sha256 = Jars.sha256(jar);
         int bytes = (int) Files.size(jar);
         operator.prepare(() -> {
@@ -69,7 +70,7 @@ public final class Bundles {
             }
         });
         return change(
-                new RosterRequest.Deploy(sha256, bytes, name, types, dropTypes),
+                new RosterRequest.Deploy(sha256, bytes, name, types, dropTypes, newest.level(), newest.name()),
                 bundle -> bundle.sha256().equals(sha256));
     }
 

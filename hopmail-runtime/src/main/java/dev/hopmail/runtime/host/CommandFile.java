@@ -110,9 +110,9 @@ final class CommandFile implements CommandStore, AutoCloseable {
     }
 
     private static byte[] encode(Block block) {
-        Out out = new Out(256);
-        int format = BLOCK.writeLowest(out, block);
-        byte[] body = out.toBytes();
+        Out encoded = new Out(256);
+        int format = BLOCK.writeLowest(encoded, block);
+        byte[] body = encoded.toBytes();
         ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + body.length)
                 .putInt(body.length)
                 .putInt(0)

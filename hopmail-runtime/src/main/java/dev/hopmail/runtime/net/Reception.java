@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.net;
 
+import dev.hopmail.core.node.Release;
 import dev.hopmail.core.link.FrameReader;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Eras;

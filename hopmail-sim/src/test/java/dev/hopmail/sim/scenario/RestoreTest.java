@@ -1,5 +1,6 @@
 package dev.hopmail.sim.scenario;
 
+import dev.hopmail.core.codec.Codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -227,7 +228,7 @@ class RestoreTest {
         SimRestore restore = new SimRestore(rig.cluster);
         ClusterMap map = restore.plan(backUpAndGoOn().remains()).map();
         ClusterMap.Server server = map.servers().getFirst();
-        restore.await(restore.call(server, Link.SUPERVISOR, new StagingRequest.Begin(map)));
+        restore.await(restore.call(server, Link.SUPERVISOR, new StagingRequest.Begin(map, Codec.FORMAT)));
 
         assertThatThrownBy(
                         () -> restore.await(restore.call(server, Link.SUPERVISOR, new StagingRequest.Seal(map.era()))))
