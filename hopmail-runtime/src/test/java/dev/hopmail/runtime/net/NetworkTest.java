@@ -567,8 +567,8 @@ final class NetworkTest {
         DataInputStream in = new DataInputStream(socket.getInputStream());
         Greeting.Welcome welcome = Greeting.WELCOME.decode(in.readNBytes(in.readInt()));
         if (standing) {
-            assertThat(Greeting.STANDING.decode(in.readNBytes(in.readInt())).highestVersion())
-                    .isEqualTo(Frame.VERSION);
+            assertThat(Greeting.STANDING.decode(in.readNBytes(in.readInt())).release())
+                    .isEqualTo(Release.CURRENT);
         }
         return new Raw(socket, welcome);
     }
