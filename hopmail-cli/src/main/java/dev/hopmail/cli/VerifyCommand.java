@@ -101,6 +101,12 @@ public final class VerifyCommand implements Callable<Integer> {
             description = "Keep the evidence and logs under this folder. By default only a failed run's are kept.")
     private @Nullable Path keep;
 
+    @Option(
+            names = "--upgrade-from",
+            paramLabel = "FOLDER",
+            description = "Begin on the release that is installed there, and upgrade among the faults.")
+    private @Nullable Path previous;
+
     @Option(names = "--evidence", paramLabel = "FILE", description = "Run nothing, and judge an earlier run's file.")
     private @Nullable Path earlier;
 
@@ -124,8 +130,8 @@ public final class VerifyCommand implements Callable<Integer> {
         for (int size : districtSizes) {
             holds &= run(
                     "--seed " + seed + " --district-size " + size
-                            + (groupSize == 3 ? "" : " --group-size " + groupSize),
-                    place -> verification.onThisMachine(place.resolve("cluster"), size, groupSize, faults));
+                            + (groupSize == 3 ? "" : " --group-size " + groupSize) + (previous == null ? "" : " --upgrade-from " + previous),
+                    place -> verification.onThisMachine(place.resolve("cluster"), size, groupSize, faults, previous));
         }
         return holds ? 0 : 1;
     }

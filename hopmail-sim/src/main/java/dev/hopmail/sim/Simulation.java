@@ -1,5 +1,6 @@
 package dev.hopmail.sim;
 
+import dev.hopmail.sim.fault.RollingUpgrade;
 import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.sim.check.DepotsAgree;
 import dev.hopmail.sim.check.Ledger;
@@ -71,8 +72,10 @@ public final class Simulation {
         if (extras.memoryBytes() > 0) {
             small.memory(extras.memoryBytes());
         }
+        RollingUpgrade upgrade = new RollingUpgrade(cluster, seed);
         cluster.start();
         load.start();
+        upgrade.start(plan.stormNanos());
         nemesis.start(plan.faultGapNanos());
         HostDiskTrouble hostDisks = new HostDiskTrouble(cluster);
         hostDisks.start(4 * plan.faultGapNanos());
@@ -93,6 +96,7 @@ public final class Simulation {
             small.machine().kill();
             cluster.restart(small.machine());
         }
+        upgrade.finish();
         world.runFor(World.SECOND);
         stage.windDown();
         backups.finish();

@@ -1,5 +1,7 @@
 package dev.hopmail.verify;
 
+import dev.hopmail.verify.fault.Installations;
+import org.jspecify.annotations.Nullable;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Layout;
@@ -43,8 +45,9 @@ public record Verification(long seed, Duration duration, int rate, boolean overl
      * backs that up under load, and restores it elsewhere.
      *
      * @param districtSize 0 for the default
+     * @param previous the installed release on which the cluster begins, to be upgraded among the faults
      */
-    public Evidence onThisMachine(Path place, int districtSize, int groupSize, List<Fault> faults) throws IOException {
+    public Evidence onThisMachine(Path place, int districtSize, int groupSize, List<Fault> faults, @Nullable Path previous) throws IOException {
         Recorder recorder = new Recorder(progress);
         Layout layout = Layout.DEFAULT.withDistrictSize(districtSize).withGroupSize(groupSize);
         ClusterMap map = Planner.local(REGION_HOSTS, Ports.free(layout.leastServers()), layout, List.of());
@@ -58,12 +61,13 @@ public record Verification(long seed, Duration duration, int rate, boolean overl
                     folder.issue(new Identity(Identity.Role.READ, "reader")));
             Drill drill = new Drill(folder, recorder);
             Evidence evidence;
-            try (LocalCluster cluster = LocalCluster.of(folder).testing().build()) {
+            Installations installations = new Installations(previous, map);
+            try (LocalCluster cluster = LocalCluster.of(folder).testing().launchers(installations::launcherOf).build()) {
                 cluster.start();
                 try (ClientNode client = cluster.connect();
                         Load load = new Load(target, devices, recorder, seed, overload)) {
                     WitnessJar.deploy(client, 0);
-                    Nemesis nemesis = new Nemesis(cluster, client, recorder, seed);
+                    Nemesis nemesis = new Nemesis(cluster, client, recorder, installations, seed);
                     evidence = load.run(rate, () -> {
                         nemesis.run(faults, duration);
                         drill.backUp(client);

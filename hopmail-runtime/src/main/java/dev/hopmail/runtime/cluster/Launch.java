@@ -21,6 +21,7 @@ public final class Launch<G extends ProcessGroup<?>> {
     private final List<Function<String, List<String>>> hostArguments = new ArrayList<>();
     private @Nullable String machine;
     private boolean testing;
+    private Function<String, @Nullable Path> launchers = _ -> null;
     private Jvm.Profile hostProfile = Jvm.Profile.HOST;
 
     public Launch(ClusterFolder folder, Function<Launch<?>, G> group) {
@@ -81,6 +82,12 @@ public final class Launch<G extends ProcessGroup<?>> {
         return this;
     }
 
+    /** Gives, at each start of a process, the {@code hopmail} of another installation that is to run it, or null. */
+    public Launch<G> launchers(Function<String, @Nullable Path> byName) {
+        launchers = byName;
+        return this;
+    }
+
     /** Starts nothing yet. */
     public G build() {
         G built = group.apply(this);
@@ -127,6 +134,11 @@ public final class Launch<G extends ProcessGroup<?>> {
         List<String> arguments = new ArrayList<>(command);
         arguments.addAll(List.of(name, "--dir", folder.path().toString(), testing ? "--testing" : "--supervised"));
         extra.forEach(more -> arguments.addAll(more.apply(name)));
+        Path other = launchers.apply(name);
+        if (other != null) {
+            arguments.addFirst(other.toString());
+            return arguments;
+        }
         return Jvm.command(profile, jvm, classPath, Jvm.MAIN_CLASS, arguments);
     }
 }

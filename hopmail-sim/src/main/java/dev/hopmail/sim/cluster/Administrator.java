@@ -1,5 +1,6 @@
 package dev.hopmail.sim.cluster;
 
+import dev.hopmail.core.node.Release;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
@@ -69,6 +70,11 @@ public final class Administrator {
     /** To a new district for 0. The order is dropped if a host is still on its way to another. */
     public void moveHosts(List<String> hosts, int depot) {
         order(new RosterRequest.MoveHosts(hosts, depot), _ -> true);
+    }
+
+    /** The order is dropped if anyone else is not ready. */
+    public void finalise(List<String> without) {
+        order(new RosterRequest.Finalize(Release.CURRENT.newest(), without), _ -> true);
     }
 
     /** Ends the locks that there are now. */

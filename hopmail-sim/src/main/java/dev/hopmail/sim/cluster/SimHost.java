@@ -40,6 +40,7 @@ public final class SimHost {
     private long keptBundle = -1;
     private int coreSharers = 1;
     private long heapBytes = Long.MAX_VALUE;
+    private @Nullable HostProfile bareProfile;
     private @Nullable Host host;
     private @Nullable CompletableFuture<Void> described;
 
@@ -111,6 +112,11 @@ public final class SimHost {
         codeFetched = fetched;
     }
 
+    /** From its next start it describes itself as a real host does, even if it has no labels and no devices. */
+    public void reportRelease() {
+        bareProfile = HostProfile.NONE;
+    }
+
     /** That version is on its disk, so it is never held. */
     public void keepBundle(long version) {
         keptBundle = version;
@@ -166,7 +172,7 @@ public final class SimHost {
                 cluster.shape().tuning());
         boots.add(host.boot());
         node.run(host);
-        HostProfile profile = software.profiles().get(machine.name());
+        HostProfile profile = software.profiles().getOrDefault(machine.name(), bareProfile);
         described = profile == null ? null : describe(profile);
     }
 

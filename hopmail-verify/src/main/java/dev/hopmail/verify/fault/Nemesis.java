@@ -44,25 +44,31 @@ public final class Nemesis {
     private final Operator operator;
     private final Recorder recorder;
     private final Random random;
+    private final List<Runnable> stages;
     private final NetworkFaults network = new NetworkFaults();
 
-    public Nemesis(LocalCluster cluster, ClientNode client, Recorder recorder, long seed) {
+    public Nemesis(LocalCluster cluster, ClientNode client, Recorder recorder, Installations installations, long seed) {
         this.cluster = cluster;
         this.client = client;
         operator = new Operator(client);
         this.recorder = recorder;
         random = new Random(seed);
+        stages = new Upgrader(cluster, operator, recorder, installations).stages();
         cluster.processes().forEach(process -> network.add(process.name(), process));
     }
 
-    /** Deals each fault once in a shuffled order, and goes on dealing while less than that time has passed. */
+    /** Deals each fault once in a shuffled order, and goes on dealing while less than that time has passed. An upgrade's stages share the first round. */
     public void run(List<Fault> faults, Duration atLeast) {
         long end = System.nanoTime() + atLeast.toNanos();
         List<Fault> deck = shuffled(faults);
         try {
-            for (int dealt = 0; dealt < deck.size() || System.nanoTime() - end < 0; dealt++) {
+            int perStage = Math.ceilDiv(deck.size(), Math.max(1, stages.size()));
+ for (int dealt = 0; dealt < Math.max(deck.size(), perStage * stages.size()) || System.nanoTime() - end < 0; dealt++) {
                 rest(1_000, 2_500);
                 noteDeaths();
+                if (dealt % perStage == 0 && dealt / perStage < stages.size()) {
+                    stages.get(dealt / perStage).run();
+                }
                 episode(deck.get(dealt % deck.size()));
             }
             operator.awaitGroupsHealthy(PATIENCE);
@@ -257,7 +263,7 @@ public final class Nemesis {
                         entry.action().equals("share taken") && entry.subject().equals(server));
     }
 
-    private static void await(String otherwise, BooleanSupplier done) {
+    static void await(String otherwise, BooleanSupplier done) {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         while (!done.getAsBoolean()) {
             if (System.nanoTime() - deadline > 0) {

@@ -1,0 +1,115 @@
+package dev.hopmail.sim.fault;
+
+import java.util.stream.Stream;
+import java.util.List;
+import dev.hopmail.sim.check.Violation;
+import dev.hopmail.sim.world.Dice;
+import dev.hopmail.sim.world.World;
+import dev.hopmail.sim.world.SimProcess;
+import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.cluster.SimHost;
+import dev.hopmail.sim.cluster.SimCluster;
+import dev.hopmail.core.node.Release;
+
+/**
+ * On a third of the seeds, founds the cluster on the previous release. Among the faults its machines then change release
+ * both ways, until all are upgraded and the upgrade is finalised, perhaps without one host. A process that meets anything
+ * beyond its release breaks an invariant.
+ */
+public final class RollingUpgrade {
+    public static final Release PREVIOUS = Release.firstOf(Release.CURRENT.oldest());
+
+    private static final long PATIENCE_NANOS = 120 * World.SECOND;
+
+    private final SimCluster cluster;
+    private final World world;
+    private final Dice dice;
+    private final boolean due;
+    private List<SimMachine> stragglers = List.of();
+    private long settleAt;
+    private boolean ordered;
+    private boolean done;
+
+    /** Before the cluster starts. Its dice are its own, so that it changes no seed that goes without it. */
+    public RollingUpgrade(SimCluster cluster, long seed) {
+        this.cluster = cluster;
+        world = cluster.world();
+        dice = new Dice(Long.reverse(seed) + 7);
+        due = !PREVIOUS.equals(Release.CURRENT) && dice.chance(1 / 3.0);
+        if (due) {
+            machines().forEach(machine -> machine.install(PREVIOUS));
+            cluster.hosts().forEach(SimHost::reportRelease);
+        }
+    }
+
+    /** Whether anything may use the newest level yet. */
+    public boolean mayBeFinalised() {
+        return !due || ordered;
+    }
+
+    /** Once the load's clients run. About half of them stay on the previous release. */
+    public void start(long stormNanos) {
+        if (!due) {
+            return;
+        }
+        // The first is the operator's console, which has to see the run through.
+        cluster.clientMachines().stream().skip(1).filter(_ -> dice.chance(0.5)).forEach(client -> {
+            client.install(PREVIOUS);
+            client.kill();
+        });
+        stragglers = dice.chance(0.4) ? List.of(dice.pick(cluster.hosts()).machine()) : List.of();
+        settleAt = world.now() + dice.between(0, stormNanos / 2);
+        world.repeat(dice.anyScale(200 * World.MILLI, World.SECOND), () -> !done, this::step);
+    }
+
+    /** Runs a healed cluster until every process has the new release and the new level. */
+    public void finish() {
+        if (due && !world.runUntil(() -> done, PATIENCE_NANOS)) {
+            throw new Violation("Progress", "a healed cluster does not finalise its upgrade");
+        }
+    }
+
+    private void step() {
+        List<SimMachine> behind = machines().stream()
+                .filter(machine -> machine.release().equals(PREVIOUS) && !stragglers.contains(machine))
+                .toList();
+        if (world.now() < settleAt) {
+            SimMachine machine = dice.pick(machines());
+            install(machine, machine.release().equals(PREVIOUS) ? Release.CURRENT : PREVIOUS);
+        } else if (!behind.isEmpty()) {
+            install(dice.pick(behind), Release.CURRENT);
+        } else if (cluster.servers().stream().allMatch(RollingUpgrade::hasNewestLevel)) {
+            world.reach("an upgrade was finalised");
+            stragglers.forEach(host -> install(host, Release.CURRENT));
+            done = true;
+        } else if (cluster.administrator().idle()) {
+            ordered = true;
+            cluster.administrator().finalise(stragglers.stream().map(SimMachine::name).toList());
+        }
+        if (!ordered && cluster.servers().stream().anyMatch(RollingUpgrade::hasNewestLevel)) {
+            world.fail(new Violation("Levels", "a server has the new level, and nobody has asked to finalise"));
+        }
+    }
+
+    private static boolean hasNewestLevel(SimServer server) {
+        SimProcess process = server.machine().process();
+        return process != null && process.levels().known() == Release.CURRENT.newest();
+    }
+
+    /** One that is down is left to whatever stopped it. */
+    private void install(SimMachine machine, Release release) {
+        world.trace(() -> machine.name() + " installs " + release.name());
+        world.reach(release.equals(PREVIOUS) ? "a process went back a release" : "a process was upgraded");
+        machine.install(release);
+        if (machine.up()) {
+            machine.kill();
+            world.after(dice.anyScale(World.MILLI, 300 * World.MILLI), () -> cluster.restart(machine));
+        }
+    }
+
+    private List<SimMachine> machines() {
+        return Stream.concat(cluster.servers().stream().map(SimServer::machine), cluster.hosts().stream().map(SimHost::machine))
+                .toList();
+    }
+}

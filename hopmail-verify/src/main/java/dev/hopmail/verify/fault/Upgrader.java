@@ -1,0 +1,83 @@
+package dev.hopmail.verify.fault;
+
+import java.util.stream.Stream;
+import dev.hopmail.client.Problem;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.core.node.Release;
+import dev.hopmail.verify.evidence.Recorder;
+import dev.hopmail.runtime.operate.Upgrades;
+import dev.hopmail.runtime.operate.Operator;
+import dev.hopmail.runtime.fault.LocalCluster;
+import dev.hopmail.runtime.fault.Puppet;
+import java.time.Duration;
+import java.util.List;
+
+/** Takes a cluster of the previous release to this one, a stage at a time, so that faults come between the stages. */
+final class Upgrader {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    private final LocalCluster cluster;
+    private final Operator operator;
+    private final Recorder recorder;
+    private final Installations installations;
+
+    Upgrader(LocalCluster cluster, Operator operator, Recorder recorder, Installations installations) {
+        this.cluster = cluster;
+        this.operator = operator;
+        this.recorder = recorder;
+        this.installations = installations;
+    }
+
+    List<Runnable> stages() {
+        if (!installations.mixed()) {
+            return List.of();
+        }
+        return List.of(
+                () -> {
+                    // Two releases may share a level.
+                    boolean lower = new Upgrades(operator).progress().level() < Release.CURRENT.newest();
+                    install(half(), false);
+                    if (lower && finalised()) {
+                        recorder.stuck("the upgrade", "it was finalised while half ran the previous release");
+                    }
+                },
+                () -> install(half(), true),
+                () -> install(cluster.processes(), false),
+                () -> {
+                    recorder.fault("finalise the upgrade");
+                    Nemesis.await("the upgrade cannot be finalised", this::finalised);
+                });
+    }
+
+    private List<Puppet> half() {
+        return Stream.of(cluster.servers(), cluster.hosts())
+                .flatMap(tier -> tier.stream().limit(Math.ceilDiv(tier.size(), 2)))
+                .toList();
+    }
+
+    private void install(List<Puppet> processes, boolean old) {
+        for (Puppet process : processes) {
+            if (installations.isBehind(process.name()) != old) {
+                recorder.fault((old ? "take back " : "upgrade ") + process.name());
+                installations.install(process.name(), old);
+                process.kill();
+                process.start();
+                Nemesis.await(process.name() + " does not start on the other release", () -> process.ready().isDone());
+                operator.awaitGroupsHealthy(PATIENCE);
+            }
+        }
+    }
+
+    private boolean finalised() {
+        operator.awaitGroupsHealthy(PATIENCE);
+        try {
+            int level = Release.CURRENT.newest();
+            return new Upgrades(operator).finalise(level, List.of()).level() == level;
+        } catch (HopmailException e) {
+            if (e.problem() != Problem.CONFLICT) {
+                throw e;
+            }
+            return false;
+        }
+    }
+}
