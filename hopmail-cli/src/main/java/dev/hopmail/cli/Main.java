@@ -1,7 +1,6 @@
 package dev.hopmail.cli;
 
 import dev.hopmail.cli.agent.AgentHistoryCommand;
-import dev.hopmail.cli.cluster.UpgradeCommand;
 import dev.hopmail.cli.agent.AgentsCommand;
 import dev.hopmail.cli.agent.AuditCommand;
 import dev.hopmail.cli.agent.BroadcastCommand;
@@ -38,6 +37,7 @@ import dev.hopmail.cli.cluster.TokenCommand;
 import dev.hopmail.cli.cluster.TrustDiskCommand;
 import dev.hopmail.cli.cluster.UnlockCommand;
 import dev.hopmail.cli.cluster.UpCommand;
+import dev.hopmail.cli.cluster.UpgradeCommand;
 import dev.hopmail.cli.demo.DemoCommand;
 import dev.hopmail.cli.project.DeployCommand;
 import dev.hopmail.cli.project.NewCommand;

@@ -129,8 +129,8 @@ public final class VerifyCommand implements Callable<Integer> {
         boolean holds = true;
         for (int size : districtSizes) {
             holds &= run(
-                    "--seed " + seed + " --district-size " + size
-                            + (groupSize == 3 ? "" : " --group-size " + groupSize) + (previous == null ? "" : " --upgrade-from " + previous),
+                    "--seed " + seed + " --district-size " + size + (groupSize == 3 ? "" : " --group-size " + groupSize)
+                            + (previous == null ? "" : " --upgrade-from " + previous),
                     place -> verification.onThisMachine(place.resolve("cluster"), size, groupSize, faults, previous));
         }
         return holds ? 0 : 1;

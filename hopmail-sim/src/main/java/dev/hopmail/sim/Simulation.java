@@ -1,6 +1,5 @@
 package dev.hopmail.sim;
 
-import dev.hopmail.sim.fault.RollingUpgrade;
 import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.sim.check.DepotsAgree;
 import dev.hopmail.sim.check.Ledger;
@@ -11,6 +10,7 @@ import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.cluster.Software;
 import dev.hopmail.sim.fault.HostDiskTrouble;
 import dev.hopmail.sim.fault.Nemesis;
+import dev.hopmail.sim.fault.RollingUpgrade;
 import dev.hopmail.sim.fault.SpillTrouble;
 import dev.hopmail.sim.load.Backups;
 import dev.hopmail.sim.load.Devices;

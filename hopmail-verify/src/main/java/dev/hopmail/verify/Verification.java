@@ -1,7 +1,5 @@
 package dev.hopmail.verify;
 
-import dev.hopmail.verify.fault.Installations;
-import org.jspecify.annotations.Nullable;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Layout;
@@ -14,6 +12,7 @@ import dev.hopmail.runtime.fault.LocalCluster;
 import dev.hopmail.verify.evidence.Evidence;
 import dev.hopmail.verify.evidence.Recorder;
 import dev.hopmail.verify.fault.Fault;
+import dev.hopmail.verify.fault.Installations;
 import dev.hopmail.verify.fault.Nemesis;
 import dev.hopmail.verify.fault.WitnessJar;
 import dev.hopmail.verify.load.Crew;
@@ -28,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers one run's evidence.
@@ -47,7 +47,9 @@ public record Verification(long seed, Duration duration, int rate, boolean overl
      * @param districtSize 0 for the default
      * @param previous the installed release on which the cluster begins, to be upgraded among the faults
      */
-    public Evidence onThisMachine(Path place, int districtSize, int groupSize, List<Fault> faults, @Nullable Path previous) throws IOException {
+    public Evidence onThisMachine(
+            Path place, int districtSize, int groupSize, List<Fault> faults, @Nullable Path previous)
+            throws IOException {
         Recorder recorder = new Recorder(progress);
         Layout layout = Layout.DEFAULT.withDistrictSize(districtSize).withGroupSize(groupSize);
         ClusterMap map = Planner.local(REGION_HOSTS, Ports.free(layout.leastServers()), layout, List.of());
@@ -62,7 +64,10 @@ public record Verification(long seed, Duration duration, int rate, boolean overl
             Drill drill = new Drill(folder, recorder);
             Evidence evidence;
             Installations installations = new Installations(previous, map);
-            try (LocalCluster cluster = LocalCluster.of(folder).testing().launchers(installations::launcherOf).build()) {
+            try (LocalCluster cluster = LocalCluster.of(folder)
+                    .testing()
+                    .launchers(installations::launcherOf)
+                    .build()) {
                 cluster.start();
                 try (ClientNode client = cluster.connect();
                         Load load = new Load(target, devices, recorder, seed, overload)) {

@@ -1,15 +1,15 @@
 package dev.hopmail.cli.cluster;
 
+import dev.hopmail.cli.Table;
 import dev.hopmail.core.node.Release;
+import dev.hopmail.core.roster.RosterAnswer;
+import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.runtime.operate.Operator;
+import dev.hopmail.runtime.operate.Upgrades;
 import java.util.ArrayList;
 import java.util.List;
-import dev.hopmail.cli.Table;
-import dev.hopmail.core.roster.RosterRequest;
-import dev.hopmail.core.roster.RosterAnswer;
-import dev.hopmail.runtime.operate.Upgrades;
-import dev.hopmail.runtime.operate.Operator;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "upgrade",
@@ -22,8 +22,13 @@ public final class UpgradeCommand extends OperatorCommand {
         output.print(upgrade, () -> {
             output.out().println("The cluster is at level " + upgrade.level() + ".\n");
             Table table = new Table("RELEASE", "LEVELS", "SERVERS", "HOSTS", "WHO");
-            upgrade.releases().forEach(each ->
-                    table.row(nameOf(each.release()), levelsOf(each.release()), each.servers(), each.hosts(), each.who()));
+            upgrade.releases()
+                    .forEach(each -> table.row(
+                            nameOf(each.release()),
+                            levelsOf(each.release()),
+                            each.servers(),
+                            each.hosts(),
+                            each.who()));
             table.print(output.out());
             output.out().println("\n" + advice(upgrade));
         });
@@ -38,7 +43,8 @@ public final class UpgradeCommand extends OperatorCommand {
                     + " yet to report a release of level " + upgrade.offered() + ". See: hopmail upgrade list --behind";
         }
         return underWay
-                ? back + "All are ready for level " + upgrade.offered() + ". End the upgrade with: hopmail upgrade finalize"
+                ? back + "All are ready for level " + upgrade.offered()
+                        + ". End the upgrade with: hopmail upgrade finalize"
                 : "There is nothing to finalise.";
     }
 
@@ -70,14 +76,19 @@ public final class UpgradeCommand extends OperatorCommand {
             output.print(all, () -> {
                 Table table = new Table("NAME", "KIND", "RELEASE", "LEVELS");
                 all.forEach(each -> table.row(
-                        each.name(), each.server() ? "server" : "host", nameOf(each.release()), levelsOf(each.release())));
+                        each.name(),
+                        each.server() ? "server" : "host",
+                        nameOf(each.release()),
+                        levelsOf(each.release())));
                 table.print(output.out());
             });
             return 0;
         }
     }
 
-    @Command(name = "finalize", description = "Raise the cluster to its new release's level. Nothing can go back afterwards.")
+    @Command(
+            name = "finalize",
+            description = "Raise the cluster to its new release's level. Nothing can go back afterwards.")
     static final class Finalize extends OperatorCommand {
         @Option(
                 names = "--without",
@@ -92,7 +103,9 @@ public final class UpgradeCommand extends OperatorCommand {
             Upgrades upgrades = new Upgrades(operator);
             RosterAnswer.Upgrade before = upgrades.progress();
             if (before.offered() == before.level()) {
-                output.print(before, "The cluster is at level " + before.level() + ", and no server runs a release of a later one.");
+                output.print(
+                        before,
+                        "The cluster is at level " + before.level() + ", and no server runs a release of a later one.");
             } else {
                 RosterAnswer.Upgrade after = upgrades.finalise(before.offered(), without);
                 output.print(after, "The cluster is now at level " + after.level() + ".");

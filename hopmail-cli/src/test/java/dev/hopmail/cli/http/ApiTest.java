@@ -1,6 +1,5 @@
 package dev.hopmail.cli.http;
 
-import dev.hopmail.core.node.Release;
 import static dev.hopmail.cli.http.Grid.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import dev.hopmail.client.Receipt;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Release;
 import dev.hopmail.gateway.metrics.OwnMembers;
 import dev.hopmail.runtime.Hopmail;
 import dev.hopmail.runtime.cluster.Ports;
@@ -479,7 +479,8 @@ class ApiTest {
     void releasesAreCountedAndListedAndALevelThatNobodyHasIsRefused() throws Exception {
         int level = Release.CURRENT.newest();
         assertThat(admin.get("/v1/upgrade").at("/level")).isEqualTo("" + level);
-        assertThat(admin.get("/v1/upgrade/processes?after=server:&limit=1").at("/next")).isEqualTo("server:server-0");
+        assertThat(admin.get("/v1/upgrade/processes?after=server:&limit=1").at("/next"))
+                .isEqualTo("server:server-0");
         assertThat(admin.get("/v1/upgrade/processes?after=server:server-0").at("/processes/0/release/name"))
                 .isEqualTo(Release.CURRENT.name());
         assertThat(admin.get("/v1/upgrade/processes?behind=true").text()).doesNotContain("server-0");

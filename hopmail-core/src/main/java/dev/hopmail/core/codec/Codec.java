@@ -1,6 +1,7 @@
 package dev.hopmail.core.codec;
 
 import java.util.function.ObjIntConsumer;
+
 /**
  * Encodes a record, or an interface whose alternatives are records, from its declaration alone.
  *

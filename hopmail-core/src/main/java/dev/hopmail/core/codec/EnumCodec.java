@@ -1,7 +1,7 @@
 package dev.hopmail.core.codec;
 
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
 
 /** Encodes an enum's constant as its ordinal. */
 final class EnumCodec extends Codec<Object> {
@@ -15,8 +15,12 @@ final class EnumCodec extends Codec<Object> {
         this.type = type;
         constants = (Enum<?>[]) type.getEnumConstants();
         List<String> names = Arrays.stream(constants).map(Enum::name).toList();
-        since = Arrays.stream(constants).mapToInt(each -> Origin.of(each).format()).toArray();
-        earlier = Arrays.stream(constants).mapToInt(each -> names.indexOf(Origin.of(each).earlier())).toArray();
+        since = Arrays.stream(constants)
+                .mapToInt(each -> Origin.of(each).format())
+                .toArray();
+        earlier = Arrays.stream(constants)
+                .mapToInt(each -> names.indexOf(Origin.of(each).earlier()))
+                .toArray();
     }
 
     @Override

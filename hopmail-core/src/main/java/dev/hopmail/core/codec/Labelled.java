@@ -1,6 +1,5 @@
 package dev.hopmail.core.codec;
 
-
 /**
  * Writes a value in the lowest format that holds it, so its bytes are the same from every release that can have it.
  *

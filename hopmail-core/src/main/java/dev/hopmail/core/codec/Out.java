@@ -38,7 +38,8 @@ public final class Out {
 
     public void checkWhole() {
         if (wanted > format) {
-            throw new IllegalStateException("broken invariant: a value of format " + wanted + " is written in " + format);
+            throw new IllegalStateException(
+                    "broken invariant: a value of format " + wanted + " is written in " + format);
         }
     }
 

@@ -1,7 +1,7 @@
 package dev.hopmail.core.codec;
 
-import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
@@ -135,9 +135,7 @@ final class RecordCodec {
     private static CodeBuilder input(CodeBuilder code, RecordComponent component) {
         int since = Origin.of(component).format();
         code.aload(1);
-        return since == 0
-                ? code
-                : code.loadConstant(since).invokevirtual(IN, "since", MethodTypeDesc.of(IN, CD_int));
+        return since == 0 ? code : code.loadConstant(since).invokevirtual(IN, "since", MethodTypeDesc.of(IN, CD_int));
     }
 
     private void read(CodeBuilder code) {

@@ -1,9 +1,9 @@
 package dev.hopmail.core.codec;
 
-import java.lang.annotation.Target;
-import java.lang.annotation.RetentionPolicy;
-import java.lang.annotation.Retention;
 import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
 
 /**
  * A component, an alternative or an enum's constant that older formats lack. From their data a component reads as zero,

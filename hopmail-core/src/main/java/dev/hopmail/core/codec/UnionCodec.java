@@ -32,12 +32,12 @@ final class UnionCodec extends Codec<Object> {
             int tag = Objects.requireNonNull(alternative.getAnnotation(Tag.class), alternative + " needs a @Tag")
                     .value();
             if (tag == Labelled.MARK) {
- throw new IllegalArgumentException(alternative + " has the tag that begins a label");
-} else if (types[tag] != null && types[tag] != alternative) {
+                throw new IllegalArgumentException(alternative + " has the tag that begins a label");
+            } else if (types[tag] != null && types[tag] != alternative) {
                 throw new IllegalArgumentException(alternative + " and " + types[tag] + " share tag " + tag);
             }
             types[tag] = alternative;
- since[tag] = Origin.of(alternative).format();
+            since[tag] = Origin.of(alternative).format();
             tags.put(alternative, tag);
             return;
         }
@@ -59,7 +59,7 @@ final class UnionCodec extends Codec<Object> {
             throw new IllegalArgumentException(value.getClass() + " is not listed in " + type);
         }
         var _ = out.lacks(since[tag], true);
-out.writeByte(tag);
+        out.writeByte(tag);
         codec(tag).write(out, value);
     }
 
@@ -67,7 +67,8 @@ out.writeByte(tag);
     public Object read(In in) {
         int tag = in.readByte();
         if (since[tag] > in.format()) {
-            throw new MalformedException("no " + type.getSimpleName() + " of format " + in.format() + " has tag " + tag);
+            throw new MalformedException(
+                    "no " + type.getSimpleName() + " of format " + in.format() + " has tag " + tag);
         }
         return codec(tag).read(in);
     }

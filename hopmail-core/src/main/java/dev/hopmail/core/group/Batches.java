@@ -1,11 +1,10 @@
 package dev.hopmail.core.group;
 
-import dev.hopmail.core.node.Levels;
-import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.log.ReplicatedLog;
 import dev.hopmail.core.node.Invariant;
+import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.store.Footprint;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -47,7 +46,7 @@ final class Batches<R> implements OpenEntry {
     Batches(GroupContext<R> context, Service<R> service, GroupState state, CutNumber cut) {
         this.state = state;
         this.cut = cut;
- this.levels = context.env().levels();
+        this.levels = context.env().levels();
         this.context = context;
         this.layout = service.layout();
         this.pace = new BatchPace(context.tuning().batchMicros());
@@ -94,12 +93,12 @@ final class Batches<R> implements OpenEntry {
             micros = context.env().micros();
             openCut = cut.get();
             open.useFormat(levels.current());
- new EntryHeader(open.format(), micros, openCut, context.steady()).write(open);
+            new EntryHeader(open.format(), micros, openCut, context.steady()).write(open);
         }
     }
 
     private void close(Slice entry) {
- open.checkWhole();
+        open.checkWhole();
         full.add(new Batch(entry, records, afterwards));
         pendingBytes += open.size();
         open = open.size() > 2 * FULL_BYTES ? new Out(4096) : open;

@@ -1,10 +1,10 @@
 package dev.hopmail.core.group;
 
-import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.log.Overflowing;
+import dev.hopmail.core.node.Invariant;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.NoSuchElementException;

@@ -50,7 +50,7 @@ public final class GroupState {
         EntryHeader header = EntryHeader.read(in);
         Invariant.atMost("a log's cut numbers never fall", cut, header.cut());
         cut = header.cut();
- format = Math.max(format, header.format());
+        format = Math.max(format, header.format());
         service.beginEntry(header);
         service.applyAll(in, header.micros());
     }
@@ -80,7 +80,7 @@ public final class GroupState {
 
     public void clear() {
         cut = 0;
- format = 0;
+        format = 0;
         service.clear();
     }
 

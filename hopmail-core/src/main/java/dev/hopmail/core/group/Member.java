@@ -636,7 +636,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         @Override
         public void apply(Slice entry) {
             batches.apply(entry);
- env.levels().met(state.format());
+            env.levels().met(state.format());
         }
 
         @Override
@@ -668,7 +668,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         @Override
         public void restore(byte[] chunk) {
             state.restore(chunk);
- env.levels().met(state.format());
+            env.levels().met(state.format());
         }
 
         @Override

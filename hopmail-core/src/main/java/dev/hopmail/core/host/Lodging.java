@@ -1,7 +1,7 @@
 package dev.hopmail.core.host;
 
-import dev.hopmail.core.codec.Labelled;
 import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.codec.Labelled;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.node.BytePool;

@@ -1,10 +1,10 @@
 package dev.hopmail.core.link;
 
-import dev.hopmail.core.call.CallFrame;
-import dev.hopmail.core.codec.Labelled;
-import dev.hopmail.core.codec.Codec;
 import static dev.hopmail.core.link.Wire.HEADER_BYTES;
 
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.codec.Labelled;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Frame.Priority;
@@ -112,8 +112,8 @@ public final class FrameQueue {
     private static void write(Out out, Frame frame, int level) {
         int needed = Labelled.write(Wire.FRAMES, out, frame, level);
         if (needed > level && (out.spoiled() || !(frame instanceof CallFrame.Return))) {
-            throw new IllegalStateException(
-                    "broken invariant: " + frame.getClass().getSimpleName() + " of level " + needed + " is sent at " + level);
+            throw new IllegalStateException("broken invariant: "
+                    + frame.getClass().getSimpleName() + " of level " + needed + " is sent at " + level);
         }
     }
 

@@ -1,17 +1,17 @@
 package dev.hopmail.core.link;
 
-import java.util.function.IntSupplier;
-import dev.hopmail.core.codec.Tag;
-import dev.hopmail.core.call.CallFrame;
-import dev.hopmail.core.codec.Labelled;
 import static dev.hopmail.core.link.Wire.HEADER_BYTES;
 
+import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.In;
+import dev.hopmail.core.codec.Labelled;
 import dev.hopmail.core.codec.MalformedException;
+import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.FrameBytes;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,7 +132,8 @@ public final class FrameReader {
             return new LinkLevel.Reached(format);
         } else if (format <= level.getAsInt()) {
             return frame(rest.array(), rest.position(), rest.remaining(), format);
-        } else if (rest.readByte() == CallFrame.Call.class.getAnnotation(Tag.class).value()) {
+        } else if (rest.readByte()
+                == CallFrame.Call.class.getAnnotation(Tag.class).value()) {
             return new LinkLevel.EarlyCall(rest.readLong(), format);
         }
         throw new MalformedException("it is of level " + format + ", and the cluster is at " + level.getAsInt());

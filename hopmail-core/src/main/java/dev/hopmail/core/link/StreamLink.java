@@ -1,13 +1,13 @@
 package dev.hopmail.core.link;
 
-import dev.hopmail.core.node.Identity;
 import dev.hopmail.client.Problem;
-import dev.hopmail.core.call.ServerAnswer;
-import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.FrameBytes;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.node.Link;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,7 +38,9 @@ public abstract class StreamLink implements Link {
     protected StreamLink(LinkOwner owner) {
         this.owner = owner;
         levels = owner.levels();
- reader = new FrameReader(owner::readsInPlace, () -> Math.min(levels.current(), peerRelease().newest()));
+        reader = new FrameReader(
+                owner::readsInPlace,
+                () -> Math.min(levels.current(), peerRelease().newest()));
         queue = new FrameQueue(owner.fragmentBytes());
         receiptAt = owner.nanos() - RECEIPT_NANOS;
     }
@@ -122,8 +124,10 @@ public abstract class StreamLink implements Link {
     private void take(LinkLevel said) {
         switch (said) {
             case LinkLevel.EarlyCall(long id, int level) ->
-                send(CallFrame.Return.of(id,
-                        new ServerAnswer.Refused(Problem.CONFLICT, Levels.notYet("this request", level, levels.current()))));
+                send(CallFrame.Return.of(
+                        id,
+                        new ServerAnswer.Refused(
+                                Problem.CONFLICT, Levels.notYet("this request", level, levels.current()))));
             // Nobody else's word may end the time in which a cluster can go back.
             case LinkLevel.Reached _ when peer().role() != Identity.Role.SERVER -> {}
             case LinkLevel.Reached(int level) when level > levels.release().newest() -> outpaced(level);
@@ -136,7 +140,8 @@ public abstract class StreamLink implements Link {
 
     /** The level rose while this link was being dialled. */
     private void outpaced(int level) {
-        leaveBehind(Levels.tooOld("this process", levels.release(), level, peerRelease().name()));
+        leaveBehind(Levels.tooOld(
+                "this process", levels.release(), level, peerRelease().name()));
     }
 
     /** Whether all that is queued is waiting for company. */
@@ -205,7 +210,8 @@ public abstract class StreamLink implements Link {
                 heard = true;
                 deliver(frame);
             }
-            if ((frame instanceof CallFrame.Call || frame instanceof LinkLevel.EarlyCall) && backlogBytes() > MOST_UNREAD_ANSWER_BYTES) {
+            if ((frame instanceof CallFrame.Call || frame instanceof LinkLevel.EarlyCall)
+                    && backlogBytes() > MOST_UNREAD_ANSWER_BYTES) {
                 pause();
             }
         }

@@ -486,7 +486,10 @@ public final class Outbox {
 
     /** Marks all that waits now for that receiver, or for any if it is empty. */
     public void orderRecall(String receiver, boolean discard) {
-        if (receiver.isEmpty()) {
+        if (isEmpty()) {
+            // An empty outbox's image has no recalls, so only members that loaded no snapshot would keep this one.
+            return;
+        } else if (receiver.isEmpty()) {
             agent.recalls = null;
         }
         keep(new Recall(receiver, agent.issued, discard));

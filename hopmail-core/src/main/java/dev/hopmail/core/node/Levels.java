@@ -1,9 +1,9 @@
 package dev.hopmail.core.node;
 
-import java.util.LinkedHashMap;
 import dev.hopmail.core.codec.Codec;
-import java.util.function.IntConsumer;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.IntConsumer;
 
 /**
  * One process's release, and the cluster's level as far as it knows: the newest format that may be written or sent. Only
@@ -98,7 +98,8 @@ public final class Levels {
 
     /** Why the cluster has {@link #outgrown} it. */
     public String tooOld(Identity peer, Release theirs) {
-        return tooOld(peer.name(), theirs, current(), Release.firstOf(neededBy(peer)).name());
+        return tooOld(
+                peer.name(), theirs, current(), Release.firstOf(neededBy(peer)).name());
     }
 
     public static String tooOld(String who, Release its, int level, String needed) {

@@ -1,7 +1,7 @@
 package dev.hopmail.core.node;
 
-import java.util.List;
 import dev.hopmail.core.codec.Codec;
+import java.util.List;
 
 /**
  * A build of Hopmail, and the levels at which it can work in a cluster. Greetings carry it, so its layout never changes.

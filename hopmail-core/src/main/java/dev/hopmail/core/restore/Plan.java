@@ -131,9 +131,9 @@ public final class Plan {
     }
 
     /** That of its data, which every server must be able to read. */
- int level() {
- return remains.level();
-}
+    int level() {
+        return remains.level();
+    }
 
     public Losses losses() {
         return losses;

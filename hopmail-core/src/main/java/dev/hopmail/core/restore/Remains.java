@@ -1,6 +1,5 @@
 package dev.hopmail.core.restore;
 
-import dev.hopmail.core.codec.Codec;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.backup.Backup;
@@ -8,6 +7,7 @@ import dev.hopmail.core.backup.Manifest;
 import dev.hopmail.core.backup.Offline;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Restore;
+import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.group.GroupState;
 import dev.hopmail.core.home.Home;

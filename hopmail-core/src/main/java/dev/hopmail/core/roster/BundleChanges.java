@@ -1,11 +1,11 @@
 package dev.hopmail.core.roster;
 
-import dev.hopmail.core.node.Levels;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.group.Headroom;
+import dev.hopmail.core.node.Levels;
 import java.util.Optional;
 import java.util.regex.Pattern;
 

@@ -2,11 +2,11 @@ package dev.hopmail.core.roster;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Identity;
-import java.util.stream.Stream;
-import java.util.List;
-import java.util.TreeMap;
-import java.util.Map;
 import dev.hopmail.core.node.Release;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The cluster's level, and the release that each server and host last ran. It is kept out of the map, which a fleet's upgrade would churn. */
 final class Releases {

@@ -1,6 +1,5 @@
 package dev.hopmail.core.roster;
 
-import dev.hopmail.core.node.Release;
 import dev.hopmail.api.HostFilter;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.HopmailException;
@@ -21,6 +20,7 @@ import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.Release;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -386,7 +386,8 @@ public final class Roster implements Service<RosterRecord> {
             rollout.heard(link.peerGroup(), fetched);
         } else if (frame instanceof RosterFrame.TooOld(Identity who, Release release) && context.leading()) {
             // The bearer of a join token passes for a host.
-            if (context.topology().server(who.name()) != null || context.topology().host(who.name()) != null) {
+            if (context.topology().server(who.name()) != null
+                    || context.topology().host(who.name()) != null) {
                 upgrades.reported(state, who, release);
             }
         } else if (frame instanceof GroupFrame.Lagging(String why)) {

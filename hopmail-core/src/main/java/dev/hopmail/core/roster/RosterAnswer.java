@@ -1,6 +1,5 @@
 package dev.hopmail.core.roster;
 
-import dev.hopmail.core.node.Release;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
@@ -8,6 +7,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.lock.Clearance;
 import dev.hopmail.core.lock.Lock;
+import dev.hopmail.core.node.Release;
 import java.util.List;
 
 /** Answers to a {@link RosterRequest} or a {@link SupervisorRequest}. */

@@ -2,13 +2,12 @@ package dev.hopmail.core.roster;
 
 import dev.hopmail.core.cluster.MapStamp;
 import dev.hopmail.core.cluster.MapUpdate;
-import dev.hopmail.core.node.Release;
-import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.log.Landmark;
 import dev.hopmail.core.log.Testimony;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Release;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,13 +1,13 @@
 package dev.hopmail.core.roster;
 
-import dev.hopmail.core.node.Release;
-import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Release;
 import java.util.List;
 
 /** What the roster's log holds: the leader's decisions, already checked. */

@@ -158,7 +158,14 @@ public sealed interface RosterRequest extends Request {
      * @param level that of the newest part of the API that it uses, which {@code newestUse} names
      */
     @Tag(58)
-    record Deploy(String sha256, int bytes, String name, List<String> agentTypes, boolean dropTypes, int level, String newestUse)
+    record Deploy(
+            String sha256,
+            int bytes,
+            String name,
+            List<String> agentTypes,
+            boolean dropTypes,
+            int level,
+            String newestUse)
             implements Change {
         /** Of a jar that any level can run. */
         public Deploy(String sha256, int bytes, String name, List<String> agentTypes, boolean dropTypes) {

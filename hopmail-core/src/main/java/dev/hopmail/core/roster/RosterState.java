@@ -101,7 +101,7 @@ final class RosterState {
                 maps().edit(changesOf(edit));
                 directory.remove(edit.revoked());
                 register.remove(edit.revoked());
- releases.remove(edit.revoked());
+                releases.remove(edit.revoked());
             }
             case RosterRecord.Described described -> directory.put(described.host(), described.profile());
             case RosterRecord.LevelReached(int level) -> releases.level = Math.max(releases.level, level);

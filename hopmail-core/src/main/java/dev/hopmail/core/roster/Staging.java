@@ -43,9 +43,11 @@ final class Staging {
     void call(StagingRequest request, ClusterMap current, Consumer<Answer> reply) {
         switch (request) {
             case StagingRequest.Survey _ -> reply.accept(new RosterAnswer.Standing(current, highestEra()));
-            case StagingRequest.Begin begin when begin.level() > env.levels().release().newest() ->
-                reply.accept(refusal(server + " runs release " + env.levels().release().name()
-                        + ", which cannot read data of level " + begin.level() + ": install this command's release there"));
+            case StagingRequest.Begin begin
+            when begin.level() > env.levels().release().newest() ->
+                reply.accept(refusal(
+                        server + " runs release " + env.levels().release().name() + ", which cannot read data of level "
+                                + begin.level() + ": install this command's release there"));
             case StagingRequest.Begin begin -> begin(begin.map(), reply);
             case StagingRequest.Piece piece -> take(piece, reply);
             case StagingRequest.Seal(long sealedEra) -> seal(sealedEra, reply);

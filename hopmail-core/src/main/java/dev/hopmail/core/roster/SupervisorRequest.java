@@ -1,6 +1,5 @@
 package dev.hopmail.core.roster;
 
-import dev.hopmail.core.node.Release;
 import dev.hopmail.api.HostFilter;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.cluster.HostProfile;
@@ -8,6 +7,7 @@ import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.lock.CommandNote;
 import dev.hopmail.core.lock.Losses;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Release;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

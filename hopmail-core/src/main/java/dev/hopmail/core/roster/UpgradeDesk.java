@@ -1,28 +1,29 @@
 package dev.hopmail.core.roster;
 
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import dev.hopmail.core.call.DepotStatus;
-import dev.hopmail.client.Problem;
 import dev.hopmail.client.HopmailException;
-import dev.hopmail.core.group.GroupContext;
-import dev.hopmail.core.cluster.Names;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Identity;
-import java.util.stream.Stream;
-import java.util.Set;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.TreeMap;
-import java.util.HashMap;
-import java.util.Map;
 import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.node.Release;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The roster's part in a rolling upgrade: it notes who runs what, and raises the level once everyone can follow. */
 final class UpgradeDesk {
-    private static final Comparator<Release> OLDEST_FIRST =
-            Comparator.comparingInt(Release::newest).thenComparing(Release::name).thenComparingInt(Release::oldest);
+    private static final Comparator<Release> OLDEST_FIRST = Comparator.comparingInt(Release::newest)
+            .thenComparing(Release::name)
+            .thenComparingInt(Release::oldest);
 
     private final GroupContext<RosterRecord> context;
     // By this leader, and perhaps not yet committed. A process that has just gone back must not count as upgraded.
@@ -37,11 +38,12 @@ final class UpgradeDesk {
     /** A new cluster, and one from before there were levels, has nothing to go back to, and takes the newest level. */
     void lead(RosterState state) {
         proposed.clear();
- following = 0;
+        following = 0;
         Levels levels = context.env().levels();
         if (state.releases.level == 0 && levels.known() == 0) {
             boolean fresh = !state.founded() || state.map().era() == 0;
-            context.propose(new RosterRecord.LevelReached(fresh ? levels.release().newest() : levels.current()));
+            context.propose(
+                    new RosterRecord.LevelReached(fresh ? levels.release().newest() : levels.current()));
         }
     }
 
@@ -90,21 +92,24 @@ final class UpgradeDesk {
                 .collect(Collectors.groupingBy(
                         RosterAnswer.Running::release, () -> new TreeMap<>(OLDEST_FIRST), Collectors.toList()))
                 .forEach((release, those) -> {
-                    int servers = (int) those.stream().filter(RosterAnswer.Running::server).count();
+                    int servers = (int)
+                            those.stream().filter(RosterAnswer.Running::server).count();
                     installed.add(new RosterAnswer.Installed(release, servers, those.size() - servers, names(those)));
                 });
         int offered = all.stream()
                 .filter(RosterAnswer.Running::server)
                 .mapToInt(server -> server.release().newest())
                 .reduce(state.releases.level, Math::max);
-        int behind = (int) all.stream().filter(each -> each.release().newest() < offered).count();
+        int behind = (int)
+                all.stream().filter(each -> each.release().newest() < offered).count();
         return new RosterAnswer.Upgrade(state.releases.level, offered, behind, installed);
     }
 
     RosterAnswer.Processes list(RosterState state, RosterRequest.ListProcesses request) {
         int limit = Math.clamp(request.limit(), 1, RosterRequest.ListProcesses.MOST);
         List<RosterAnswer.Running> rest = everyone(state).stream()
-                .filter(each -> each.release().newest() < request.below() && each.key().compareTo(request.after()) > 0)
+                .filter(each ->
+                        each.release().newest() < request.below() && each.key().compareTo(request.after()) > 0)
                 .sorted(Comparator.comparing(RosterAnswer.Running::key))
                 .toList();
         return new RosterAnswer.Processes(rest.stream().limit(limit).toList(), rest.size() > limit);
@@ -129,7 +134,8 @@ final class UpgradeDesk {
         refuseFor(awaited.getOrDefault(true, List.of()), "do not answer, and may have gone back", "Start");
         requireMajorities(decision.state.map(), unready);
         if (!context.env().levels().release().speaks(level)) {
-            throw refusal(context.server() + " leads the roster and is too old for level " + level + ". Upgrade or stop it");
+            throw refusal(
+                    context.server() + " leads the roster and is too old for level " + level + ". Upgrade or stop it");
         }
         decision.records.add(new RosterRecord.LevelReached(level));
         decision.audit("finalize", "level " + level, unready.isEmpty() ? "" : "without " + names(unready));
@@ -137,7 +143,8 @@ final class UpgradeDesk {
 
     private static void requireKnown(List<String> names, List<RosterAnswer.Running> all) {
         Set<String> known = all.stream().map(RosterAnswer.Running::name).collect(Collectors.toSet());
-        List<String> unknown = names.stream().filter(name -> !known.contains(name)).toList();
+        List<String> unknown =
+                names.stream().filter(name -> !known.contains(name)).toList();
         if (!unknown.isEmpty()) {
             throw new IllegalArgumentException("there is no server or host named " + Names.summary(unknown));
         }
@@ -151,7 +158,10 @@ final class UpgradeDesk {
     }
 
     private static void requireMajorities(ClusterMap map, List<RosterAnswer.Running> unready) {
-        List<String> servers = unready.stream().filter(RosterAnswer.Running::server).map(RosterAnswer.Running::name).toList();
+        List<String> servers = unready.stream()
+                .filter(RosterAnswer.Running::server)
+                .map(RosterAnswer.Running::name)
+                .toList();
         for (ClusterMap.Group group : map.groups()) {
             List<String> lost = servers.stream().filter(group::runsOn).toList();
             if (!lost.isEmpty() && 2 * lost.size() >= group.members().size()) {
@@ -171,13 +181,13 @@ final class UpgradeDesk {
     static void addAlerts(RosterState state, List<DepotStatus.Alert> alerts) {
         List<String> refused = state.releases.tooOld();
         // One that was left out may lead for a moment.
- int level = Math.min(state.releases.level, Release.CURRENT.newest());
+        int level = Math.min(state.releases.level, Release.CURRENT.newest());
         if (!refused.isEmpty()) {
             alerts.add(new DepotStatus.Alert(
                     "release-too-old",
                     Names.summary(refused),
-                    "refused by a cluster at level " + level + ": install release " + Release.firstOf(level).name()
-                            + " there. See: hopmail upgrade list --behind"));
+                    "refused by a cluster at level " + level + ": install release "
+                            + Release.firstOf(level).name() + " there. See: hopmail upgrade list --behind"));
         }
     }
 }

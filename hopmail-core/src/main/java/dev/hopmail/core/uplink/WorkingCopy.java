@@ -1,9 +1,8 @@
 package dev.hopmail.core.uplink;
 
-import dev.hopmail.core.codec.Labelled;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.core.codec.Codec;
-import dev.hopmail.core.codec.In;
+import dev.hopmail.core.codec.Labelled;
 import dev.hopmail.core.codec.Slice;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +34,6 @@ public record WorkingCopy(
 
     /** How many values an encoded copy has, without decoding them. */
     public static int valueCount(Slice encoded) {
-        return Codec.of(Head.class)
-                .read(Labelled.open(encoded))
-                .values();
+        return Codec.of(Head.class).read(Labelled.open(encoded)).values();
     }
 }

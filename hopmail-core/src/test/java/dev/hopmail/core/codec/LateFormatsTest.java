@@ -1,11 +1,12 @@
 package dev.hopmail.core.codec;
 
-import dev.hopmail.api.NeedsLevel;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.api.NeedsLevel;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 
 /** What a later format adds, written for a cluster that has not reached it. */
 public class LateFormatsTest {
@@ -21,7 +22,11 @@ public class LateFormatsTest {
     public record Plain(String name, Colour colour) {}
 
     @Tag(1)
-    public record Grown(String name, @Since(NEXT) long count, Colour colour, @NeedsLevel(LAST) @Nullable Inner inner) implements Thing {}
+    public record Grown(
+            String name,
+            @Since(NEXT) long count,
+            Colour colour,
+            @NeedsLevel(LAST) @Nullable Inner inner) implements Thing {}
 
     @Tag(2)
     @Since(NEXT)
@@ -73,12 +78,14 @@ public class LateFormatsTest {
     private void assertLabelled(Thing thing, int format) {
         assertThat(write(thing, LAST)).isEqualTo(format);
         assertThat(out.toBytes()).startsWith(Labelled.MARK, format);
-        assertThat(THINGS.decode(new Slice(out.array(), 2, out.size() - 2), format)).isEqualTo(thing);
+        assertThat(THINGS.decode(new Slice(out.array(), 2, out.size() - 2), format))
+                .isEqualTo(thing);
     }
 
     @Test
     void belowItsFormatItLosesComponentsAndGetsStandIns() {
-        assertThat(write(new Grown("a", 7, Colour.LIME, new Inner(Colour.BLUE)), OLD)).isEqualTo(LAST);
+        assertThat(write(new Grown("a", 7, Colour.LIME, new Inner(Colour.BLUE)), OLD))
+                .isEqualTo(LAST);
 
         assertThat(asOldReleaseReads()).isEqualTo(new Plain("a", Colour.GREEN));
     }

@@ -235,4 +235,19 @@ class QueuesTest {
             }
         }
     }
+
+    @Test
+    void aRecallOfAnEmptyOutboxLeavesNothingThatASnapshotWouldLose() {
+        agent.outbox().orderRecall("", false);
+        MailHeader fromSnapshot = new MailHeader("agent", store) {};
+        fromSnapshot.outbox().restore(agent.outbox().image(true));
+
+        Content letter = content();
+        for (MailHeader member : List.of(agent, fromSnapshot)) {
+            member.outbox().add(Name.of("other"), member.outbox().issue(5), 5, EncodedContent.of(letter), null);
+        }
+
+        assertThat(agent.outbox().imageWithoutLetters())
+                .isEqualTo(fromSnapshot.outbox().imageWithoutLetters());
+    }
 }

@@ -1,11 +1,11 @@
 package dev.hopmail.core.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.hopmail.core.node.Identity.Role;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class LevelsTest {
     private static final int LEVEL = Release.CURRENT.newest();
@@ -45,7 +45,8 @@ class LevelsTest {
         Release old = new Release("0.1", LEVEL - 1, LEVEL - 1);
         levels.learn(LEVEL);
 
-        assertThat(levels.admit(HOST, old, 0)).contains("host-1", "install release " + Release.firstOf(LEVEL).name());
+        assertThat(levels.admit(HOST, old, 0))
+                .contains("host-1", "install release " + Release.firstOf(LEVEL).name());
         assertThat(levels.takeRefused()).containsEntry(HOST, old);
         assertThat(levels.admit(SERVER, NEXT, LEVEL + 1)).contains("the server", "install release 9.1");
         assertThat(levels.admit(HOST, NEXT, LEVEL + 1)).isEmpty();

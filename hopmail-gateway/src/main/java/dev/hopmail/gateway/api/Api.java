@@ -44,7 +44,8 @@ public final class Api {
                         SourceRoutes.ALL,
                         ClusterRoutes.all(status, authority),
                         BundleRoutes.ALL,
-                        DeviceRoutes.ALL, UpgradeRoutes.ALL)
+                        DeviceRoutes.ALL,
+                        UpgradeRoutes.ALL)
                 .flatMap(List::stream)
                 .toList();
     }

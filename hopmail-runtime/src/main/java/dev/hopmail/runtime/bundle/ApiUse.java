@@ -1,26 +1,25 @@
 package dev.hopmail.runtime.bundle;
 
 import static java.lang.invoke.MethodType.methodType;
-import java.lang.invoke.TypeDescriptor;
-import java.util.function.Function;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.stream.Stream;
-import dev.hopmail.core.node.Release;
+
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.NeedsLevel;
-import java.lang.invoke.MethodType;
-import java.lang.reflect.AnnotatedElement;
+import dev.hopmail.core.node.Release;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.classfile.ClassFile;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
-import java.lang.classfile.ClassFile;
+import java.lang.invoke.TypeDescriptor;
+import java.lang.reflect.AnnotatedElement;
+import java.nio.file.Path;
 import java.util.Collections;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
-import java.nio.file.Path;
-import java.io.InputStream;
-import java.io.IOException;
 
 /**
  * The newest part of the API that a jar's classes name. A jar that was compiled against a new release, and uses nothing new,
@@ -89,8 +88,10 @@ record ApiUse(int level, String name) {
     }
 
     private static Optional<AnnotatedElement> find(Class<?> owner, MemberRefEntry member) {
-        Stream<AnnotatedElement> methods = Stream.concat(Stream.of(owner.getMethods()), Stream.of(Object.class.getMethods()))
-                .filter(method -> is(member, method.getName(), methodType(method.getReturnType(), method.getParameterTypes())))
+        Stream<AnnotatedElement> methods = Stream.concat(
+                        Stream.of(owner.getMethods()), Stream.of(Object.class.getMethods()))
+                .filter(method ->
+                        is(member, method.getName(), methodType(method.getReturnType(), method.getParameterTypes())))
                 .map(AnnotatedElement.class::cast);
         Stream<AnnotatedElement> others = Stream.concat(
                 Stream.of(owner.getDeclaredConstructors())

@@ -41,7 +41,7 @@ final class DataFolder implements AutoCloseable {
             try {
                 folder.checkFormat();
                 folder.checkOwner();
- var _ = LevelFile.read(folder.root);
+                var _ = LevelFile.read(folder.root);
                 folder.enterNextEra();
                 folder.makeFolders();
                 return folder;

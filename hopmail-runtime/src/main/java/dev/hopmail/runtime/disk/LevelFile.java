@@ -1,16 +1,16 @@
 package dev.hopmail.runtime.disk;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import dev.hopmail.runtime.files.PrivateFiles;
-import dev.hopmail.core.node.Release;
 import dev.hopmail.core.node.Levels;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
-import java.nio.file.Files;
+import dev.hopmail.core.node.Release;
+import dev.hopmail.runtime.files.PrivateFiles;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The cluster's level as a server last knew it, and a release that can read data of that level.
@@ -37,9 +37,11 @@ public final class LevelFile {
         if (level > Release.CURRENT.newest()) {
             throw new IOException(Levels.tooOld("the server of " + folder, Release.CURRENT, level, line.group(2)));
         } else if (level < Release.CURRENT.oldest()) {
-            throw new IOException(folder + " is at level " + level + ", and release " + Release.CURRENT.name() + " needs "
-                    + Release.CURRENT.oldest() + ". Install release " + Release.firstOf(level + 1).name()
-                    + " first, and run: hopmail upgrade finalize");
+            throw new IOException(
+                    folder + " is at level " + level + ", and release " + Release.CURRENT.name() + " needs "
+                            + Release.CURRENT.oldest() + ". Install release "
+                            + Release.firstOf(level + 1).name()
+                            + " first, and run: hopmail upgrade finalize");
         }
         return level;
     }

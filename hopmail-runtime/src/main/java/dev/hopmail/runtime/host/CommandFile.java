@@ -1,8 +1,8 @@
 package dev.hopmail.runtime.host;
 
-import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.MalformedException;
+import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.host.CommandStore;
 import dev.hopmail.runtime.files.PrivateFiles;

@@ -1,10 +1,9 @@
 package dev.hopmail.runtime.net;
 
-import dev.hopmail.core.node.Release;
-import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.node.Era;
-import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Levels;
+import dev.hopmail.core.node.Release;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

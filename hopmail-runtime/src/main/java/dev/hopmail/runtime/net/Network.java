@@ -1,11 +1,11 @@
 package dev.hopmail.runtime.net;
 
-import dev.hopmail.core.node.Release;
-import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.link.Exchange;
 import dev.hopmail.core.node.Eras;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.Release;
 import dev.hopmail.runtime.tls.Credentials;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -154,8 +154,8 @@ public final class Network implements AutoCloseable {
     }
 
     public Levels levels() {
- return levels;
-}
+        return levels;
+    }
 
     public Eras eras() {
         return eras;

@@ -1,14 +1,14 @@
 package dev.hopmail.runtime.net;
 
-import dev.hopmail.core.node.Release;
-import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.link.Circuits;
 import dev.hopmail.core.link.LinkOwner;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Eras;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
+import dev.hopmail.core.node.Release;
 import dev.hopmail.core.node.SpillDisk;
 import dev.hopmail.runtime.Clocks;
 import io.netty.channel.Channel;
@@ -163,9 +163,9 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
     }
 
     @Override
- public Levels levels() {
- return network.levels();
-}
+    public Levels levels() {
+        return network.levels();
+    }
 
     Era era() {
         return era;

@@ -1,12 +1,12 @@
 package dev.hopmail.runtime.net;
 
-import dev.hopmail.core.node.Release;
 import dev.hopmail.core.link.FrameReader;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Eras;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.Release;
 import dev.hopmail.runtime.tls.Credentials;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
@@ -102,7 +102,12 @@ final class Reception implements TlsConnection.Owner {
             refuse("the server runs no member of group " + hello.wantedGroup() + " now", true, own);
         } else {
             // Only a server can speak for a group.
-            handOver(loop, peer, theirs.release(), peer.role() == Identity.Role.SERVER ? hello.ownGroup() : Link.SUPERVISOR, own);
+            handOver(
+                    loop,
+                    peer,
+                    theirs.release(),
+                    peer.role() == Identity.Role.SERVER ? hello.ownGroup() : Link.SUPERVISOR,
+                    own);
         }
     }
 
@@ -111,7 +116,8 @@ final class Reception implements TlsConnection.Owner {
         channel.config().setAutoRead(false);
         Executor thread = channel.eventLoop();
         // A task later, when this thread has done all that the last read set off.
-        channel.deregister().addListener(_ -> thread.execute(() -> loop.adopt(connection, peer, release, peerGroup, era)));
+        channel.deregister()
+                .addListener(_ -> thread.execute(() -> loop.adopt(connection, peer, release, peerGroup, era)));
     }
 
     private void refuse(String reason, boolean routine) {

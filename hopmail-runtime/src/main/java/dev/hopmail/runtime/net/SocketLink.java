@@ -1,11 +1,11 @@
 package dev.hopmail.runtime.net;
 
-import dev.hopmail.core.node.Release;
 import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.link.StreamLink;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Release;
 import dev.hopmail.runtime.tls.Credentials;
 import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
@@ -95,7 +95,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
 
     /** Starts an accepted link. A heartbeat stands in for its hello, so that a fault can hold the welcome back. */
     void greet(Release theirs) {
- peerRelease = theirs;
+        peerRelease = theirs;
         certificate = connection.peerCertificate();
         firstExpiry = connection.firstExpiry();
         conduit = network.hook().connected(connection, peer.name(), this);
@@ -108,9 +108,9 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
     }
 
     @Override
- public Release peerRelease() {
- return peerRelease;
-}
+    public Release peerRelease() {
+        return peerRelease;
+    }
 
     @Override
     public int peerGroup() {
@@ -288,7 +288,8 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
             reader.lend(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
         } else if (phase == Phase.GREETING) {
             phase = Phase.OPEN;
-            transmit(Greeting.encode(Greeting.WELCOME, Greeting.Welcome.YES, Greeting.Standing.of(network.levels(), era, false)));
+            transmit(Greeting.encode(
+                    Greeting.WELCOME, Greeting.Welcome.YES, Greeting.Standing.of(network.levels(), era, false)));
         } else if (phase == Phase.DIALLING) {
             reader.append(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
             readWelcome();

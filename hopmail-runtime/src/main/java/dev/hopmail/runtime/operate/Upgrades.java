@@ -1,8 +1,8 @@
 package dev.hopmail.runtime.operate;
 
-import java.util.List;
-import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.core.roster.RosterAnswer;
+import dev.hopmail.core.roster.RosterRequest;
+import java.util.List;
 
 /** What an operator does in a rolling upgrade. Each call blocks, and a refusal is a {@code HopmailException}. */
 public final class Upgrades {

@@ -1,11 +1,11 @@
 package dev.hopmail.runtime.server;
 
-import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.MapHistory;
 import dev.hopmail.core.cluster.MapStamp;
 import dev.hopmail.core.cluster.MapUpdate;
 import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.roster.MapStore;
 import dev.hopmail.runtime.files.PrivateFiles;

@@ -1,6 +1,5 @@
 package dev.hopmail.runtime.server;
 
-import dev.hopmail.runtime.disk.LevelFile;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Era;
@@ -12,6 +11,7 @@ import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.ServerSupervisor;
 import dev.hopmail.runtime.disk.EraFolders;
 import dev.hopmail.runtime.disk.FileStorage;
+import dev.hopmail.runtime.disk.LevelFile;
 import dev.hopmail.runtime.disk.SeenFile;
 import dev.hopmail.runtime.disk.StagedFolder;
 import dev.hopmail.runtime.files.PrivateFiles;

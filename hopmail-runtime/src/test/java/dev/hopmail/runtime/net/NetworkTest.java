@@ -1,6 +1,5 @@
 package dev.hopmail.runtime.net;
 
-import dev.hopmail.core.node.Release;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +15,7 @@ import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Identity.Role;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
+import dev.hopmail.core.node.Release;
 import dev.hopmail.runtime.tls.Credentials;
 import java.io.DataInputStream;
 import java.io.FilterOutputStream;

@@ -1,6 +1,5 @@
 package dev.hopmail.sim.cluster;
 
-import dev.hopmail.core.node.Release;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
@@ -12,6 +11,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Reshaper;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.lock.Target;
+import dev.hopmail.core.node.Release;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;

@@ -83,7 +83,7 @@ public final class Folder implements MapStore {
         copy.map = map;
         copy.era = era;
         copy.next = next;
- copy.level = level;
+        copy.level = level;
         copy.left.putAll(left);
         copy.seen.putAll(seen);
         disks.forEach((group, disk) -> copy.disks.put(group, how.apply(disk)));

@@ -1,16 +1,16 @@
 package dev.hopmail.sim.fault;
 
-import java.util.stream.Stream;
-import java.util.List;
-import dev.hopmail.sim.check.Violation;
-import dev.hopmail.sim.world.Dice;
-import dev.hopmail.sim.world.World;
-import dev.hopmail.sim.world.SimProcess;
-import dev.hopmail.sim.world.SimMachine;
-import dev.hopmail.sim.cluster.SimServer;
-import dev.hopmail.sim.cluster.SimHost;
-import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.core.node.Release;
+import dev.hopmail.sim.check.Violation;
+import dev.hopmail.sim.cluster.SimCluster;
+import dev.hopmail.sim.cluster.SimHost;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.Dice;
+import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.SimProcess;
+import dev.hopmail.sim.world.World;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * On a third of the seeds, founds the cluster on the previous release. Among the faults its machines then change release
@@ -85,7 +85,8 @@ public final class RollingUpgrade {
             done = true;
         } else if (cluster.administrator().idle()) {
             ordered = true;
-            cluster.administrator().finalise(stragglers.stream().map(SimMachine::name).toList());
+            cluster.administrator()
+                    .finalise(stragglers.stream().map(SimMachine::name).toList());
         }
         if (!ordered && cluster.servers().stream().anyMatch(RollingUpgrade::hasNewestLevel)) {
             world.fail(new Violation("Levels", "a server has the new level, and nobody has asked to finalise"));
@@ -109,7 +110,9 @@ public final class RollingUpgrade {
     }
 
     private List<SimMachine> machines() {
-        return Stream.concat(cluster.servers().stream().map(SimServer::machine), cluster.hosts().stream().map(SimHost::machine))
+        return Stream.concat(
+                        cluster.servers().stream().map(SimServer::machine),
+                        cluster.hosts().stream().map(SimHost::machine))
                 .toList();
     }
 }

@@ -1,12 +1,12 @@
 package dev.hopmail.sim.world;
 
-import dev.hopmail.core.node.Release;
-import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.link.StreamLink;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Eras;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Levels;
+import dev.hopmail.core.node.Release;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -204,7 +204,9 @@ final class SimLink extends StreamLink {
     /** Exchanges releases and eras with that server's process, and says whether both ends take the link. */
     boolean greet(SimProcess server, @Nullable SimNode acceptor) {
         Levels own = owner.levels();
-        if (!server.levels().admit(owner.process().identity(), own.release(), own.known()).isEmpty()) {
+        if (!server.levels()
+                .admit(owner.process().identity(), own.release(), own.known())
+                .isEmpty()) {
             return false;
         }
         Eras theirs = server.eras();

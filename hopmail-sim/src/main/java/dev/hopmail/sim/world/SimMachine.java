@@ -1,9 +1,9 @@
 package dev.hopmail.sim.world;
 
-import dev.hopmail.core.node.Release;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Invariant;
+import dev.hopmail.core.node.Release;
 import java.time.Instant;
 import java.util.Set;
 import java.util.SortedMap;

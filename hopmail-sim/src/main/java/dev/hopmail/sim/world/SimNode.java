@@ -1,6 +1,5 @@
 package dev.hopmail.sim.world;
 
-import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.link.Circuits;
 import dev.hopmail.core.link.LinkOwner;
 import dev.hopmail.core.link.StreamLink;
@@ -8,6 +7,7 @@ import dev.hopmail.core.link.TrunkFrame;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Eras;
 import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
 import dev.hopmail.core.node.SpillDisk;
@@ -91,9 +91,9 @@ public final class SimNode implements LinkOwner {
     }
 
     @Override
- public Levels levels() {
- return process.levels();
-}
+    public Levels levels() {
+        return process.levels();
+    }
 
     /** What its links state. */
     Era era() {

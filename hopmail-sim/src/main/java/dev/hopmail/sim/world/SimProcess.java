@@ -1,10 +1,10 @@
 package dev.hopmail.sim.world;
 
-import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.link.Exchange;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Eras;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Levels;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -66,8 +66,8 @@ public final class SimProcess {
     }
 
     public Levels levels() {
- return levels;
-}
+        return levels;
+    }
 
     public Eras eras() {
         return eras;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.World;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -60,7 +61,8 @@ class CatchingUpTest {
         gatherBacklog();
         rig.runSeconds(11);
         cutOff.set(false);
-        rig.until(() -> log(leader).unheard().isEmpty());
+        assertThat(rig.world.runUntil(() -> log(leader).unheard().isEmpty(), 10 * World.SECOND))
+                .isTrue();
 
         assertThat(log(leader).behind()).containsExactly(follower.machine().name());
         assertItCatchesUp();

@@ -2,10 +2,10 @@ package dev.hopmail.verify.fault;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import java.nio.file.Files;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Which processes start on the previous release, and which on this one. Thread-safe. */
 public final class Installations {
@@ -17,7 +17,8 @@ public final class Installations {
         previous = folder == null ? null : folder.toAbsolutePath().resolve("hopmail");
         if (previous != null) {
             if (!Files.isExecutable(previous)) {
-                throw new IllegalArgumentException(folder + " is no installation of Hopmail, since it has no hopmail command");
+                throw new IllegalArgumentException(
+                        folder + " is no installation of Hopmail, since it has no hopmail command");
             }
             map.namesByMachine().values().forEach(behind::addAll);
         }

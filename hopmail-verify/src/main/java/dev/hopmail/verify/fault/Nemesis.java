@@ -63,7 +63,9 @@ public final class Nemesis {
         List<Fault> deck = shuffled(faults);
         try {
             int perStage = Math.ceilDiv(deck.size(), Math.max(1, stages.size()));
- for (int dealt = 0; dealt < Math.max(deck.size(), perStage * stages.size()) || System.nanoTime() - end < 0; dealt++) {
+            for (int dealt = 0;
+                    dealt < Math.max(deck.size(), perStage * stages.size()) || System.nanoTime() - end < 0;
+                    dealt++) {
                 rest(1_000, 2_500);
                 noteDeaths();
                 if (dealt % perStage == 0 && dealt / perStage < stages.size()) {

@@ -1,16 +1,16 @@
 package dev.hopmail.verify.fault;
 
-import java.util.stream.Stream;
-import dev.hopmail.client.Problem;
 import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
 import dev.hopmail.core.node.Release;
-import dev.hopmail.verify.evidence.Recorder;
-import dev.hopmail.runtime.operate.Upgrades;
-import dev.hopmail.runtime.operate.Operator;
 import dev.hopmail.runtime.fault.LocalCluster;
 import dev.hopmail.runtime.fault.Puppet;
+import dev.hopmail.runtime.operate.Operator;
+import dev.hopmail.runtime.operate.Upgrades;
+import dev.hopmail.verify.evidence.Recorder;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Takes a cluster of the previous release to this one, a stage at a time, so that faults come between the stages. */
 final class Upgrader {
@@ -62,7 +62,9 @@ final class Upgrader {
                 installations.install(process.name(), old);
                 process.kill();
                 process.start();
-                Nemesis.await(process.name() + " does not start on the other release", () -> process.ready().isDone());
+                Nemesis.await(
+                        process.name() + " does not start on the other release",
+                        () -> process.ready().isDone());
                 operator.awaitGroupsHealthy(PATIENCE);
             }
         }
