@@ -15,6 +15,7 @@
     <module>hopmail-sim</module>
     <module>hopmail-testkit</module>
     <module>hopmail-connectors</module>
+    <module>hopmail-bridges</module>
     <module>hopmail-gateway</module>
     <module>hopmail-bench</module>
     <module>hopmail-verify</module>
@@ -25,6 +26,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <kafka.version>4.4.0</kafka.version>
     <errorprone.source>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:AvoidCommonTypeNames:OFF -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.hopmail -XepOpt:NullAway:JSpecifyMode=true</errorprone.source>
     <errorprone.tests>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:AvoidCommonTypeNames:OFF -Xep:NullAway:OFF</errorprone.tests>
   </properties>

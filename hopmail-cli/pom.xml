@@ -11,6 +11,7 @@
 
   <properties>
     <tools>hopmail-bench,hopmail-sim,hopmail-testkit,hopmail-verify</tools>
+    <bridges>hopmail-bridges,kafka-clients,zstd-jni,lz4-java,snappy-java,hivemq-mqtt-client,rxjava,reactive-streams,jctools-core,dagger,javax.inject</bridges>
   </properties>
 
   <dependencies>
@@ -27,6 +28,11 @@
     <dependency>
       <groupId>dev.hopmail</groupId>
       <artifactId>hopmail-connectors</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.hopmail</groupId>
+      <artifactId>hopmail-bridges</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -57,6 +63,12 @@
       <groupId>com.networknt</groupId>
       <artifactId>json-schema-validator</artifactId>
       <version>3.0.9</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka_2.13</artifactId>
+      <version>${kafka.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>
@@ -93,7 +105,7 @@
               <goal>copy-dependencies</goal>
             </goals>
             <configuration>
-              <excludeArtifactIds>${tools}</excludeArtifactIds>
+              <excludeArtifactIds>${tools},${bridges}</excludeArtifactIds>
               <excludeClassifiers>faults</excludeClassifiers>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
             </configuration>
@@ -106,6 +118,17 @@
             </goals>
             <configuration>
               <includeArtifactIds>${tools}</includeArtifactIds>
+            </configuration>
+          </execution>
+          <execution>
+            <id>bridges</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>${bridges}</includeArtifactIds>
+              <outputDirectory>${project.build.directory}/lib/bridges</outputDirectory>
             </configuration>
           </execution>
           <execution>

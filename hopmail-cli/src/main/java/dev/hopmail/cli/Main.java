@@ -19,6 +19,7 @@ import dev.hopmail.cli.agent.WatchCommand;
 import dev.hopmail.cli.agent.WhyCommand;
 import dev.hopmail.cli.backup.BackupCommand;
 import dev.hopmail.cli.bench.BenchCommand;
+import dev.hopmail.cli.bridge.BridgeCommand;
 import dev.hopmail.cli.cluster.AllowCommand;
 import dev.hopmail.cli.cluster.CredentialsCommand;
 import dev.hopmail.cli.cluster.DevicesCommand;
@@ -65,6 +66,7 @@ public final class Main {
             SpawnCommand.class,
             SendCommand.class,
             BroadcastCommand.class,
+            BridgeCommand.class,
             AgentsCommand.class,
             InspectCommand.class,
             WatchCommand.class,

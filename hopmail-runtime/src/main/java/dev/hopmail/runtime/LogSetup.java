@@ -22,8 +22,14 @@ import org.slf4j.Logger;
  */
 public final class LogSetup extends ContextAwareBase implements Configurator {
     // The level is for Hopmail, agents and their libraries. These would drown them.
-    private static final List<String> OWN_LIBRARIES =
-            List.of("io.netty", "io.javalin", "org.eclipse.jetty", "io.micrometer", "com.digitalpetri");
+    private static final List<String> OWN_LIBRARIES = List.of(
+            "io.netty",
+            "io.javalin",
+            "org.eclipse.jetty",
+            "io.micrometer",
+            "com.digitalpetri",
+            "org.apache.kafka",
+            "com.hivemq");
 
     @Override
     public ExecutionStatus configure(LoggerContext context) {

@@ -4,6 +4,7 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.mail.Causes;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.source.SourceLetter;
@@ -44,8 +45,6 @@ public final class SourceChecks {
         if (letter.position() < 0 || letter.micros() < 0) {
             throw new IllegalArgumentException("a record's position must be at least 0, and its time not before 1970");
         }
-        if (letter.traceparent() != null && letter.traceparent().length() > Limits.NAME_CHARS) {
-            throw new IllegalArgumentException("the traceparent is over " + Limits.NAME_CHARS + " characters");
-        }
+        Causes.checkTraceparent(letter.traceparent());
     }
 }

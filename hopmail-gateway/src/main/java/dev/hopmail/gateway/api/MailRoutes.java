@@ -2,6 +2,7 @@ package dev.hopmail.gateway.api;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
+import dev.hopmail.api.Traceparent;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.core.call.AgentAnswer;
@@ -17,9 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Lanes and the mail in them. There is no way to send without a number, so every send can be retried. */
 final class MailRoutes {
@@ -33,9 +32,6 @@ final class MailRoutes {
 
     /** The most that every language's JSON keeps exact. */
     static final long LAST_NUMBER = (1L << 53) - 1;
-
-    private static final Pattern TRACEPARENT =
-            Pattern.compile("00-(?!0{32})[0-9a-f]{32}-(?!0{16})[0-9a-f]{16}-[0-9a-f]{2}");
 
     record OpenLane(String id, String sender, String agent, long next) {}
 
@@ -109,17 +105,12 @@ final class MailRoutes {
     }
 
     private static List<Receipt> post(Call call, Lane lane, long first, List<Payload> payloads) {
-        String traceparent = traceparent(call.context().header("traceparent"));
+        String traceparent = Traceparent.orNull(call.context().header("traceparent"));
         List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
         for (Payload payload : payloads) {
             receipts.add(call.client().post(lane, first + receipts.size(), payload, traceparent));
         }
         return receipts.stream().map(CompletableFuture::join).toList();
-    }
-
-    /** An invalid header is ignored, as W3C Trace Context asks. */
-    static @Nullable String traceparent(@Nullable String header) {
-        return header != null && TRACEPARENT.matcher(header).matches() ? header : null;
     }
 
     private static void reply(Call call) {

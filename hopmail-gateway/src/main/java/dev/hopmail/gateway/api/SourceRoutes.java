@@ -2,6 +2,7 @@ package dev.hopmail.gateway.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.hopmail.api.Limits;
+import dev.hopmail.api.Traceparent;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Source;
@@ -88,7 +89,7 @@ final class SourceRoutes {
                 !messages.isEmpty() && messages.size() <= MOST_MESSAGES,
                 "messages",
                 "a list of 1 to " + MOST_MESSAGES + " messages, not " + messages.size());
-        String traceparent = MailRoutes.traceparent(call.context().header("traceparent"));
+        String traceparent = Traceparent.orNull(call.context().header("traceparent"));
         List<Posted> posted =
                 messages.stream().map(message -> read(message, traceparent)).toList();
         List<CompletableFuture<Receipt>> sent = posted.stream()

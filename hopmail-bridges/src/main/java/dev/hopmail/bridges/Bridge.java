@@ -1,0 +1,223 @@
+package dev.hopmail.bridges;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.api.Payload;
+import dev.hopmail.client.Client;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.client.Receipt;
+import dev.hopmail.client.Source;
+import dev.hopmail.client.SourceRecord;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What every bridge does with a record: sends it until it is settled, keeps it if it is a dead letter, and only then lets
+ * its broker hear. For one thread, apart from {@link #execute}.
+ */
+public final class Bridge implements Executor, AutoCloseable {
+    /** The memory that unsettled records may take. */
+    static final long MOST_WAITING_BYTES = 64 << 20;
+
+    /** The position of a record that has none, and so gets a new one each time that it is read. */
+    static final long UNNUMBERED = Long.MIN_VALUE;
+
+    private static final int RECORD_BYTES = 1 << 10;
+
+    /**
+     * How records become mail.
+     *
+     * @param sender the name in the client's credentials
+     * @param agent a template
+     * @param kind a template, or null for raw bytes
+     * @param skipsUnknown whether a record for an agent that does not exist is a dead letter, and does not wait
+     */
+    public record Settings(
+            String sender,
+            String agent,
+            @Nullable String kind,
+            @Nullable String createAs,
+            boolean skipsUnknown,
+            Path deadLetters) {}
+
+    /**
+     * Where a record stands in its source.
+     *
+     * @param source without the sender's name
+     * @param repeated whether its publisher, and not the broker, is known to have gone back to this position
+     */
+    record Place(String source, long position, @Nullable Instant time, boolean repeated) {}
+
+    private record Sent(Inbound inbound, Place place, SourceRecord record, long era, Runnable onSettled) {}
+
+    final Warnings warnings = new Warnings();
+    final DeadLetters deadLetters;
+
+    private final Client client;
+    private final Settings settings;
+    private final Template agent;
+    private final @Nullable Template kind;
+    private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+    private final List<Runnable> settled = new ArrayList<>();
+    private long era;
+    private long lastNumber;
+
+    public Bridge(Client client, Settings settings) throws IOException {
+        this.client = client;
+        this.settings = settings;
+        agent = new Template("--agent", settings.agent());
+        kind = settings.kind() == null ? null : new Template("--kind", settings.kind());
+        if (settings.createAs() != null) {
+            Limits.checkText("a type's", settings.createAs());
+        }
+        era = client.era().join();
+        deadLetters = new DeadLetters(settings.deadLetters(), warnings);
+    }
+
+    long era() {
+        return era;
+    }
+
+    /** Goes on after a restore. No record that is unsettled now will ever be settled. */
+    void enterEra() {
+        era = client.era().join();
+    }
+
+    static long weight(Inbound inbound) {
+        return (long) RECORD_BYTES + inbound.bytes().length;
+    }
+
+    /** {@code place} may throw {@link IllegalArgumentException}, which makes the record a dead letter. */
+    void deliver(Inbound inbound, Supplier<Place> place, Runnable onSettled) {
+        try {
+            send(inbound, place.get(), onSettled);
+        } catch (IllegalArgumentException e) {
+            deadLetters.add("invalid", inbound, String.valueOf(e.getMessage()));
+            settled.add(onSettled);
+        }
+    }
+
+    private void send(Inbound inbound, Place place, Runnable onSettled) {
+        Payload payload = inbound.payload(kind == null ? "" : Limits.checkText("a kind's", kind.fill(inbound)));
+        long position = place.position() == UNNUMBERED ? nextNumber() : place.position();
+        SourceRecord record =
+                new SourceRecord(agent.fill(inbound), position, place.time(), payload, inbound.traceparent());
+        Source source = client.source(nameOf(place), era).retrying(this::keepsTrying);
+        Sent sent = new Sent(inbound, place, record, era, onSettled);
+        var _ = (settings.createAs() == null ? source : source.creating(settings.createAs()))
+                .send(record)
+                .thenAccept(receipt -> execute(() -> ended(sent, receipt)));
+    }
+
+    private String nameOf(Place place) {
+        return settings.sender() + "/" + place.source();
+    }
+
+    private long nextNumber() {
+        lastNumber = Math.max(lastNumber + 1, System.currentTimeMillis() * 1_000);
+        return lastNumber;
+    }
+
+    private boolean keepsTrying(SourceRecord record, Receipt failure) {
+        if (skips(failure)) {
+            return false;
+        }
+        String advice =
+                failure.problem() == Problem.UNKNOWN_AGENT ? "; create it, or give --create or --skip-unknown" : "";
+        warnings.add(
+                "waits " + failure.problem(), "Records for " + record.agent() + " wait: " + failure.detail() + advice);
+        return true;
+    }
+
+    private boolean skips(Receipt failure) {
+        return settings.skipsUnknown() && failure.problem() == Problem.UNKNOWN_AGENT;
+    }
+
+    private void ended(Sent sent, Receipt receipt) {
+        if (sent.era() != era) {
+            return;
+        }
+        Problem problem = receipt.problem();
+        if (problem != null && !Source.settles(receipt) && !skips(receipt)) {
+            throw new HopmailException(problem, receipt.detail());
+        }
+        if (sent.place().position() == UNNUMBERED && hasPassed(receipt)) {
+            sendAboveLast(sent);
+            return;
+        }
+        if (problem != null) {
+            deadLetters.add(
+                    problem.name().toLowerCase(Locale.ROOT).replace('_', '-'), sent.inbound(), receipt.detail());
+        } else if (receipt.status() == Receipt.Status.DUPLICATE) {
+            reportDuplicate(sent);
+        }
+        settled.add(sent.onSettled());
+    }
+
+    private void reportDuplicate(Sent sent) {
+        String had =
+                sent.record().agent() + " has had position " + sent.record().position();
+        if (sent.place().repeated()) {
+            deadLetters.add(
+                    "repeated",
+                    sent.inbound(),
+                    had + "; its publisher sent it twice, or its counter has started again");
+        } else {
+            warnings.add("duplicate", "Not applied again: " + sent.inbound().origin() + ": " + had);
+        }
+    }
+
+    /** Whether its position had passed, and it is not known to be the record that was saved there. */
+    private static boolean hasPassed(Receipt receipt) {
+        return receipt.problem() == Problem.NUMBER_REUSED
+                || receipt.problem() == Problem.TOO_OLD
+                || (receipt.acknowledged() && !receipt.detail().isEmpty());
+    }
+
+    /** An earlier run's clock was ahead of this one's. */
+    private void sendAboveLast(Sent sent) {
+        client.sources(sent.record().agent()).exceptionally(_ -> List.of()).join().stream()
+                .filter(known -> known.source().equals(nameOf(sent.place())))
+                .forEach(known -> lastNumber = Math.max(lastNumber, known.position()));
+        send(sent.inbound(), sent.place(), sent.onSettled());
+    }
+
+    /** Runs a task in {@link #settle}. From any thread. */
+    @Override
+    public void execute(Runnable task) {
+        tasks.add(task);
+    }
+
+    /**
+     * Takes the receipts that have come, after waiting up to that long for the first.
+     *
+     * @throws HopmailException with {@link Problem#WENT_BACK} after a restore
+     */
+    void settle(Duration wait) throws InterruptedException {
+        List<Runnable> due = new ArrayList<>();
+        Optional.ofNullable(tasks.poll(wait.toNanos(), TimeUnit.NANOSECONDS)).ifPresent(due::add);
+        tasks.drainTo(due);
+        due.forEach(Runnable::run);
+        deadLetters.sync();
+        settled.forEach(Runnable::run);
+        settled.clear();
+        warnings.logDue();
+    }
+
+    @Override
+    public void close() throws IOException {
+        deadLetters.close();
+    }
+}

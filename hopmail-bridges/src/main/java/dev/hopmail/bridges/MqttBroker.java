@@ -1,0 +1,125 @@
+package dev.hopmail.bridges;
+
+import com.hivemq.client.mqtt.MqttClientSslConfig;
+import com.hivemq.client.mqtt.mqtt5.Mqtt5AsyncClient;
+import com.hivemq.client.mqtt.mqtt5.Mqtt5Client;
+import com.hivemq.client.mqtt.mqtt5.Mqtt5ClientBuilder;
+import dev.hopmail.api.Limits;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/** Where an MQTT broker is, and how to sign in to it. */
+public final class MqttBroker {
+    /**
+     * Each is null if it is not needed.
+     *
+     * @param authorities a PEM file, in place of the JVM's authorities
+     * @param keyStore a PKCS #12 file with the client's certificate and key
+     */
+    public record Login(
+            @Nullable String user,
+            @Nullable String password,
+            @Nullable Path authorities,
+            @Nullable Path keyStore,
+            @Nullable String keyStorePassword) {}
+
+    private final URI address;
+    private final String clientId;
+    private final Login login;
+    private final @Nullable MqttClientSslConfig tls;
+
+    public MqttBroker(String url, String clientId, Login login) throws IOException {
+        this.clientId = Limits.checkText("a client id's", clientId);
+        this.login = login;
+        address = URI.create(url.contains("://") ? url : "tcp://" + url);
+        boolean secure = List.of("ssl", "mqtts").contains(address.getScheme());
+        if (address.getHost() == null
+                || address.getUserInfo() != null
+                || !(secure || List.of("tcp", "mqtt").contains(address.getScheme()))) {
+            throw new IllegalArgumentException("--broker must look like tcp://HOST:1883 or ssl://HOST:8883");
+        }
+        if (!secure && (login.authorities() != null || login.keyStore() != null)) {
+            throw new IllegalArgumentException("--ca and --key-store need a --broker that starts with ssl://");
+        }
+        try {
+            tls = secure
+                    ? MqttClientSslConfig.builder()
+                            .trustManagerFactory(trust(login.authorities()))
+                            .keyManagerFactory(keys(login))
+                            .build()
+                    : null;
+        } catch (GeneralSecurityException e) {
+            throw new IllegalArgumentException("cannot use --ca or --key-store: " + e.getMessage(), e);
+        }
+    }
+
+    private static @Nullable TrustManagerFactory trust(@Nullable Path authorities)
+            throws IOException, GeneralSecurityException {
+        if (authorities == null) {
+            return null;
+        }
+        KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+        store.load(null, null);
+        try (InputStream in = Files.newInputStream(authorities)) {
+            for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
+                store.setCertificateEntry("authority-" + store.size(), each);
+            }
+        }
+        TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        trust.init(store);
+        return trust;
+    }
+
+    private static @Nullable KeyManagerFactory keys(Login login) throws IOException, GeneralSecurityException {
+        if (login.keyStore() == null) {
+            return null;
+        }
+        char[] password =
+                Objects.requireNonNullElse(login.keyStorePassword(), "").toCharArray();
+        KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+        keys.init(KeyStore.getInstance(login.keyStore().toFile(), password), password);
+        return keys;
+    }
+
+    String clientId() {
+        return clientId;
+    }
+
+    Mqtt5AsyncClient newClient(Consumer<Throwable> onLost) {
+        Mqtt5ClientBuilder builder = Mqtt5Client.builder()
+                .identifier(clientId)
+                .serverHost(address.getHost())
+                .sslConfig(tls)
+                .addDisconnectedListener(context -> onLost.accept(context.getCause()));
+        if (address.getPort() >= 0) {
+            builder = builder.serverPort(address.getPort());
+        }
+        if (login.user() != null) {
+            byte[] password = Objects.requireNonNullElse(login.password(), "").getBytes(StandardCharsets.UTF_8);
+            builder = builder.simpleAuth()
+                    .username(login.user())
+                    .password(password)
+                    .applySimpleAuth();
+        }
+        return builder.buildAsync();
+    }
+
+    @Override
+    public String toString() {
+        return address.toString();
+    }
+}

@@ -1,0 +1,93 @@
+package dev.hopmail.cli.bridge;
+
+import dev.hopmail.bridges.KafkaBridge;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code hopmail bridge kafka}. */
+@Command(
+        name = "kafka",
+        description = "Deliver the records of Kafka topics, each once and in its partition's order.",
+        sortOptions = false,
+        footer = {"", "A template may have {key}, {topic}, {partition}, {header.NAME} and any {field} of the JSON."})
+final class KafkaCommand implements Callable<Integer> {
+    @Option(
+            names = "--broker",
+            required = true,
+            paramLabel = "HOST:PORT",
+            description = "Kafka's bootstrap servers, with commas between them.")
+    private String brokers = "";
+
+    @Option(
+            names = "--topic",
+            required = true,
+            paramLabel = "TOPIC",
+            description = "A topic to read. Repeat it for more.")
+    private List<String> topics = List.of();
+
+    @Option(
+            names = "--group",
+            paramLabel = "NAME",
+            description = "The consumer group, whose bridges share the work. Default: hopmail")
+    private String group = "hopmail";
+
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            description = "A consumer's properties, such as those for TLS and SASL.")
+    private @Nullable Path config;
+
+    @Option(
+            names = "--rewind-to",
+            paramLabel = "TIME",
+            description =
+                    "After a restore, read again from this time, such as 2027-01-08T18:30:00Z, or from \"start\". Too early is safe.")
+    private @Nullable String rewindTo;
+
+    @Mixin
+    private final MailOptions mail = new MailOptions();
+
+    @Override
+    public Integer call() throws IOException {
+        var settings = new KafkaBridge.Settings(brokers, topics, group, properties(), rewindTime());
+        try (MailOptions.Running running = mail.new Running()) {
+            KafkaBridge.run(
+                    running.bridge,
+                    settings,
+                    () -> System.out.println("Bridging " + String.join(", ", topics) + " from " + brokers));
+        } catch (InterruptedException _) {
+            // The process is being stopped.
+        }
+        return 0;
+    }
+
+    private Map<String, String> properties() throws IOException {
+        Properties properties = new Properties();
+        if (config != null) {
+            properties.load(new StringReader(Files.readString(config).replaceFirst("^\\uFEFF", "")));
+        }
+        return properties.stringPropertyNames().stream()
+                .collect(Collectors.toMap(name -> name, properties::getProperty));
+    }
+
+    private @Nullable Instant rewindTime() {
+        try {
+            return rewindTo == null ? null : rewindTo.equals("start") ? Instant.EPOCH : Instant.parse(rewindTo);
+        } catch (DateTimeException e) {
+            throw new IllegalArgumentException("--rewind-to must be start, or a time like 2027-01-08T18:30:00Z", e);
+        }
+    }
+}

@@ -1,0 +1,217 @@
+package dev.hopmail.cli.bridge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.runtime.cluster.Ports;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KafkaBridgeTest {
+    private static Yard yard;
+    private static String address;
+    private static Admin kafka;
+    private static KafkaProducer<String, String> producer;
+
+    @BeforeAll
+    static void start(@TempDir Path home) throws Exception {
+        yard = new Yard(home);
+        int port = Ports.freeRange(2);
+        address = "127.0.0.1:" + port;
+        Files.write(
+                home.resolve("kafka.properties"),
+                List.of(
+                        "process.roles=broker,controller",
+                        "node.id=1",
+                        "listeners=PLAINTEXT://" + address + ",CONTROLLER://127.0.0.1:" + (port + 1),
+                        "controller.listener.names=CONTROLLER",
+                        "controller.quorum.voters=1@127.0.0.1:" + (port + 1),
+                        "log.dirs=" + home.resolve("kafka-data"),
+                        "offsets.topic.replication.factor=1",
+                        "offsets.topic.num.partitions=1",
+                        "auto.create.topics.enable=false",
+                        "group.initial.rebalance.delay.ms=0",
+                        "group.min.session.timeout.ms=1000"));
+        Files.write(
+                home.resolve("consumer.properties"), List.of("session.timeout.ms=2000", "heartbeat.interval.ms=200"));
+        yard.java("kafka", "kafka.tools.StorageTool format -c kafka.properties --cluster-id=" + Uuid.randomUuid())
+                .waitFor();
+        yard.java("kafka", "kafka.Kafka kafka.properties");
+        yard.awaitText("kafka", "Kafka Server started");
+        kafka = Admin.create(Map.of("bootstrap.servers", address));
+        producer = newProducer();
+    }
+
+    private static KafkaProducer<String, String> newProducer() {
+        return new KafkaProducer<>(
+                Map.of("bootstrap.servers", address), new StringSerializer(), new StringSerializer());
+    }
+
+    @AfterAll
+    static void stop() {
+        try (Yard _ = yard) {
+            producer.close();
+            kafka.close();
+        }
+    }
+
+    private static void createTopic(String name, int partitions) throws Exception {
+        kafka.createTopics(List.of(new NewTopic(name, partitions, (short) 1)))
+                .all()
+                .get();
+        // A producer can lose its place in a partition that has no leader yet.
+        for (int i = 0; i < partitions; i++) {
+            Map<TopicPartition, OffsetSpec> end = Map.of(new TopicPartition(name, i), OffsetSpec.latest());
+            yard.await(
+                    "kafka",
+                    () -> kafka.listOffsets(end)
+                            .all()
+                            .toCompletionStage()
+                            .toCompletableFuture()
+                            .handle((_, failure) -> failure == null)
+                            .join());
+        }
+    }
+
+    private static Process bridge(String topic, String more) throws IOException {
+        return yard.bridge(
+                topic,
+                "kafka --broker %s --topic %s --agent f-{topic}-{key} --create Sequence --config consumer.properties %s"
+                        .formatted(address, topic, more));
+    }
+
+    private static void produce(String topic, List<String> keys, int from, int until) {
+        for (int seq = from; seq < until; seq++) {
+            for (String key : keys) {
+                var _ = producer.send(new ProducerRecord<>(topic, key, Yard.event(seq, "")));
+            }
+        }
+        producer.flush();
+    }
+
+    private static void awaitCommitted(String group, long records) {
+        yard.await(
+                group,
+                () -> kafka
+                                .listConsumerGroupOffsets(group)
+                                .partitionsToOffsetAndMetadata()
+                                .toCompletionStage()
+                                .toCompletableFuture()
+                                .join()
+                                .values()
+                                .stream()
+                                .mapToLong(OffsetAndMetadata::offset)
+                                .sum()
+                        == records);
+    }
+
+    @Test
+    void eachRecordTakesEffectOnceThoughBridgesAndAServerAreKilled() throws Exception {
+        List<String> keys = List.of("a", "b", "c", "d", "e");
+        createTopic("kill", 3);
+        Process bridge = bridge("kill", "--group kill");
+        for (int round = 0; round < 4; round++) {
+            int before = 5_000 * round;
+            produce("kill", keys, before, before + 5_000);
+            yard.await("kill", () -> yard.count("f-kill-a") > before);
+            Yard.kill(bridge);
+            bridge = bridge("kill", "--group kill");
+        }
+        Process rival = bridge("kill", "--group rival");
+        yard.cluster.servers().getFirst().kill();
+        produce("kill", keys, 20_000, 21_000);
+        yard.cluster.servers().getFirst().start();
+        awaitCommitted("kill", 105_000);
+        awaitCommitted("rival", 105_000);
+        keys.forEach(key -> yard.awaitExactly("kill", "f-kill-" + key, 21_000));
+        assertThat(yard.deadCodes("kill")).isEmpty();
+        Yard.kill(bridge);
+        Yard.kill(rival);
+    }
+
+    @Test
+    void aRecordThatWaitsHoldsBackOnlyTheOffset() throws Exception {
+        createTopic("wait", 1);
+        yard.client.create("f-wait-a", "Sequence").join();
+        produce("wait", List.of("a"), 0, 5);
+        produce("wait", List.of("late"), 0, 5);
+        produce("wait", Collections.singletonList(null), 0, 1);
+        produce("wait", List.of("a"), 5, 10);
+        String options = "kafka --broker " + address
+                + " --topic wait --group wait --agent f-wait-{key} --config consumer.properties";
+        Process bridge = yard.bridge("wait", options);
+        yard.awaitExactly("wait", "f-wait-a", 10);
+        yard.awaitText("wait", "Records for f-wait-late wait");
+        awaitCommitted("wait", 5);
+        Yard.kill(bridge);
+        yard.client.create("f-wait-late", "Sequence").join();
+        bridge = yard.bridge("wait", options);
+        yard.awaitExactly("wait", "f-wait-late", 5);
+        awaitCommitted("wait", 16);
+        assertThat(yard.deadCodes("wait")).containsOnly("invalid");
+        Yard.kill(bridge);
+    }
+
+    @Test
+    void afterARestoreItStopsUntilItIsRewound() throws Exception {
+        createTopic("back", 1);
+        Process bridge = bridge("back", "--group back");
+        produce("back", List.of("a"), 0, 100);
+        awaitCommitted("back", 100);
+        yard.admin("backup " + yard.home.resolve("backup"));
+        produce("back", List.of("a"), 100, 200);
+        awaitCommitted("back", 200);
+        yard.admin("restore " + yard.home.resolve("backup"));
+        produce("back", List.of("a"), 200, 300);
+        assertThat(bridge.waitFor()).isOne();
+        assertThat(bridge("back", "--group back").waitFor()).isOne();
+        assertThat(yard.text("back").lines().filter(line -> line.contains("--rewind-to")))
+                .hasSize(2);
+        bridge = bridge("back", "--group back --rewind-to 2020-01-01T00:00:00Z");
+        yard.awaitExactly("back", "f-back-a", 300);
+        Yard.kill(bridge);
+    }
+
+    @Test
+    void aTopicThatIsMadeAnewIsAnotherSourceAndTrimmedRecordsAreAGap() throws Exception {
+        createTopic("anew", 1);
+        Process bridge = bridge("anew", "--group anew");
+        produce("anew", List.of("a"), 0, 50);
+        awaitCommitted("anew", 50);
+        kafka.deleteTopics(List.of("anew")).all().get();
+        createTopic("anew", 1);
+        producer.close();
+        producer = newProducer();
+        produce("anew", List.of("a"), 50, 150);
+        yard.awaitExactly("anew", "f-anew-a", 150);
+        awaitCommitted("anew", 100);
+        Yard.kill(bridge);
+
+        produce("anew", List.of("lost"), 0, 10);
+        kafka.deleteRecords(Map.of(new TopicPartition("anew", 0), RecordsToDelete.beforeOffset(110)))
+                .all()
+                .get();
+        produce("anew", List.of("a"), 150, 160);
+        bridge = bridge("anew", "--group anew");
+        yard.awaitExactly("anew", "f-anew-a", 160);
+        assertThat(yard.text("anew.dead")).contains("no longer has offset 100");
+        Yard.kill(bridge);
+    }
+}

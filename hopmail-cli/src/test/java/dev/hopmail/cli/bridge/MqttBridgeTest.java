@@ -1,0 +1,182 @@
+package dev.hopmail.cli.bridge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hivemq.client.mqtt.datatypes.MqttQos;
+import com.hivemq.client.mqtt.mqtt5.Mqtt5BlockingClient;
+import com.hivemq.client.mqtt.mqtt5.Mqtt5Client;
+import dev.hopmail.client.Client;
+import dev.hopmail.runtime.Hopmail;
+import dev.hopmail.runtime.cluster.Ports;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MqttBridgeTest {
+    private static Yard yard;
+    private static int port;
+    private static Process mosquitto;
+
+    @BeforeAll
+    static void start(@TempDir Path home) throws Exception {
+        yard = new Yard(home);
+        port = Ports.freeRange(1);
+        Files.write(
+                home.resolve("mosquitto.conf"),
+                List.of(
+                        "listener " + port + " 127.0.0.1",
+                        "allow_anonymous true",
+                        "max_queued_messages 0",
+                        "persistence true",
+                        "user " + System.getProperty("user.name")));
+        startBroker();
+    }
+
+    private static void startBroker() throws IOException {
+        Files.deleteIfExists(yard.home.resolve("mosquitto"));
+        Path debian = Path.of("/usr/sbin/mosquitto");
+        mosquitto = yard.start(
+                "mosquitto", List.of(Files.exists(debian) ? debian.toString() : "mosquitto", "-c", "mosquitto.conf"));
+        yard.awaitText("mosquitto", " running");
+    }
+
+    @AfterAll
+    static void stop() {
+        yard.close();
+    }
+
+    private static Process bridge(String name, String more) throws IOException {
+        return yard.bridge(
+                name,
+                "mqtt --broker tcp://127.0.0.1:%d --topic %2$s/+ --client-id %2$s --agent f-{1}-{2} %3$s"
+                        .formatted(port, name, more));
+    }
+
+    private static Process subscribed(String name, String more) throws IOException {
+        Process bridge = bridge(name, more);
+        yard.awaitText(name, "Bridging");
+        return bridge;
+    }
+
+    private static void publish(String topic, Stream<String> messages) {
+        Mqtt5BlockingClient device =
+                Mqtt5Client.builder().serverHost("127.0.0.1").serverPort(port).buildBlocking();
+        device.connect();
+        messages.forEach(text -> device.publishWith()
+                .topic(topic)
+                .qos(MqttQos.AT_LEAST_ONCE)
+                .retain(true)
+                .payload(text.getBytes(StandardCharsets.UTF_8))
+                .send());
+        device.disconnect();
+    }
+
+    private static Stream<String> events(int from, int until, String note) {
+        return IntStream.range(from, until).mapToObj(seq -> Yard.event(seq, note));
+    }
+
+    @Test
+    void eachMessageTakesEffectOnceThoughTheBridgeIsKilledAndTheBrokerRestarts() throws Exception {
+        String options = "--position {seq} --create Sequence";
+        Process bridge = subscribed("kill", options);
+        AtomicBoolean flowing = new AtomicBoolean(true);
+        AtomicInteger published = new AtomicInteger();
+        Thread device = Thread.ofPlatform()
+                .daemon()
+                .start(() -> publish(
+                        "kill/a",
+                        Stream.generate(() -> "").takeWhile(_ -> flowing.get()).map(note -> {
+                            LockSupport.parkNanos(200_000);
+                            return Yard.event(published.getAndIncrement(), note);
+                        })));
+        for (int kills = 0; kills < 4; kills++) {
+            long goal = yard.count("f-kill-a") + 1_000;
+            yard.await("kill", () -> yard.count("f-kill-a") > goal);
+            Yard.kill(bridge);
+            bridge = bridge("kill", options);
+        }
+        flowing.set(false);
+        device.join();
+        yard.awaitExactly("kill", "f-kill-a", published.get());
+        yard.await("kill", () -> yard.text("kill").split("Bridging", -1).length > 5);
+
+        mosquitto.destroy();
+        mosquitto.waitFor();
+        startBroker();
+        publish("kill/a", events(published.get(), published.get() + 100, ""));
+        yard.awaitExactly("kill", "f-kill-a", published.get() + 100);
+        assertThat(yard.deadCodes("kill")).isEmpty();
+        Yard.kill(bridge);
+    }
+
+    @Test
+    void whatCannotBeDeliveredIsKept() throws Exception {
+        yard.client.create("f-dead-a", "Sequence").join();
+        yard.client.create("f-dead-gone", "Sequence").join();
+        yard.client.retire("f-dead-gone").join();
+        Process bridge = subscribed("dead", "--position {seq} --skip-unknown");
+        publish("dead/a", Stream.of("{\"seq\":", "{}", "{\"seq\": -1}"));
+        yard.await("dead", () -> yard.deadCodes("dead").size() == 3);
+        publish("dead/gone", events(0, 1, ""));
+        publish("dead/nobody", events(0, 1, ""));
+        publish("dead/a", events(0, 100, "first life"));
+        publish("dead/a", events(0, 2, "first life"));
+        publish("dead/a", events(0, 100, "second life"));
+        yard.await("dead", () -> yard.deadCodes("dead").size() == 107);
+        assertThat(yard.deadCodes("dead"))
+                .containsOnly("invalid", "retired", "unknown-agent", "repeated", "number-reused", "too-old");
+        yard.awaitExactly("dead", "f-dead-a", 100);
+
+        yard.admin("sources f-dead-a --forget scada/dead/a");
+        publish("dead/a", events(0, 1, "third life"));
+        yard.await("dead", () -> yard.count("f-dead-a") == 101);
+        Yard.kill(bridge);
+    }
+
+    @Test
+    void withoutAPositionItStartsOnlyIfAtLeastOnceIsAskedFor() throws Exception {
+        assertThat(bridge("plain", "--create Sequence").waitFor()).isEqualTo(2);
+        assertThat(bridge("plain", "--position {seq} --topic $share/all/plain/+")
+                        .waitFor())
+                .isEqualTo(2);
+        assertThat(yard.text("plain").lines()).hasSize(2).allMatch(line -> line.contains("--at-least-once"));
+
+        try (Client earlier = Hopmail.connect(
+                yard.cluster.folder().map().seeds(), yard.cluster.folder().credentials("scada"))) {
+            // As if a run with a fast clock had sent it.
+            earlier.source("scada/plain", earlier.era().join())
+                    .creating("Sequence")
+                    .send("f-plain-a", Long.MAX_VALUE / 2, new Sequence.Event(0, ""))
+                    .join();
+        }
+        Process bridge = subscribed("plain", "--at-least-once");
+        publish("plain/a", Stream.generate(() -> Yard.event(7, "")).limit(50));
+        yard.await("plain", () -> yard.count("f-plain-a") == 51);
+        assertThat(yard.deadCodes("plain")).isEmpty();
+        Yard.kill(bridge);
+    }
+
+    @Test
+    void aRestoreIsReportedAsAGap() throws Exception {
+        Process bridge = subscribed("back", "--position {seq} --create Sequence");
+        publish("back/a", events(0, 10, ""));
+        yard.awaitExactly("back", "f-back-a", 10);
+        yard.admin("backup " + yard.home.resolve("backup"));
+        yard.admin("restore " + yard.home.resolve("backup"));
+        publish("back/a", events(10, 300, ""));
+        yard.awaitExactly("back", "f-back-a", 300);
+        assertThat(yard.deadCodes("back")).containsExactly("gap");
+        Yard.kill(bridge);
+    }
+}
