@@ -11,8 +11,8 @@ final class Handover {
     private static final int BRIEFINGS_PER_TICK = 4;
     private static final int BRIEFING_BACKLOG_BYTES = 256 << 10;
     // The briefing only saves time, so a narrow line need not carry all of it.
-    private static final int BRIEFING_TICKS = 300;
-    private static final int HURRIED_BRIEFING_TICKS = 20;
+    private static final long BRIEFING_NANOS = 3_000_000_000L;
+    private static final long HURRIED_BRIEFING_NANOS = 200_000_000;
     private static final int FINISHING_TICKS = 10;
     private static final int GIVING_UP_TICKS = 20;
 
@@ -28,21 +28,21 @@ final class Handover {
     private final Peers peers;
     private final Peers.Peer successor;
     private final Iterator<byte[]> briefing;
-    private final int briefingTicks;
+    private final long briefingEnd;
     private Phase phase = Phase.BRIEFING;
     private int ticks;
 
-    static Handover planned(Service<?> service, ReplicatedLog log, Peers peers, Peers.Peer successor) {
-        return new Handover(service, log, peers, successor, BRIEFING_TICKS);
+    static Handover planned(Service<?> service, ReplicatedLog log, Peers peers, Peers.Peer successor, long now) {
+        return new Handover(service, log, peers, successor, now + BRIEFING_NANOS);
     }
 
     /** For a leader that holds its group up for as long as it stays. */
-    static Handover hurried(Service<?> service, ReplicatedLog log, Peers peers, Peers.Peer successor) {
-        return new Handover(service, log, peers, successor, HURRIED_BRIEFING_TICKS);
+    static Handover hurried(Service<?> service, ReplicatedLog log, Peers peers, Peers.Peer successor, long now) {
+        return new Handover(service, log, peers, successor, now + HURRIED_BRIEFING_NANOS);
     }
 
-    private Handover(Service<?> service, ReplicatedLog log, Peers peers, Peers.Peer successor, int briefingTicks) {
-        this.briefingTicks = briefingTicks;
+    private Handover(Service<?> service, ReplicatedLog log, Peers peers, Peers.Peer successor, long briefingEnd) {
+        this.briefingEnd = briefingEnd;
         this.service = service;
         this.log = log;
         this.peers = peers;
@@ -51,10 +51,10 @@ final class Handover {
     }
 
     /** False once it has been given up, and the service carries on. */
-    boolean tick() {
+    boolean tick(long now) {
         ticks++;
         if (phase == Phase.BRIEFING) {
-            brief();
+            brief(now);
         } else if (ticks >= GIVING_UP_TICKS) {
             phase = Phase.GIVEN_UP;
             service.resumeWork();
@@ -64,13 +64,13 @@ final class Handover {
         return phase != Phase.GIVEN_UP;
     }
 
-    private void brief() {
+    private void brief(long now) {
         for (int i = 0;
                 i < BRIEFINGS_PER_TICK && briefing.hasNext() && peers.backlogBytes(successor) < BRIEFING_BACKLOG_BYTES;
                 i++) {
             peers.send(successor, new GroupFrame.Briefing(briefing.next()));
         }
-        boolean late = ticks >= briefingTicks;
+        boolean late = now - briefingEnd >= 0;
         if ((late || !briefing.hasNext()) && log.couldTransferTo(successor.server)) {
             phase = Phase.FINISHING;
             ticks = 0;

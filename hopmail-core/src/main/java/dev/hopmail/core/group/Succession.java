@@ -23,6 +23,9 @@ final class Succession {
     private static final int SLOW_PATIENCE = 10;
     // A slow interval outweighs this many quick ones, so a server that is slow on and off counts as slow.
     private static final int SLOW_WEIGHT = 4;
+    // Stalls this long have taken a second to show, and each further interval puts all its mail into the tail.
+    private static final long GROSS_STALL_NANOS = 20_000_000;
+    private static final int GROSS_WEIGHT = 4 * SLOW_WEIGHT;
     private static final long FIRST_REST_NANOS = 20_000_000_000L;
     private static final long LONGEST_REST_NANOS = 600_000_000_000L;
     private static final long REPORT_LIFE_NANOS = 3 * INTERVAL_NANOS;
@@ -63,8 +66,14 @@ final class Succession {
                             && own.outclassedBy(evenDisk(other.strict(), own));
                 })
                 .toList();
-        slowScore = Math.clamp(slowScore + (better.isEmpty() ? -1L : SLOW_WEIGHT), 0, SLOW_PATIENCE * SLOW_WEIGHT);
+        int weight = stallsGrossly(own) ? GROSS_WEIGHT : SLOW_WEIGHT;
+        slowScore = Math.clamp(slowScore + (better.isEmpty() ? -1L : weight), 0, SLOW_PATIENCE * SLOW_WEIGHT);
         return slowScore == SLOW_PATIENCE * SLOW_WEIGHT ? better : List.of();
+    }
+
+    private boolean stallsGrossly(Slowness own) {
+        return reports.values().stream()
+                .anyMatch(other -> own.stallNanos() >= GROSS_STALL_NANOS + 4 * other.hearing().strict().stallNanos());
     }
 
     private GroupFrame.@Nullable Hearing hearingOf(String member) {

@@ -43,7 +43,7 @@ final class Tenure {
 
     void tick() {
         gauge.tick();
-        if (handover != null && !handover.tick()) {
+        if (handover != null && !handover.tick(context.env().nanos())) {
             handover = null;
         }
     }
@@ -122,7 +122,7 @@ final class Tenure {
         if (tried || gauge.congested(heir)) {
             return log.stepDownFor(relief);
         }
-        handover = Handover.hurried(service, log, peers, peers.peer(heir, context.group()));
+        handover = Handover.hurried(service, log, peers, peers.peer(heir, context.group()), context.env().nanos());
         return true;
     }
 
@@ -132,7 +132,7 @@ final class Tenure {
         if (choice != null && choice.urgent()) {
             log.transferTo(choice.member());
         } else if (choice != null && handover == null) {
-            handover = Handover.planned(service, log, peers, peers.peer(choice.member(), context.group()));
+            handover = Handover.planned(service, log, peers, peers.peer(choice.member(), context.group()), context.env().nanos());
         }
     }
 

@@ -81,6 +81,17 @@ class StarvedServerTest {
         assertThat(ledBy(starved)).isEqualTo(preferring(starved));
     }
 
+    @ParameterizedTest
+    @ValueSource(doubles = {0.7, 0.8, 0.92})
+    void leadersLeaveAServerThatIsBadlyStarvedInUnderTwoAndAHalfSeconds(double share) {
+        load(500);
+        fleet.start();
+        starve(server(0), share);
+
+        fleet.cluster.world().runFor(2_400 * World.MILLI);
+        assertThat(ledBy(server(0))).isEmpty();
+    }
+
     /** Each return waits twice as long as the last, so spells that outlast one return cost few elections too. */
     @ParameterizedTest
     @CsvSource({"1, 1, 1", "2, 4, 1", "5, 5, 1", "5, 15, 9"})
