@@ -8,3 +8,35 @@ then flap, or move work for nothing? And does the [clocked loop](clocked-loop.md
 
 One machine cannot say: 1,000 hosts alone take 110 GiB and 35 cores. The smallest cluster with the fleet's density in each of five regions is a fifth of it, so this is
 `fleet-1000.toml` on 15 servers of 4 cores and 10 hosts' machines of 8. It also rehearses the backup and the added servers of `fleet-upkeep.toml`.
+
+The runs were of `f71cebd1`, one each, on shared virtual machines of which none was left out. The five checks held in all. Times are in ms.
+
+| | Bare round trip: p50, p99 | p50 | p99 | p99.9 | Elections |
+|---|---|---|---|---|---|
+| `fleet-1000.toml`, flat network, with its kills | 2.2, 12.9 | About 29 | 125 | 311 | 4, for one kill and one return |
+| The same load: calm, 50 s after a cold start | 2.1, 10.0 | About 25 | | 193 | 0 |
+| Then with a leader's server frozen 70% of the time, for 25 s | | | | **507** | 4, to leave and to return |
+| Then with a backup, which took 15 s | 2.1, 9.8 | | | 96 | 0 |
+| Then with two servers added | The same | | | 137 | 4 |
+| Calm, without the loop's clock | 2.8, 22.4 | 27.3 | 121 | 186 | |
+| Calm, with it, two minutes later | 2.1, 11.9 | 23.9 | 76 | 116 | |
+
+Nothing flapped, though the hypervisor withheld up to 1.8 of a server's four cores. Within 15 s the added servers led about as many turns as the others.
+
+The clock's question stays half open, since the network itself was twice as slow in one run of the pair. With the clock, servers took 12.2 cores against 13.3, and no price in
+latency could be seen. It stays.
+
+### What set the tail
+
+**One hosts' machine.** The hypervisor withheld 2.7 of its 8 cores. While it was 90% busy each second's p99 was 100 to 200, and at 80% it was under 60. Its hosts
+took their waits for a core for slow handlers, and moved them to worker threads. Those cost 0.6 of its 4.5 cores, and made each turn wait for a core three times.
+
+| Option | Verdict |
+|---|---|
+| Read the thread's CPU time around each handler | Not built. It is a system call for each turn, and misses a handler that sleeps |
+| **After a slow run, forgive the thread's waits for a core since the last one** | Chosen. Quick runs pay nothing. The lookout likewise leaves a thread that only waits for a core |
+| Move agents off a host that is short of cores | Not built. Agents choose their hosts |
+
+**The 4.5 s that a depot needed to leave the starved server.** Stalls took about 1.3 s to show, the ten reviews that followed 2.3 s, and the hurried briefing 1 s, since it counted
+ticks and a starved server misses most of them. Now stalls that are 20 ms over four times a follower's need three reviews, and a briefing ends by the clock.
+Without the comparison, three servers that were all starved held 8 elections in the simulator.

@@ -54,4 +54,4 @@ The host's own objects are 375 B.
 | Reusing the turn or the job | A handler that had kept its turn could not be told from the next, and each store into an old object costs a memory fence |
 | The usual inlining, for escape analysis | No faster side by side, and twice the compiling |
 
-On a saturated machine a host that loses its core still blames its handlers, and uses workers for a while.
+On a saturated machine a host that lost its core still blamed its handlers, [until a fleet showed the price](fleet-runs.md#what-set-the-tail).

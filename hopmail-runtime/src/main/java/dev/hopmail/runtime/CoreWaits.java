@@ -21,6 +21,7 @@ public final class CoreWaits {
     }
 
     private static final Path OWN_THREAD = Path.of("/proc/thread-self");
+    private static final ThreadLocal<Long> ASKED = ThreadLocal.withInitial(() -> 0L);
     private static final Logger LOG = LoggerFactory.getLogger(CoreWaits.class);
 
     private final Map<Thread, Path> files = Collections.synchronizedMap(new WeakHashMap<>());
@@ -36,6 +37,25 @@ public final class CoreWaits {
 
     public long nanos(Thread thread) {
         return of(thread).waitNanos();
+    }
+
+    /** How long the calling thread has waited since it last asked. */
+    public long ownSinceAsked() {
+        long total = nanos(Thread.currentThread());
+        long before = ASKED.get();
+        ASKED.set(total);
+        return Math.max(0, total - before);
+    }
+
+    /** Whether it is on a core or waits for one, and does not sleep. Elsewhere that is never known. */
+    public boolean wantsCore(Thread thread) {
+        Path file = files.get(thread);
+        try {
+            return file != null
+                    && Files.readString(file.resolveSibling("status")).contains("\nState:\tR");
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     public Times of(Thread thread) {

@@ -73,7 +73,8 @@ final class Succession {
 
     private boolean stallsGrossly(Slowness own) {
         return reports.values().stream()
-                .anyMatch(other -> own.stallNanos() >= GROSS_STALL_NANOS + 4 * other.hearing().strict().stallNanos());
+                .anyMatch(other -> own.stallNanos()
+                        >= GROSS_STALL_NANOS + 4 * other.hearing().strict().stallNanos());
     }
 
     private GroupFrame.@Nullable Hearing hearingOf(String member) {

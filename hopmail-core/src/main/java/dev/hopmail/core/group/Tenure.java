@@ -122,7 +122,12 @@ final class Tenure {
         if (tried || gauge.congested(heir)) {
             return log.stepDownFor(relief);
         }
-        handover = Handover.hurried(service, log, peers, peers.peer(heir, context.group()), context.env().nanos());
+        handover = Handover.hurried(
+                service,
+                log,
+                peers,
+                peers.peer(heir, context.group()),
+                context.env().nanos());
         return true;
     }
 
@@ -132,7 +137,12 @@ final class Tenure {
         if (choice != null && choice.urgent()) {
             log.transferTo(choice.member());
         } else if (choice != null && handover == null) {
-            handover = Handover.planned(service, log, peers, peers.peer(choice.member(), context.group()), context.env().nanos());
+            handover = Handover.planned(
+                    service,
+                    log,
+                    peers,
+                    peers.peer(choice.member(), context.group()),
+                    context.env().nanos());
         }
     }
 

@@ -28,8 +28,9 @@ public final class HandlerPool implements Handlers, AutoCloseable {
 
     private final NodeLoop loop;
     private final LongSupplier bundle;
-    private final Reputation reputation = new Reputation();
     private final CoreWaits coreWaits = new CoreWaits();
+    private final Reputation reputation = new Reputation(coreWaits::ownSinceAsked);
+    private final long heapBytes = Runtime.getRuntime().maxMemory();
     // Touched on the loop's thread only.
     private final ArrayDeque<Runnable> staged = new ArrayDeque<>();
     private boolean inJob;
@@ -107,7 +108,7 @@ public final class HandlerPool implements Handlers, AutoCloseable {
 
     @Override
     public long heapBytes() {
-        return Runtime.getRuntime().maxMemory();
+        return heapBytes;
     }
 
     @Override
@@ -220,11 +221,7 @@ public final class HandlerPool implements Handlers, AutoCloseable {
     /** The next job, or null if the worker has now joined the idle ones. */
     private synchronized @Nullable Runnable next(Worker worker) {
         Runnable job = closed ? null : queue.poll();
-        long now = System.nanoTime();
-        if (worker.jobStart != NO_JOB) {
-            reputation.ran(worker.jobStart, now);
-        }
-        worker.jobStart = job == null ? NO_JOB : now;
+        worker.jobStart = job == null ? NO_JOB : System.nanoTime();
         if (job == null) {
             worker.wanted = false;
             draining.remove(worker);
@@ -276,6 +273,7 @@ public final class HandlerPool implements Handlers, AutoCloseable {
                 do {
                     for (Runnable job = next(this); job != null; job = next(this)) {
                         job.run();
+                        reputation.ran(jobStart, System.nanoTime());
                         // One handler's interrupt is not the next one's.
                         var _ = Thread.interrupted();
                     }

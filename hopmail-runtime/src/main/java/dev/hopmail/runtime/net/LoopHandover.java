@@ -1,11 +1,14 @@
 package dev.hopmail.runtime.net;
 
+import dev.hopmail.runtime.CoreWaits;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Which thread runs a loop. It stays the same, unless it is caught in a task that blocks, and another takes over. */
 final class LoopHandover {
@@ -28,6 +31,8 @@ final class LoopHandover {
     private final CountDownLatch ended = new CountDownLatch(1);
     // Whoever clears a task's number has the loop, and sees all that was done before the number was set.
     private final AtomicLong risked = new AtomicLong(NO_TASK);
+    private final CoreWaits coreWaits = new CoreWaits();
+    private @Nullable Thread risking;
     private long risks;
     private Consumer<Throwable> onBug = Halt::because;
 
@@ -100,6 +105,10 @@ final class LoopHandover {
         if (number == 1) {
             Thread.ofPlatform().daemon().name(name + "-lookout").start(this::watch);
         }
+        if (!Thread.currentThread().equals(risking)) {
+            risking = Thread.currentThread();
+            coreWaits.enrol();
+        }
         risked.set(number);
         task.run();
         if (!risked.compareAndSet(number, NO_TASK)) {
@@ -115,11 +124,24 @@ final class LoopHandover {
 
     private void watch() {
         for (long seen = NO_TASK; ended.getCount() > 0; seen = risked.get()) {
-            LockSupport.parkNanos(seen == NO_TASK ? LOOK_NANOS : BLOCKED_NANOS);
-            if (seen != NO_TASK && risked.compareAndSet(seen, NO_TASK)) {
+            if (seen == NO_TASK) {
+                LockSupport.parkNanos(LOOK_NANOS);
+            } else if (blocks(seen) && risked.compareAndSet(seen, NO_TASK)) {
                 handTo(new FastThreadLocalThread(this::steer, name));
             }
         }
+    }
+
+    /** A task that only waits for a core has not blocked, and another thread would do no better. */
+    private boolean blocks(long task) {
+        Thread thread = Objects.requireNonNull(risking);
+        CoreWaits.Times before = coreWaits.of(thread);
+        do {
+            LockSupport.parkNanos(BLOCKED_NANOS);
+        } while (risked.get() == task
+                && coreWaits.wantsCore(thread)
+                && coreWaits.of(thread).since(before).runNanos() < BLOCKED_NANOS / 2);
+        return risked.get() == task;
     }
 
     void awaitEnd() {
