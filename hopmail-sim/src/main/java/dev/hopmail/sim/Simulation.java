@@ -16,6 +16,7 @@ import dev.hopmail.sim.load.Backups;
 import dev.hopmail.sim.load.Devices;
 import dev.hopmail.sim.load.Disaster;
 import dev.hopmail.sim.load.Extras;
+import dev.hopmail.sim.load.FeedReaders;
 import dev.hopmail.sim.load.Load;
 import dev.hopmail.sim.load.Stage;
 import dev.hopmail.sim.load.Worker;
@@ -76,6 +77,8 @@ public final class Simulation {
         cluster.start();
         load.start();
         upgrade.start(plan.stormNanos());
+        FeedReaders readers = new FeedReaders(stage, cluster, seed);
+        readers.start();
         nemesis.start(plan.faultGapNanos());
         HostDiskTrouble hostDisks = new HostDiskTrouble(cluster);
         hostDisks.start(4 * plan.faultGapNanos());
@@ -105,6 +108,7 @@ public final class Simulation {
         load.audit();
         progress.awaitRest();
         load.census();
+        readers.audit();
         world.runFor(World.MILLI);
         progress.awaitRest();
         // Last, since its snapshots spoil any that a member is still writing.

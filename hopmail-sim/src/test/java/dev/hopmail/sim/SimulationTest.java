@@ -36,6 +36,8 @@ class SimulationTest {
                         "POINTERS_FOLLOWED",
                         "POINTERS_EXPIRED",
                         "TURNS_FENCED",
+                        "a reader was told GAP",
+                        "a reader was told WENT_BACK",
                         "arrival DIVERTED",
                         "arrival DRAINED",
                         "arrival RECOVERED",

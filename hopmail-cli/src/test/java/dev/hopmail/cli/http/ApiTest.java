@@ -298,6 +298,25 @@ class ApiTest {
     }
 
     @Test
+    void aFeedIsReadByCursor() throws Exception {
+        Caller reader = as(Identity.Role.READ, "historian");
+        String feed = "/v1/feeds/agents?prefix=fed-&after=";
+        String cursor = reader.get(feed + "end").expect(200).at("/cursor");
+        admin.meter("fed-1");
+        admin.meter("fed-2");
+
+        Caller.Answer first = reader.get(feed + cursor + "&limit=1&wait=5");
+        Caller.Answer second = reader.get(feed + first.at("/cursor") + "&wait=0");
+
+        assertThat(List.of(first.at("/records/0/agent"), first.at("/more"))).containsExactly("fed-1", "true");
+        assertThat(second.json().findValuesAsString("agent")).containsExactly("fed-2");
+        assertThat(reader.get("/v1/feeds").at("/feeds/0/name")).isEqualTo("commands");
+        reader.get(feed).expect(400, "invalid");
+        reader.get("/v1/feeds/emits?after=" + cursor).expect(400, "invalid");
+        assertThat(reader.get("/v1/feeds/outages").expect(400).at("/detail")).contains("emits");
+    }
+
+    @Test
     void anOperatorSkipsPoisonAndResolvesAnEffect() throws Exception {
         Caller ada = as(Identity.Role.ADMIN, "ada");
         String lane = ada.meter("troubled");
@@ -350,6 +369,12 @@ class ApiTest {
         assertThat(ada.get(agent).at("/effects")).isEqualTo("[]");
         ada.order(agent + "/retire", "").expect(204);
         ada.call("PUT", lane + "/3", NOTE).expect(410, "retired");
+        Caller.Answer history =
+                await(() -> ada.get(agent + "/history"), seen -> seen.text().contains("retired"));
+        assertThat(history.json().findValuesAsString("topic"))
+                .containsExactly("created", "recorded", "ended", "resolved", "retired");
+        assertThat(ada.get("/v1/why?device=b-1&agent=troubled").at("/commands/0/outcomes/1/details/detail"))
+                .isEqualTo("resolved by ada");
         assertThat(admin.get("/v1/audit")
                         .json()
                         .get("entries")

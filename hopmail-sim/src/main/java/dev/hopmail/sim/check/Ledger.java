@@ -44,6 +44,7 @@ public final class Ledger implements Observer {
         final OneIncarnation oneIncarnation = new OneIncarnation(world);
         final NeverLost neverLost = new NeverLost(world, letters, retiring, purges);
         final EffectsOnce effectsOnce = new EffectsOnce(world, deadlines);
+        final HistoryOnce historyOnce = new HistoryOnce(world);
         final WholeCuts wholeCuts = new WholeCuts(world, appliedOnce);
         final List<Checker> all = List.of(
                 wholeCuts,
@@ -51,6 +52,7 @@ public final class Ledger implements Observer {
                 new SenderOrder(world, letters),
                 neverLost,
                 new TimersOnce(world, retiring),
+                historyOnce,
                 effectsOnce,
                 new Stays(world, effectsOnce::mayHaveChosen));
     }
@@ -207,6 +209,10 @@ public final class Ledger implements Observer {
 
     public OneIncarnation oneIncarnation() {
         return checkers.oneIncarnation;
+    }
+
+    public HistoryOnce historyOnce() {
+        return checkers.historyOnce;
     }
 
     public WholeCuts wholeCuts() {

@@ -61,6 +61,9 @@ public record Step(String host, long incarnation, long before, long after, List<
     @Tag(11)
     public record Retired() implements Deed {}
 
+    @Tag(30)
+    public record Emitted(long id) implements Deed {}
+
     @Tag(20)
     public record AskedToHop(String host) implements Deed {}
 

@@ -27,6 +27,9 @@ public final class Stage {
     final List<String> hosts;
     private final Set<String> failing = new HashSet<>();
     private boolean busy = true;
+
+    /** How likely a worker is to emit in a turn. */
+    double emit;
     /** The latest that a restore has announced. */
     long era;
     /** Rises as a restore announces its era, and again once no earlier era can answer. So it is odd in between. */

@@ -171,6 +171,9 @@ public final class Worker implements Agent {
 
     private void improvise(Turn turn) {
         boolean pinned = turn.self().startsWith("pinned");
+        if (stage.emit > 0) {
+            makeHistory(turn);
+        }
         if (dice.chance(habits.send())) {
             send(turn, stage.anyAgent(), 1);
         }
@@ -209,6 +212,17 @@ public final class Worker implements Agent {
     /** Some agents always stay, so that the load never dies out. */
     static boolean mayRetire(String agent) {
         return agent.startsWith("brief");
+    }
+
+    private void makeHistory(Turn turn) {
+        if (dice.chance(stage.emit / 20)) {
+            turn.because("a whim");
+        }
+        for (int left = dice.chance(stage.emit) ? dice.between(1, 3) : 0; left > 0; left--) {
+            long id = stage.ledger.nextId();
+            turn.emit("topic", stage.payload(id));
+            deeds.add(new Step.Emitted(id));
+        }
     }
 
     private void stayOrRoam(Turn turn) {
