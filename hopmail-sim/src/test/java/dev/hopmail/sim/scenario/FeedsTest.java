@@ -22,8 +22,8 @@ import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -112,20 +112,21 @@ class FeedsTest {
     }
 
     @Test
-void aStrayCopyAfterTheRetirementAddsNothing() {
- AtomicBoolean first = new AtomicBoolean(true);
- Runnable release = rig.network.hold(frame -> frame instanceof Envelope envelope && FeedAddress.is(envelope.to()) && first.getAndSet(false));
- emit("once");
- rig.await(rig.client.retire("a"));
- rig.until(() -> rig.copies() == 0);
+    void aStrayCopyAfterTheRetirementAddsNothing() {
+        AtomicBoolean first = new AtomicBoolean(true);
+        Runnable release = rig.network.hold(
+                frame -> frame instanceof Envelope envelope && FeedAddress.is(envelope.to()) && first.getAndSet(false));
+        emit("once");
+        rig.await(rig.client.retire("a"));
+        rig.until(() -> rig.copies() == 0);
 
- release.run();
- rig.runSeconds(1);
+        release.run();
+        rig.runSeconds(1);
 
- assertThat(values(FeedPage.START)).containsExactly("once");
-}
+        assertThat(values(FeedPage.START)).containsExactly("once");
+    }
 
-@Test
+    @Test
     void aSlowReaderIsToldHowMuchItMissed() {
         String cursor = read(FeedPage.END).cursor();
         rig.await(rig.client.keepFeed("emits", 1 << 10));

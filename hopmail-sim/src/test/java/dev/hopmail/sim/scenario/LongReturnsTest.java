@@ -22,7 +22,7 @@ class LongReturnsTest {
         Resident sender =
                 rig.leaderOf(depot).members().get(depot).agents().findAny().orElseThrow();
         rig.network.tap((_, _, _, _) -> {
-            outboxSizes.add(sender.outbox().size());
+            outboxSizes.add(sender.outbox().messages());
             return true;
         });
         rig.await(rig.sender.ask("s", "send"));
