@@ -3,6 +3,7 @@ package dev.hopmail.api;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.hopmail.client.Source;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Set;
@@ -47,6 +48,26 @@ public interface Connector {
     /** The same, as a host calls it. A connector whose values can be large overrides this, and reserves room before it makes one. */
     default CompletableFuture<Value> read(Command query, Room room) {
         return read(query);
+    }
+
+    /**
+     * Begins to listen to its devices, without blocking. It is called once its host has joined the cluster, and again after
+     * a restore.
+     */
+    default void start(Inlet inlet) {}
+
+    /** Ends what {@link #start} began, when its host stops or the cluster has been restored. */
+    default void stop() {}
+
+    /** Where a connector hands in its devices' own events. Safe for any thread. */
+    interface Inlet {
+        String host();
+
+        /**
+         * The source {@code HOST/CONNECTOR/name}, usually for one device. It sends each record until it is settled, so
+         * acknowledge an event to its device once {@link Source#settles} holds for its receipt.
+         */
+        Source source(String name);
     }
 
     /** Room in a host's heap for the value of one read. */

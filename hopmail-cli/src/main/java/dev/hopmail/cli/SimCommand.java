@@ -6,6 +6,7 @@ import dev.hopmail.sim.Report;
 import dev.hopmail.sim.Seeds;
 import dev.hopmail.sim.Simulation;
 import dev.hopmail.sim.Tally;
+import dev.hopmail.sim.source.SourceSimulation;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -39,6 +40,9 @@ final class SimCommand implements Callable<Integer> {
 
     @Option(names = "--max-failures", paramLabel = "N", description = "Stop after this many. Default: 10.")
     private int maxFailures = 10;
+
+    @Option(names = "--sources", description = "Instead, have bridges and a connector replay logs.")
+    private boolean sources;
 
     @Option(names = "--hosts", paramLabel = "N", description = "Instead, count frames and links in a fleet this large.")
     private @Nullable Integer hosts;
@@ -80,6 +84,10 @@ final class SimCommand implements Callable<Integer> {
     }
 
     private Report simulate(long seed) {
+        if (sources) {
+            SourceSimulation replay = new SourceSimulation(seed);
+            return (trace ? replay.tracing(output.out()::println) : replay).run();
+        }
         Simulation simulation = new Simulation(seed);
         return (trace ? simulation.tracing(output.out()::println) : simulation).run();
     }

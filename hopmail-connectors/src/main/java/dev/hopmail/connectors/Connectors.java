@@ -58,6 +58,16 @@ public final class Connectors {
         public CompletableFuture<Value> read(Command query, Room room) {
             return connector.read(query, room);
         }
+
+        @Override
+        public void start(Inlet inlet) {
+            connector.start(inlet);
+        }
+
+        @Override
+        public void stop() {
+            connector.stop();
+        }
     }
 
     private static Connector open(Settings settings) {

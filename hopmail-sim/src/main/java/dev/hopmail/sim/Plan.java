@@ -26,7 +26,7 @@ public record Plan(
         int fragmentBytes,
         long bitsPerSecond,
         Capacity capacity) {
-    static Plan draw(Dice dice) {
+    public static Plan draw(Dice dice) {
         List<Fault> faults = new ArrayList<>();
         double share = dice.oneOf(15, 40, 80) / 100.0;
         for (Fault fault : Fault.values()) {

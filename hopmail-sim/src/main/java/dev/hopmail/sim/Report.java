@@ -19,10 +19,25 @@ public record Report(
         @Nullable Throwable failure,
         long simulatedNanos,
         long fingerprint,
-        SortedMap<String, Long> reached) {
+        SortedMap<String, Long> reached,
+        String options) {
+
+    public Report(
+            long seed,
+            @Nullable Throwable failure,
+            long simulatedNanos,
+            long fingerprint,
+            SortedMap<String, Long> reached) {
+        this(seed, failure, simulatedNanos, fingerprint, reached, "");
+    }
+
+    /** The same, for a kind of seed that this option chooses. */
+    public Report replayedWith(String option) {
+        return new Report(seed, failure, simulatedNanos, fingerprint, reached, " " + option);
+    }
 
     /** Plays a seed in its world. */
-    static Report of(long seed, World world, Runnable play) {
+    public static Report of(long seed, World world, Runnable play) {
         Throwable failure = null;
         try {
             play.run();
@@ -37,7 +52,7 @@ public record Report(
     }
 
     public String replayCommand() {
-        return "./hopmail sim --seeds " + seed + " --trace";
+        return "./hopmail sim --seeds " + seed + options + " --trace";
     }
 
     /** The verdict, and for a failure its cause and how to see it again. */

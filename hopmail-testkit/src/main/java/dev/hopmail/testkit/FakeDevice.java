@@ -2,11 +2,13 @@ package dev.hopmail.testkit;
 
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
+import dev.hopmail.client.Source;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -18,6 +20,7 @@ public final class FakeDevice implements Connector {
     private final List<Command> actions = new ArrayList<>();
     private final Queue<String> refusals = new ArrayDeque<>();
     private final Map<List<String>, Value> values = new HashMap<>();
+    private final Map<String, Inlet> inlets = new HashMap<>();
     private int answersToLose;
     private boolean shared;
     private boolean unreachable;
@@ -70,6 +73,17 @@ public final class FakeDevice implements Connector {
     /** The next new command is refused, and not carried out. */
     public void refuseNext(String reason) {
         refusals.add(reason);
+    }
+
+    /** The source of that device's own events at that host. Pass its futures to {@link TestCluster#deliver}. */
+    public Source events(String host, String device) {
+        return Objects.requireNonNull(inlets.get(host), () -> host + " has not started this connector")
+                .source(device);
+    }
+
+    @Override
+    public void start(Inlet inlet) {
+        inlets.put(inlet.host(), inlet);
     }
 
     @Override

@@ -19,6 +19,7 @@ import dev.hopmail.client.Sender;
 import dev.hopmail.client.Source;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.log.LogTuning;
@@ -135,6 +136,12 @@ public final class TestCluster {
     /** A source of the present era, whose messages come from {@code @ops/NAME}. Pass its futures to {@link #deliver}. */
     public Source source(String name) {
         return client.source("ops/" + name, await(client.era()));
+    }
+
+    /** Lets that host's connectors create agents of that type, as {@code hopmail allow} does. */
+    public void allow(String host, Class<? extends Agent> type) {
+        await(client.call(
+                ClusterMap.ROSTER, new RosterRequest.Allow(new CreationGrant(host, type.getSimpleName(), ""), true)));
     }
 
     /** Gives a record's receipt, once all that follows from the record at once has happened. */

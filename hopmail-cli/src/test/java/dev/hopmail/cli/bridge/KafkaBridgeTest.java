@@ -2,9 +2,7 @@ package dev.hopmail.cli.bridge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hopmail.runtime.cluster.Ports;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -17,7 +15,6 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -33,28 +30,7 @@ class KafkaBridgeTest {
     @BeforeAll
     static void start(@TempDir Path home) throws Exception {
         yard = new Yard(home);
-        int port = Ports.freeRange(2);
-        address = "127.0.0.1:" + port;
-        Files.write(
-                home.resolve("kafka.properties"),
-                List.of(
-                        "process.roles=broker,controller",
-                        "node.id=1",
-                        "listeners=PLAINTEXT://" + address + ",CONTROLLER://127.0.0.1:" + (port + 1),
-                        "controller.listener.names=CONTROLLER",
-                        "controller.quorum.voters=1@127.0.0.1:" + (port + 1),
-                        "log.dirs=" + home.resolve("kafka-data"),
-                        "offsets.topic.replication.factor=1",
-                        "offsets.topic.num.partitions=1",
-                        "auto.create.topics.enable=false",
-                        "group.initial.rebalance.delay.ms=0",
-                        "group.min.session.timeout.ms=1000"));
-        Files.write(
-                home.resolve("consumer.properties"), List.of("session.timeout.ms=2000", "heartbeat.interval.ms=200"));
-        yard.java("kafka", "kafka.tools.StorageTool format -c kafka.properties --cluster-id=" + Uuid.randomUuid())
-                .waitFor();
-        yard.java("kafka", "kafka.Kafka kafka.properties");
-        yard.awaitText("kafka", "Kafka Server started");
+        address = Brokers.kafka(yard);
         kafka = Admin.create(Map.of("bootstrap.servers", address));
         producer = newProducer();
     }

@@ -10,9 +10,7 @@ import dev.hopmail.runtime.Hopmail;
 import dev.hopmail.runtime.cluster.Ports;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -32,23 +30,7 @@ class MqttBridgeTest {
     static void start(@TempDir Path home) throws Exception {
         yard = new Yard(home);
         port = Ports.freeRange(1);
-        Files.write(
-                home.resolve("mosquitto.conf"),
-                List.of(
-                        "listener " + port + " 127.0.0.1",
-                        "allow_anonymous true",
-                        "max_queued_messages 0",
-                        "persistence true",
-                        "user " + System.getProperty("user.name")));
-        startBroker();
-    }
-
-    private static void startBroker() throws IOException {
-        Files.deleteIfExists(yard.home.resolve("mosquitto"));
-        Path debian = Path.of("/usr/sbin/mosquitto");
-        mosquitto = yard.start(
-                "mosquitto", List.of(Files.exists(debian) ? debian.toString() : "mosquitto", "-c", "mosquitto.conf"));
-        yard.awaitText("mosquitto", " running");
+        mosquitto = Brokers.mosquitto(yard, port);
     }
 
     @AfterAll
@@ -113,7 +95,7 @@ class MqttBridgeTest {
 
         mosquitto.destroy();
         mosquitto.waitFor();
-        startBroker();
+        mosquitto = Brokers.mosquitto(yard, port);
         publish("kill/a", events(published.get(), published.get() + 100, ""));
         yard.awaitExactly("kill", "f-kill-a", published.get() + 100);
         assertThat(yard.deadCodes("kill")).isEmpty();

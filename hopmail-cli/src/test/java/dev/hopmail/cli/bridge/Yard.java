@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import tools.jackson.databind.json.JsonMapper;
@@ -32,14 +33,21 @@ final class Yard implements AutoCloseable {
     final Path home;
     final LocalCluster cluster;
     final ClientNode client;
+    List<String> jvmFlags = List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx1g");
     private final ClusterFolder folder;
     private final Path scada;
     private final List<Process> processes = new ArrayList<>();
 
     Yard(Path home) throws Exception {
+        this(home, Map.of());
+    }
+
+    Yard(Path home, Map<String, String> connectors) throws Exception {
         this.home = home;
         folder = ClusterFolder.create(
-                home.resolve(".hopmail"), Planner.local(List.of(1, 1, 1), Ports.free(3), Layout.DEFAULT, List.of()));
+                home.resolve(".hopmail"),
+                Planner.local(List.of(1, 1, 1), Ports.free(3), Layout.DEFAULT, List.of()),
+                connectors);
         scada = folder.issue(new Identity(Identity.Role.SEND, "scada"));
         cluster = LocalCluster.of(folder).build();
         cluster.start();
@@ -69,8 +77,8 @@ final class Yard implements AutoCloseable {
         List<String> command = new ArrayList<>(
                 List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
         command.addAll(List.of("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow"));
-        command.addAll(List.of(
-                "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx1g", "-cp", System.getProperty("java.class.path")));
+        command.addAll(jvmFlags);
+        command.addAll(List.of("-cp", System.getProperty("java.class.path")));
         command.addAll(List.of(arguments.split(" ", -1)));
         return start(name, command);
     }

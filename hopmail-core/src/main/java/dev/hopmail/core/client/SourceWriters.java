@@ -47,6 +47,12 @@ public final class SourceWriters {
         this.handOver = handOver;
     }
 
+    /** For a node that is no client. Its records may take that much memory. */
+    public SourceWriters(Env env, Carrier carrier, long mostBytes, Predicate<Runnable> handOver) {
+        this(env, carrier, new ClientPool(), handOver);
+        pool.limitWaiting(mostBytes);
+    }
+
     /** From any thread. */
     public Handle open(String name, long era) {
         return new Handle(Limits.checkName("a source's", name), era, "", null);
@@ -58,7 +64,7 @@ public final class SourceWriters {
     }
 
     private static HopmailException closed() {
-        return new HopmailException(Problem.TIMEOUT, "the client was closed before the record was settled");
+        return new HopmailException(Problem.TIMEOUT, "its client or host stopped before the record was settled");
     }
 
     private SourceWriter writer(Key key) {

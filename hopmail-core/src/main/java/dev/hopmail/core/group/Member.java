@@ -1,6 +1,7 @@
 package dev.hopmail.core.group;
 
 import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.BackupRequest;
 import dev.hopmail.core.call.CallFrame;
@@ -295,7 +296,9 @@ public final class Member<R> implements Node, GroupContext<R> {
         if (topology.revokes(caller)) {
             // A gateway that was away may not know yet.
             link.send(CallFrame.Return.of(call.id(), ServerAnswer.Refused.revoked(caller)));
-        } else if (caller.role() != Identity.Role.SERVER && !caller.may(request.needs())) {
+        } else if (caller.role() != Identity.Role.SERVER
+                && !caller.may(request.needs())
+                && !isDeviceEvent(caller, request)) {
             link.send(CallFrame.Return.of(
                     call.id(), new ServerAnswer.Refused(Problem.DENIED, caller.lacks(request.needs()))));
         } else if (request instanceof ServerRequest.GetStatus) {
@@ -313,6 +316,12 @@ public final class Member<R> implements Node, GroupContext<R> {
         } else {
             link.send(new CallFrame.NotLeader(call.id(), Objects.requireNonNullElse(log.leader(), ""), log.term()));
         }
+    }
+
+    private static boolean isDeviceEvent(Identity caller, Request request) {
+        return caller.role() == Identity.Role.HOST
+                && request instanceof AgentRequest.ToAgent toAgent
+                && toAgent.op() instanceof AgentRequest.Ingest;
     }
 
     private Answer trustDisk(long boot, boolean acceptLoss) {

@@ -1,6 +1,7 @@
 package dev.hopmail.core.host;
 
 import dev.hopmail.api.Connector;
+import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.group.GroupFrame;
@@ -44,6 +45,7 @@ public final class Host implements Node {
     private final Interlock interlock;
     private final Performer performer;
     private final Description description;
+    private final Inlets inlets;
     private final Long2ObjectHashMap<Guest> guests = new Long2ObjectHashMap<>();
     private final Lodging lodging;
     /** By attachment, those who wait to hear that a turn's failure has committed. */
@@ -103,6 +105,7 @@ public final class Host implements Node {
         this.mandates = new Mandates(env);
         this.interlock = new Interlock(workshop, commands, this::inSession);
         this.performer = new Performer(workshop, endedBoots, mandates, interlock, readings, this::send);
+        this.inlets = new Inlets(env, name, connectors);
         this.description = new Description(env, fleet, this::inSession);
     }
 
@@ -203,6 +206,8 @@ public final class Host implements Node {
             obey(fromLeader);
         } else if (frame instanceof GroupFrame.Probe(long sentAt)) {
             link.send(new GroupFrame.Echo(sentAt));
+        } else if (frame instanceof CallFrame.Return answer && (link.equals(uplink) || depotLinks.depotAt(link) != 0)) {
+            inlets.answered(answer);
         } else {
             fleet.receive(link, frame);
         }
@@ -337,6 +342,7 @@ public final class Host implements Node {
         offered = List.of();
         inSession = true;
         description.sessionBegan();
+        inlets.sessionBegan(uplink);
         ready.complete(null);
     }
 
@@ -391,7 +397,13 @@ public final class Host implements Node {
     @Override
     public boolean leaveEra() {
         mandates.sessionEnded();
+        inlets.end();
         return false;
+    }
+
+    /** Stops its connectors' events, once its thread has ended. */
+    public void ended() {
+        inlets.end();
     }
 
     @Override
@@ -408,6 +420,7 @@ public final class Host implements Node {
     private void lost(Link link) {
         if (link.equals(uplink)) {
             uplink = null;
+            inlets.sessionEnded();
             mandates.sessionEnded();
             inSession = false;
         }

@@ -2,25 +2,49 @@ package dev.hopmail.runtime.host;
 
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
+import dev.hopmail.client.Receipt;
+import dev.hopmail.client.Source;
+import dev.hopmail.client.SourceRecord;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Starts a connector's attempts in order, on a thread of its own. On the host's thread, one that blocked would stop the
  * heartbeats, and its command would follow its agent to do the same to the next host.
  */
 final class ConnectorThread implements Connector, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ConnectorThread.class);
+
+    private final String name;
     private final Connector connector;
     private final ExecutorService thread;
     private final Map<Command, CompletableFuture<?>> underWay = Collections.synchronizedMap(new IdentityHashMap<>());
+    /** In order, on a thread that ends when it is idle. */
+    private final Executor receipts = new ThreadPoolExecutor(
+            0,
+            1,
+            10,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().daemon().name("connector-receipts").factory());
+
+    private volatile CompletableFuture<Void> stopped = CompletableFuture.completedFuture(null);
+    private volatile boolean closed;
 
     ConnectorThread(String name, Connector connector) {
+        this.name = name;
         this.connector = connector;
         this.thread = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().daemon().name("connector-" + name).factory());
@@ -56,10 +80,62 @@ final class ConnectorThread implements Connector, AutoCloseable {
         return inTurn(query, _ -> connector.read(query, room));
     }
 
+    @Override
+    public void start(Inlet inlet) {
+        var _ = run(
+                "start",
+                () -> connector.start(new Inlet() {
+                    @Override
+                    public String host() {
+                        return inlet.host();
+                    }
+
+                    @Override
+                    public Source source(String device) {
+                        return new Relayed(inlet.source(device), receipts);
+                    }
+                }));
+    }
+
+    @Override
+    public void stop() {
+        stopped = run("stop", connector::stop);
+    }
+
+    private CompletableFuture<Void> run(String what, Runnable step) {
+        return CompletableFuture.runAsync(step, thread).exceptionally(failure -> {
+            LOG.error("The connector {} failed to {}", name, what, failure.getCause());
+            return null;
+        });
+    }
+
+    /** Gives receipts off the host's thread, since a connector may block as it acknowledges an event. */
+    private record Relayed(Source source, Executor receipts) implements Source {
+        @Override
+        public CompletableFuture<Receipt> send(SourceRecord record) {
+            return source.send(record).thenApplyAsync(receipt -> receipt, receipts);
+        }
+
+        @Override
+        public Source creating(String type) {
+            return new Relayed(source.creating(type), receipts);
+        }
+
+        @Override
+        public Source retrying(Patience patience) {
+            return new Relayed(source.retrying(patience), receipts);
+        }
+
+        @Override
+        public void giveUp(String agent) {
+            source.giveUp(agent);
+        }
+    }
+
     private <T> CompletableFuture<T> inTurn(Command command, Function<Command, CompletableFuture<T>> attempt) {
         CompletableFuture<T> ending = CompletableFuture.completedFuture(command)
                 .thenComposeAsync(
-                        _ -> command.late()
+                        _ -> closed || command.late()
                                 ? CompletableFuture.failedFuture(AttemptException.notSent("its connector was busy"))
                                 : attempt.apply(command),
                         thread);
@@ -73,9 +149,11 @@ final class ConnectorThread implements Connector, AutoCloseable {
         return CompletableFuture.allOf(underWay.values().toArray(CompletableFuture<?>[]::new));
     }
 
-    /** Drops the attempts that have not begun. */
+    /** Gives the connector a moment to stop, and drops the attempts that have not begun. */
     @Override
     public void close() {
+        closed = true;
+        stopped.completeOnTimeout(null, 200, TimeUnit.MILLISECONDS).join();
         thread.shutdownNow();
     }
 }

@@ -51,6 +51,7 @@ public final class HostProcess implements AutoCloseable {
     private record Life(NodeLoop loop, HandlerPool handlers, Host host) {
         void end() {
             loop.close();
+            host.ended();
             handlers.close();
         }
     }

@@ -2,17 +2,24 @@ package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.api.Effect;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Client;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Source;
 import dev.hopmail.client.SourcePosition;
+import dev.hopmail.core.backup.Backup;
+import dev.hopmail.core.backup.BackupJob;
+import dev.hopmail.core.backup.MemoryStore;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.restore.Remains;
 import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.sim.cluster.SimRestore;
+import dev.hopmail.sim.load.Backups;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.time.Instant;
@@ -178,5 +185,25 @@ class SourceTest {
             assertThat(rig.await(record).status()).isEqualTo(Receipt.Status.SAVED);
         }
         assertThat(rig.awaitDiary("a", 40)).hasSize(40).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aReplayAfterARestoreTripsNoBreakerAgain() {
+        rig.on("trip", (turn, _) -> turn.effect(Effect.of("breaker", "b1", "open")));
+        rig.create("a", "host-1");
+        MemoryStore store = new MemoryStore();
+        rig.await(BackupJob.start(
+                rig.newClient(), store, BackupJob.Settings.once(Backups.AUTHORITY), BackupJob.Listener.NONE));
+        Source old = source(rig.client);
+        rig.await(old.send("a", 1, "trip"));
+        rig.until(() -> rig.breakerActions.size() == 1);
+        new SimRestore(rig.cluster).run(Remains.of(Backup.open(store)));
+        rig.runSeconds(5);
+
+        assertThat(rig.await(old.retrying((_, _) -> true).send("a", 2, "later")).problem())
+                .isEqualTo(Problem.WENT_BACK);
+        assertThat(rig.await(source(rig.client).send("a", 1, "trip")).status()).isEqualTo(Receipt.Status.SAVED);
+        assertThat(rig.awaitDiary("a", 1)).containsExactly("trip");
+        assertThat(rig.breakerActions).hasSize(1);
     }
 }

@@ -1,0 +1,27 @@
+package dev.hopmail.cli.bridge;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DeviceEventsTest {
+    @Test
+    void eachEventTakesEffectOnceThoughItsHostIsKilled(@TempDir Path home) throws Exception {
+        Map<String, String> connectors = Map.of(
+                "rtu.class", EventBuffer.class.getName(), "rtu.host", "host-1", "rtu.file", home + "/acknowledged");
+        try (Yard yard = new Yard(home, connectors)) {
+            String log = yard.cluster.process("host-1").log().toString();
+            yard.awaitText(log, "hopmail allow host-1 --create Sequence");
+            yard.admin("allow host-1 --create Sequence");
+            for (int goal : List.of(100, 600)) {
+                yard.await(log, () -> yard.count("f-relay") > goal);
+                yard.cluster.process("host-1").kill();
+                yard.cluster.process("host-1").start();
+            }
+            yard.awaitExactly(log, "f-relay", EventBuffer.EVENTS);
+            yard.awaitText(log, "it has had that one");
+        }
+    }
+}

@@ -1,0 +1,180 @@
+package dev.hopmail.core.host;
+
+import dev.hopmail.api.Connector;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.client.Receipt;
+import dev.hopmail.client.Source;
+import dev.hopmail.client.SourceRecord;
+import dev.hopmail.core.call.AgentAnswer;
+import dev.hopmail.core.call.AgentRequest;
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.client.SourceWriters;
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.core.source.Fate;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Carries the events of a host's connectors over its uplink, as a client's sources are carried. The host keeps none that its device may forget. */
+final class Inlets {
+    private static final Logger LOG = LoggerFactory.getLogger(Inlets.class);
+    private static final long MOST_WAITING_BYTES = 8 << 20;
+    private static final long MOST_BACKLOG_BYTES = 256 << 10;
+    private static final long PATIENCE_NANOS = 2_000_000_000;
+    /** For a line of 80 kbit/s. */
+    private static final long PATIENCE_NANOS_A_BYTE = 100_000;
+
+    private static final long WARNING_GAP_NANOS = 10_000_000_000L;
+    private static final int WARNINGS_A_GAP = 100;
+
+    private final Env env;
+    private final String host;
+    private final Map<String, Connector> connectors;
+    private final Map<Long, CompletableFuture<Answer>> pending = new LinkedHashMap<>();
+    /** Handed over by other threads. They must run even if the host's thread ends first, so that every record has a receipt. */
+    private final Queue<Runnable> handed = new ConcurrentLinkedQueue<>();
+
+    private final Set<String> warned = new HashSet<>();
+    private final SourceWriters sources;
+    private @Nullable Link uplink;
+    private long calls;
+    private boolean started;
+    private boolean ended;
+
+    Inlets(Env env, String host, Map<String, Connector> connectors) {
+        this.env = env;
+        this.host = host;
+        this.connectors = new TreeMap<>(connectors);
+        this.sources = new SourceWriters(env, this::carry, MOST_WAITING_BYTES, this::handOver);
+    }
+
+    void sessionBegan(@Nullable Link link) {
+        uplink = link;
+        List.copyOf(pending.keySet()).forEach(this::expire);
+        if (!started) {
+            started = true;
+            long era = env.eras().own().number();
+            connectors.forEach((name, connector) -> connector.start(new Connector.Inlet() {
+                @Override
+                public String host() {
+                    return host;
+                }
+
+                @Override
+                public Source source(String device) {
+                    return sources.open(host + "/" + name + "/" + device, era).retrying(Inlets.this::keepsTrying);
+                }
+            }));
+        }
+    }
+
+    private synchronized boolean handOver(Runnable task) {
+        if (!ended) {
+            handed.add(task);
+            env.execute(this::runHanded);
+        }
+        return !ended;
+    }
+
+    private void runHanded() {
+        for (Runnable task = handed.poll(); task != null; task = handed.poll()) {
+            task.run();
+        }
+    }
+
+    private CompletableFuture<Answer> carry(String agent, AgentRequest.Ingest ingest) {
+        if (uplink == null || uplink.backlogBytes() > MOST_BACKLOG_BYTES) {
+            return CompletableFuture.failedFuture(
+                    new HopmailException(Problem.OVERLOADED, "this host's uplink is down or busy"));
+        }
+        long id = ++calls;
+        CompletableFuture<Answer> answer = new CompletableFuture<>();
+        pending.put(id, answer);
+        env.schedule(
+                PATIENCE_NANOS + PATIENCE_NANOS_A_BYTE * (uplink.backlogBytes() + ingest.bytes()), () -> expire(id));
+        uplink.send(new CallFrame.Call(id, new AgentRequest.ToAgent(agent, 0, ingest), null));
+        return answer.whenComplete((given, _) -> {
+            if (given instanceof AgentAnswer.Ingested ingested) {
+                report(agent, ingest, ingested.fates());
+            }
+        });
+    }
+
+    void sessionEnded() {
+        uplink = null;
+    }
+
+    void answered(CallFrame.Return returned) {
+        CompletableFuture<Answer> waiting = pending.remove(returned.id());
+        Answer answer = returned.answer() instanceof AgentAnswer.CopyRefused copy ? copy.refusal() : returned.answer();
+        if (waiting != null && answer instanceof ServerAnswer.Refused refusal) {
+            waiting.completeExceptionally(new HopmailException(refusal.problem(), refusal.detail()));
+        } else if (waiting != null) {
+            waiting.complete(answer);
+        }
+    }
+
+    private void expire(long id) {
+        answered(CallFrame.Return.of(id, new ServerAnswer.Refused(Problem.TIMEOUT, "no answer came")));
+    }
+
+    private boolean keepsTrying(SourceRecord record, Receipt failure) {
+        warn(String.valueOf(failure.problem()), "Events for " + record.agent() + " wait: " + failure.detail());
+        return true;
+    }
+
+    /** Its connector may not look at receipts. */
+    private void report(String agent, AgentRequest.Ingest ingest, List<Fate> fates) {
+        for (int i = 0; i < fates.size(); i++) {
+            String why = switch (fates.get(i)) {
+                case SAVED -> null;
+                case DUPLICATE, PRESUMED_DUPLICATE -> "it has had that one";
+                case REUSED, DOUBTFUL -> "its counter may have started again; see: hopmail sources " + agent;
+                case RETIRED -> "it has retired";
+            };
+            if (why != null) {
+                warn(
+                        ingest.source() + why,
+                        "Event " + ingest.letters().get(i).position() + " of " + ingest.source()
+                                + " was not delivered to " + agent + ": " + why);
+            }
+        }
+    }
+
+    private void warn(String subject, String text) {
+        if (warned.isEmpty()) {
+            env.schedule(WARNING_GAP_NANOS, warned::clear);
+        }
+        if (warned.size() < WARNINGS_A_GAP && warned.add(subject)) {
+            LOG.warn("{}", text);
+        }
+    }
+
+    /** On the host's thread, or once that has ended. */
+    void end() {
+        synchronized (this) {
+            if (ended) {
+                return;
+            }
+            ended = true;
+        }
+        runHanded();
+        sources.close();
+        if (started) {
+            connectors.values().forEach(Connector::stop);
+        }
+    }
+}

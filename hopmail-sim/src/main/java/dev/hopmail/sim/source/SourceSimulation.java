@@ -1,0 +1,250 @@
+package dev.hopmail.sim.source;
+
+import dev.hopmail.api.Connector;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.client.Receipt;
+import dev.hopmail.client.Source;
+import dev.hopmail.core.backup.Backup;
+import dev.hopmail.core.backup.BackupJob;
+import dev.hopmail.core.backup.MemoryStore;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.CreationGrant;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.restore.Remains;
+import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.sim.Plan;
+import dev.hopmail.sim.Report;
+import dev.hopmail.sim.check.DepotsAgree;
+import dev.hopmail.sim.check.Violation;
+import dev.hopmail.sim.cluster.SimCluster;
+import dev.hopmail.sim.cluster.SimRestore;
+import dev.hopmail.sim.cluster.Software;
+import dev.hopmail.sim.fault.Nemesis;
+import dev.hopmail.sim.load.Backups;
+import dev.hopmail.sim.world.Dice;
+import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.SimProcess;
+import dev.hopmail.sim.world.World;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * One seed in which two bridges read one topic at once and a host's connector reads a device's buffer, while agents are
+ * created, hop and retire. Half of the seeds restore a backup.
+ */
+public final class SourceSimulation {
+    private static final Identity BRIDGE = new Identity(Identity.Role.SEND, "bridge");
+    private static final long PATIENCE_NANOS = 120 * World.SECOND;
+
+    private final long seed;
+    private final World world;
+    private final Dice dice;
+    private final Topic topic;
+    private final Topic device;
+    private final Map<String, Integer> handled = new HashMap<>();
+    private int retirements;
+    private boolean producing = true;
+
+    public SourceSimulation(long seed) {
+        this.seed = seed;
+        world = new World(seed);
+        dice = world.dice();
+        topic = new Topic(world, "bridge/topic");
+        device = new Topic(world, "host-1/rtu/relay");
+    }
+
+    public SourceSimulation tracing(Consumer<String> lines) {
+        world.traceTo(lines);
+        return this;
+    }
+
+    public Report run() {
+        return Report.of(seed, world, () -> play(Plan.draw(dice))).replayedWith("--sources");
+    }
+
+    private void play(Plan plan) {
+        SimCluster cluster = new SimCluster(
+                world,
+                plan.shape(),
+                new Software(
+                        Map.of(Sink.TYPE, _ -> new Sink(world, handled)),
+                        process -> Map.of("rtu", new Relay(process))));
+        Nemesis nemesis = new Nemesis(cluster, plan.faults());
+        new DepotsAgree(cluster).start();
+        cluster.start();
+        for (String sender : List.of(BRIDGE.name(), "host-1")) {
+            await(admin(cluster)
+                    .call(
+                            ClusterMap.ROSTER,
+                            new RosterRequest.Allow(new CreationGrant(sender, Sink.TYPE, "sink-"), true)));
+        }
+        world.repeat(
+                dice.anyScale(15 * World.MILLI, 100 * World.MILLI),
+                () -> producing,
+                () -> produce(plan.shape().hosts()));
+        runBridge(cluster, cluster.addClientMachine());
+        runBridge(cluster, cluster.addClientMachine());
+        world.runFor(dice.between(1, 3 * World.SECOND));
+        MemoryStore store = dice.chance(0.5) ? new MemoryStore() : null;
+        if (store != null) {
+            await(BackupJob.start(
+                    admin(cluster), store, BackupJob.Settings.once(Backups.AUTHORITY), BackupJob.Listener.NONE));
+        }
+        nemesis.start(plan.faultGapNanos());
+        world.runFor(plan.stormNanos());
+        nemesis.heal();
+        if (store != null) {
+            world.runFor(3 * World.SECOND);
+            cluster.administrator().suspend();
+            cluster.administrator()
+                    .resume(new SimRestore(cluster)
+                            .run(Remains.of(Backup.open(store)))
+                            .map());
+            world.reach("a cut was restored");
+        }
+        world.runFor(3 * World.SECOND);
+        producing = false;
+        check(cluster);
+    }
+
+    private static ClientNode admin(SimCluster cluster) {
+        return cluster.connect(cluster.addClientMachine(), Duration.ofSeconds(60));
+    }
+
+    private void produce(List<String> hosts) {
+        Topic log = dice.chance(0.8) ? topic : device;
+        // Among them is one that has just been told to retire.
+        String agent = "sink-" + Math.max(0, retirements + dice.between(-1, 3));
+        if (dice.chance(0.01)) {
+            log.append("sink-" + retirements++, Sink.RETIRE);
+        } else {
+            log.append(agent, dice.chance(0.1) ? dice.pick(hosts) : "");
+        }
+    }
+
+    /** Runs a bridge on the machine, and another each time that it ends. */
+    private void runBridge(SimCluster cluster, SimMachine machine) {
+        ClientNode client = cluster.connect(machine, Duration.ofMillis(dice.anyScale(1_000, 5_000)), BRIDGE);
+        SimProcess process = Objects.requireNonNull(machine.process());
+        var _ = client.era()
+                .whenComplete((era, _) -> world.after(1, () -> {
+                    BooleanSupplier running = era == null ? () -> false : startReader(client, era, process)::running;
+                    world.repeat(200 * World.MILLI, process::alive, () -> {
+                        if (!running.getAsBoolean() || (producing && dice.chance(0.03))) {
+                            machine.kill();
+                        }
+                    });
+                }));
+        restartWhenDead(cluster, machine);
+    }
+
+    private Reader startReader(ClientNode client, long era, SimProcess process) {
+        if (dice.chance(0.5)) {
+            Source source = client.source(topic.source, era).creating(Sink.TYPE).retrying((_, _) -> true);
+            return new Reader(world, topic, era, (_, record) -> source.send(record), 0, process::alive);
+        }
+        // As over HTTP, with a request for each record.
+        Reader.Post post = (after, record) -> client.separateSources()
+                .open(topic.source, era)
+                .creating(Sink.TYPE)
+                .sendAfter(after, record);
+        return new Reader(world, topic, era, post, 80 * World.MILLI, process::alive);
+    }
+
+    private void restartWhenDead(SimCluster cluster, SimMachine machine) {
+        world.after(
+                200 * World.MILLI,
+                machine.up() ? () -> restartWhenDead(cluster, machine) : () -> runBridge(cluster, machine));
+    }
+
+    private void check(SimCluster cluster) {
+        ClientNode client = cluster.connect(cluster.addClientMachine(), Duration.ofSeconds(60), BRIDGE);
+        long era = await(client.era());
+        for (Topic log : List.of(topic, device)) {
+            if (!world.runUntil(
+                    () -> log.committed.equals(new Topic.Commit(log.entries.size(), era)), PATIENCE_NANOS)) {
+                throw new Violation("Progress", log.source + " is at " + log.committed + " of " + log.entries.size());
+            }
+        }
+        // By then only their homes know of retired agents.
+        world.runFor(10 * World.SECOND);
+        Source source = client.source(topic.source, era).retrying((_, _) -> true);
+        List<CompletableFuture<Receipt>> replay = IntStream.range(0, topic.entries.size())
+                .mapToObj(offset -> source.send(topic.record(offset)))
+                .toList();
+        for (int offset = 0; offset < replay.size(); offset++) {
+            topic.settled(offset, era, await(replay.get(offset)));
+        }
+        List.of(topic, device)
+                .forEach(log -> log.counts.keySet().forEach(agent -> checkApplied(client, log, agent, era)));
+        world.runFor(World.MILLI);
+    }
+
+    private void checkApplied(ClientNode client, Topic log, String agent, long era) {
+        long acknowledged = log.acknowledged(agent, era);
+        boolean right;
+        try {
+            int applied =
+                    await(client.read(agent)).get(Sink.countOf(log.source)).orElse(0);
+            right = applied == acknowledged && applied == log.counts.getOrDefault(agent, 0);
+        } catch (HopmailException e) {
+            right = e.problem() == Problem.RETIRED && handled.getOrDefault(log.source + " " + agent, 0) >= acknowledged;
+        }
+        if (!right) {
+            throw new Violation(
+                    "SourcesOnce", agent + " has not applied the " + acknowledged + " records of " + log.source);
+        }
+    }
+
+    private <T> T await(CompletableFuture<T> call) {
+        return world.await(call, PATIENCE_NANOS);
+    }
+
+    /** At one host, reads the device's buffer. */
+    private final class Relay implements Connector {
+        private final SimProcess process;
+        private boolean stopped;
+
+        Relay(SimProcess process) {
+            this.process = process;
+        }
+
+        @Override
+        public void start(Inlet inlet) {
+            if (device.source.startsWith(inlet.host() + "/")) {
+                Source source = inlet.source("relay").creating(Sink.TYPE);
+                var _ = new Reader(
+                        world,
+                        device,
+                        process.eras().own().number(),
+                        (_, record) -> source.send(record),
+                        0,
+                        () -> process.alive() && !stopped);
+            }
+        }
+
+        @Override
+        public void stop() {
+            stopped = true;
+        }
+
+        @Override
+        public boolean storesIds() {
+            return false;
+        }
+
+        @Override
+        public CompletableFuture<Result> perform(Command command) {
+            return CompletableFuture.completedFuture(new Result(false, "it takes no commands"));
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package dev.hopmail.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.api.Agent;
+import dev.hopmail.api.Message;
+import dev.hopmail.api.StateKey;
+import dev.hopmail.api.Turn;
+import dev.hopmail.client.Problem;
+import dev.hopmail.client.Receipt;
+import dev.hopmail.client.Source;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+
+class SourcesTest {
+    private static final StateKey<String> HEARD = StateKey.of("heard", String.class);
+
+    public static final class Feeder implements Agent {
+        @Override
+        public void onMessage(Turn turn, Message message) {
+            turn.set(
+                    HEARD,
+                    turn.get(HEARD, "") + message.sender() + " " + message.age().toMinutes() + ";");
+        }
+    }
+
+    private final FakeDevice relay = FakeDevice.withoutIds();
+    private final TestCluster cluster =
+            TestCluster.builder().agents(Feeder.class).connector("rtu", relay).start();
+
+    @Test
+    void aRecordCreatesItsAgentAndIsAsOldAsItsTime() {
+        Source alarms = cluster.source("alarms").creating("Feeder");
+        Instant made = cluster.now().minusSeconds(150);
+        assertThat(cluster.deliver(alarms.send("f-12", 7, made, "trip")).status())
+                .isEqualTo(Receipt.Status.SAVED);
+        assertThat(cluster.deliver(alarms.send("f-12", 7, made, "trip")).status())
+                .isEqualTo(Receipt.Status.DUPLICATE);
+        assertThat(cluster.get("f-12", HEARD)).hasValue("@ops/alarms 2;");
+    }
+
+    @Test
+    void aDevicesEventTakesEffectOnceThoughItsHostCrashes() {
+        cluster.allow("host-1", Feeder.class);
+        assertThat(cluster.deliver(
+                                relay.events("host-1", "r1").creating("Feeder").send("f-12", 1, "trip"))
+                        .status())
+                .isEqualTo(Receipt.Status.SAVED);
+        cluster.move("f-12", "host-5");
+        cluster.crash("host-1");
+        cluster.restart("host-1");
+        assertThat(cluster.deliver(relay.events("host-1", "r1").send("f-12", 1, "trip"))
+                        .status())
+                .isEqualTo(Receipt.Status.DUPLICATE);
+        assertThat(cluster.deliver(relay.events("host-1", "r1").send("f-12", 1, "close"))
+                        .problem())
+                .isEqualTo(Problem.NUMBER_REUSED);
+        assertThat(cluster.get("f-12", HEARD)).hasValue("@host-1/rtu/r1 0;");
+    }
+}
