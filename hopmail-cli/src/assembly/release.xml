@@ -34,6 +34,10 @@
       <outputDirectory>examples</outputDirectory>
     </fileSet>
     <fileSet>
+      <directory>${project.build.directory}/wheel</directory>
+      <outputDirectory>clients/python</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>${project.build.directory}/javadoc</directory>
       <outputDirectory>javadoc</outputDirectory>
     </fileSet>

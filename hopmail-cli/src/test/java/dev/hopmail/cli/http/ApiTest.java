@@ -256,6 +256,17 @@ class ApiTest {
     }
 
     @Test
+    void aCreationIsToldFromARivalByItsKey() {
+        String body = "{'name':'keyed','type':'Meter'}";
+        admin.call("POST", "/v1/agents", body, "Idempotency-Key", "a").expect(201);
+
+        admin.call("POST", "/v1/agents", body, "Idempotency-Key", "a").expect(201);
+        admin.call("POST", "/v1/agents", body, "Idempotency-Key", "b").expect(409, "name-taken");
+        admin.call("POST", "/v1/agents", body.replace("}", ",'message':" + NOTE + "}"), "Idempotency-Key", "a")
+                .expect(409, "name-taken");
+    }
+
+    @Test
     void listingsArePagedInNameOrder() {
         List<String> names = List.of("page-a", "page-b", "page-c", "page-d");
         names.forEach(admin::meter);

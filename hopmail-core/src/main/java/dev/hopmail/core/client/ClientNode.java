@@ -1,5 +1,6 @@
 package dev.hopmail.core.client;
 
+import java.util.function.LongSupplier;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentFilter;
@@ -347,6 +348,12 @@ public final class ClientNode implements Node, Client {
     @Override
     public CompletableFuture<Void> create(
             String name, String type, @Nullable String host, @Nullable Object firstMessage) {
+        return create(name, type, host, firstMessage, () -> env.random().nextLong());
+    }
+
+    /** The same, where a repeat by the same identity with the same token succeeds too. That is drawn on the node's thread. */
+    public CompletableFuture<Void> create(
+            String name, String type, @Nullable String host, @Nullable Object firstMessage, LongSupplier token) {
         Payload first = firstMessage == null ? null : ownPayload(firstMessage);
         Payload held = Objects.requireNonNullElse(first, Payload.EMPTY);
         return done(submit(held, () -> {
@@ -357,7 +364,7 @@ public final class ClientNode implements Node, Client {
                     type,
                     Objects.requireNonNullElse(host, ""),
                     first,
-                    env.random().nextLong());
+                    token.getAsLong());
             return calls.start(
                     calls.to(new Attempt.HomeOf(name), create).outlasting(Problem.OVERLOADED, Long.MAX_VALUE));
         }));

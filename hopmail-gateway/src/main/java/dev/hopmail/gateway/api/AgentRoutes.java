@@ -1,5 +1,6 @@
 package dev.hopmail.gateway.api;
 
+import dev.hopmail.core.mail.Digests;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
@@ -113,9 +114,10 @@ final class AgentRoutes {
         Fields body = call.body("name", "type", "host", "message");
         String name = Limits.checkName("an agent's", body.text("name"));
         Payload message = body.has("message") ? Payloads.read(body.object("message", Payloads.FIELDS)) : null;
-        call.client()
-                .create(name, body.text("type"), body.optionalText("host"), message)
-                .join();
+        String type = body.text("type");
+        String host = body.optionalText("host");
+        long token = call.token(type, String.valueOf(host), message == null ? 0 : Digests.of(message));
+        call.client().create(name, type, host, message, () -> token).join();
         call.answer(201, Map.of("name", name));
     }
 

@@ -1,5 +1,6 @@
 package dev.hopmail.gateway.api;
 
+import java.util.concurrent.ThreadLocalRandom;
 import dev.hopmail.api.Limits;
 import dev.hopmail.core.call.AgentRequest.Verb;
 import dev.hopmail.core.call.Answer;
@@ -153,6 +154,11 @@ public record Call(Context context, Door door, Identity caller, ClientNode clien
 
     String describe(Object... request) {
         return Json.MAPPER.writeValueAsString(List.of(caller.name(), idempotencyKey(), request));
+    }
+
+    /** The same for a repeat that has the same {@code Idempotency-Key}, and otherwise new. */
+    long token(Object... request) {
+        return idempotencyKey().isEmpty() ? ThreadLocalRandom.current().nextLong() : EntityTags.digest(describe(request));
     }
 
     /** What tells two equal requests apart, or empty. */

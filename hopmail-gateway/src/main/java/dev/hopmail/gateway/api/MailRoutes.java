@@ -47,9 +47,7 @@ final class MailRoutes {
         long era = call.client().era().join();
         long replaced = tag == null ? AgentRequest.Open.VACANT : LaneId.epochOf(tag, sender, agent, era);
         // A sender that has restarted sends the very same request, and must fence. So only a key can mark a copy.
-        long token = call.idempotencyKey().isEmpty()
-                ? ThreadLocalRandom.current().nextLong()
-                : EntityTags.digest(call.describe(sender, agent, replaced));
+        long token = call.token(sender, agent, replaced);
         Answer answer =
                 call.client().replaceLane(sender, agent, replaced, token).join();
         if (answer instanceof AgentAnswer.Held(long epoch)) {

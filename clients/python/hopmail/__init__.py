@@ -1,0 +1,27 @@
+"""A client for Hopmail. Start with `Client`."""
+
+from .client import Broadcast, Client
+from .errors import DeadLetters, FeedBreak, HopmailError, Unsettled
+from .feeds import FeedPage, FeedRecord
+from .filters import Filter
+from .messages import Json, Message
+from .sender import Receipt, Sender
+from .source import Record, Source
+
+__all__ = [
+    "Broadcast",
+    "Client",
+    "DeadLetters",
+    "FeedBreak",
+    "FeedPage",
+    "FeedRecord",
+    "Filter",
+    "HopmailError",
+    "Json",
+    "Message",
+    "Receipt",
+    "Record",
+    "Sender",
+    "Source",
+    "Unsettled",
+]

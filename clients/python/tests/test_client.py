@@ -1,0 +1,193 @@
+"""The client against scripted servers, for the answers that a real cluster cannot be made to give at will."""
+
+import http.server
+import json
+import pickle
+import shutil
+import ssl
+import subprocess
+import tempfile
+import threading
+import unittest
+from pathlib import Path
+
+from hopmail import Client, DeadLetters, FeedBreak, Filter, HopmailError, Message, Record, Unsettled
+
+HANG_UP = None
+NOTE = Message("Note", 1)
+OPENED = (201, {"id": "L", "next": 5})
+DONE = (200, {})
+
+
+def refusal(status, code, **more):
+    return status, {"status": status, "code": code, "detail": "why", **more}
+
+
+def saved(count):
+    return 200, {"receipts": [{"outcome": "saved"}] * count}
+
+
+def issue(folder):
+    subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
+                    "-subj", "/CN=test", "-addext", "subjectAltName=IP:127.0.0.1", "-keyout", "key.pem",
+                    "-out", "cert.pem"], cwd=folder, check=True, capture_output=True)
+    shutil.copy(folder / "cert.pem", folder / "ca.pem")
+    return folder
+
+
+class ClientTest(unittest.TestCase):
+    def setUp(self):
+        self.answers = []
+        self.requests = []
+        self.credentials = issue(self.folder())
+        self.servers = [self.serve(), self.serve()]
+        self.client = self.connect()
+
+    def folder(self):
+        folder = Path(tempfile.mkdtemp())
+        self.addCleanup(shutil.rmtree, folder)
+        return folder
+
+    def connect(self, **options):
+        client = Client(self.servers, self.credentials, **options)
+        self.addCleanup(client.close)
+        return client
+
+    def serve(self):
+        """Starts a server that gives the test's answers in turn, and then hangs up on everyone."""
+        test = self
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_GET(self):
+                self.body = json.loads(self.rfile.read(int(self.headers.get("Content-Length", 0))) or "null")
+                test.requests.append(self)
+                answer = test.answers.pop(0) if test.answers else HANG_UP
+                if answer is not HANG_UP:
+                    text = json.dumps(answer[1]).encode()
+                    self.send_response_only(answer[0])
+                    self.send_header("Content-Type", "application/" + ("json" if answer[0] < 300 else "problem+json"))
+                    self.send_header("Content-Length", len(text))
+                    self.end_headers()
+                    self.wfile.write(text)
+
+            do_POST = do_PUT = do_DELETE = do_GET
+
+        server = http.server.HTTPServer(("127.0.0.1", 0), Handler)
+        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        tls.load_cert_chain(self.credentials / "cert.pem", self.credentials / "key.pem")
+        server.socket = tls.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        self.addCleanup(server.server_close)
+        self.addCleanup(server.shutdown)
+        return f"127.0.0.1:{server.server_port}"
+
+    def failure(self, kind, call, *arguments):
+        with self.assertRaises(kind) as caught:
+            call(*arguments)
+        return caught.exception
+
+    def test_an_unanswered_message_is_repeated_under_its_number_at_another_server(self):
+        self.answers = [OPENED, HANG_UP, refusal(504, "timeout", retry=True), DONE, DONE]
+        sender = self.client.sender()
+
+        self.assertEqual([sender.send("a", NOTE).number, sender.send("a", b"\xff").number], [5, 6])
+        self.assertEqual([request.body["first"] for request in self.requests[1:]], [5, 5, 5, 6])
+        self.assertIsNot(self.requests[1].server, self.requests[2].server)
+        self.assertIsNot(self.requests[2].server, self.requests[3].server)
+
+    def test_an_opening_takes_a_lane_over_under_one_key(self):
+        self.answers = [refusal(428, "tag-required", etag='"old"'), HANG_UP, OPENED]
+
+        self.assertEqual(self.client.sender().last_number("a"), 4)
+        self.assertEqual([request.headers["If-Match"] for request in self.requests], [None, '"old"', '"old"'])
+        self.assertEqual(len({request.headers["Idempotency-Key"] for request in self.requests}), 1)
+
+    def test_unsettled_mail_holds_back_later_mail_and_is_flushed_as_it_was(self):
+        self.answers = [OPENED]
+        sender = self.connect(timeout=2).sender()
+        value = [1]
+        self.failure(Unsettled, sender.send, "a", Message("Note", value))
+        value.append(2)
+
+        self.assertEqual(self.failure(HopmailError, sender.send, "a", NOTE).code, "unsettled")
+        self.answers = [DONE] * 3
+        sender.flush()
+        self.assertEqual(self.requests[-1].body, {"first": 5, "messages": [{"kind": "Note", "value": [1]}]})
+        self.assertEqual(sender.send("a", NOTE).number, 6)
+
+    def test_a_refused_batch_says_how_much_was_saved(self):
+        self.answers = [OPENED, DONE, refusal(410, "retired", retry=False, outcome="not-saved", number=264)]
+
+        error = self.failure(HopmailError, self.client.sender().send_all, "a", [NOTE] * 300)
+
+        error = pickle.loads(pickle.dumps(error))
+        self.assertEqual((error.code, error.saved, error.in_doubt), ("retired", 259, False))
+
+    def test_a_refusal_after_an_unanswered_copy_is_in_doubt(self):
+        self.answers = [OPENED, HANG_UP, refusal(403, "denied", retry=False, outcome="not-saved")]
+
+        self.assertTrue(self.failure(HopmailError, self.client.sender().send, "a", NOTE).in_doubt)
+
+    def test_large_messages_go_in_requests_of_their_own(self):
+        self.answers = [OPENED, DONE, DONE, DONE]
+
+        self.client.sender().send_all("a", [NOTE, bytes(2 << 20), NOTE, NOTE])
+
+        self.assertEqual([len(request.body["messages"]) for request in self.requests[1:]], [1, 1, 2])
+
+    def test_a_source_sends_nothing_past_an_unsettled_record(self):
+        unknown = {"outcome": "not-saved", "code": "unknown-agent", "detail": "why", "retry": True}
+        self.answers = [refusal(404, "unknown-agent", retry=True, receipts=[unknown]), saved(1), saved(1)]
+        source = self.client.source("scada", 1)
+
+        self.failure(Unsettled, source.send, "a", 10, NOTE)
+        self.assertEqual(self.failure(HopmailError, source.send, "a", 11, NOTE).code, "unsettled")
+        source.flush()
+        source.send("a", 11, NOTE)
+
+        self.assertEqual([request.body["messages"][0]["position"] for request in self.requests], [10, 10, 11])
+
+    def test_a_malformed_record_is_a_dead_letter_and_its_neighbours_are_saved(self):
+        invalid = refusal(400, "invalid", retry=False, outcome="not-saved")
+        self.answers = [invalid, saved(1), invalid, invalid, saved(1)]
+        records = [Record(agent, 1, NOTE) for agent in ("a", "@b", "c")]
+
+        error = self.failure(DeadLetters, self.client.source("scada", 1).send_all, records)
+
+        self.assertEqual([(record.agent, reason.code) for record, reason in error.records], [("@b", "invalid")])
+        self.assertEqual([[each["agent"] for each in request.body["messages"]] for request in self.requests],
+                         [["a", "@b", "c"], ["a"], ["@b", "c"], ["@b"], ["c"]])
+
+    def test_a_source_of_an_old_era_stops_for_good(self):
+        self.answers = [refusal(409, "went-back", retry=False, receipts=[{"code": "went-back"}])]
+        source = self.client.source("scada", 1)
+
+        self.assertEqual(self.failure(HopmailError, source.send, "a", 1, NOTE).code, "went-back")
+        self.failure(HopmailError, source.send, "a", 2, NOTE)
+        self.assertEqual(len(self.requests), 1)
+
+    def test_a_follower_fixes_the_end_before_it_waits_and_is_told_of_a_gap(self):
+        self.answers = [(200, {"records": [], "cursor": "C1", "more": False}),
+                        refusal(410, "gap", cursor="C2", count=7)]
+        pages = self.client.follow("emits", "end")
+        next(pages)
+
+        error = self.failure(FeedBreak, next, pages)
+
+        self.assertEqual((error.code, error.cursor, error.count), ("gap", "C2", 7))
+        self.assertRegex(self.requests[0].path, "after=end.*wait=0")
+        self.assertIn("after=C1", self.requests[1].path)
+
+    def test_servers_of_another_cluster_are_refused_without_retries(self):
+        self.credentials = issue(self.folder())
+
+        self.assertEqual(self.failure(HopmailError, self.connect().era).code, "untrusted")
+
+    def test_slips_are_refused_before_anything_is_sent(self):
+        self.failure(TypeError, self.client.sender().send, "a", {"no": "kind"})
+        self.failure(ValueError, self.client.sender().send, "a", Message("Note", float("nan")))
+        self.failure(ValueError, self.client.find, Filter(region=""))
+        self.failure(ValueError, self.client.source, "", 1)
+        self.failure(ValueError, Client, "http://127.0.0.1:7401", self.credentials)
+        self.assertIn("ca.pem", str(self.failure(FileNotFoundError, Client, self.servers, self.folder())))
+        self.assertEqual(self.requests, [])
