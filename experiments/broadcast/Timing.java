@@ -1,0 +1,88 @@
+import dev.hopmail.client.AgentFilter;
+import dev.hopmail.client.Client;
+import dev.hopmail.runtime.Hopmail;
+
+/** Grows a fleet to each size, and times searches and broadcasts there. Arguments: a seed, credentials, sizes. */
+void main(String[] arguments) throws Exception {
+    try (Client client = Hopmail.connect(List.of(arguments[0]), Path.of(arguments[1]), Duration.ofMinutes(3));
+            Client bystander = Hopmail.connect(List.of(arguments[0]), Path.of(arguments[1]))) {
+        int size = 0;
+        for (String wanted : List.of(arguments).subList(2, arguments.length)) {
+            grow(client, size, Integer.parseInt(wanted));
+            size = Integer.parseInt(wanted);
+            IO.println(size + " agents");
+            AgentFilter feeder = AgentFilter.tagged("feeder", "0");
+            time(bystander, "nothing", () -> pause(2_000));
+            for (int run = 0; run < 5; run++) {
+                time(bystander, "find one feeder", () -> client.find(feeder).join().size());
+            }
+            for (int run = 0; run < 3; run++) {
+                time(bystander, "find all", () -> client.find(AgentFilter.all()).join().size());
+            }
+            long before = heard(client);
+            time(bystander, "broadcast to one feeder", () -> broadcast(client, feeder));
+            time(bystander, "broadcast to all", () -> broadcast(client, AgentFilter.all()));
+            pause(5_000);
+            IO.println("  handled " + (heard(client) - before) + " of " + (size + FEEDER_SIZE));
+        }
+    }
+}
+
+static final int FEEDER_SIZE = 100;
+int broadcasts;
+
+void grow(Client client, int from, int to) {
+    Deque<CompletableFuture<Void>> underWay = new ArrayDeque<>();
+    for (int i = from; i < to; i++) {
+        underWay.add(client.create(name(i), "Meter", null, String.valueOf(i / FEEDER_SIZE)));
+        if (underWay.size() > 2_000) {
+            underWay.remove().join();
+        }
+    }
+    underWay.forEach(CompletableFuture::join);
+    pause(5_000);
+}
+
+/** The order of names is not that of the agents in memory. */
+String name(int number) {
+    return "meter-" + HexFormat.of().toHexDigits(number * 0x9E3779B1);
+}
+
+long broadcast(Client client, AgentFilter filter) {
+    String id = "storm-" + ++broadcasts;
+    long start = System.nanoTime();
+    var broadcast = client.broadcast(id, filter, "brace").join();
+    IO.println("  (saved in " + (System.nanoTime() - start) / 1_000_000 + " ms)");
+    while (!broadcast.done()) {
+        pause(20);
+        broadcast = client.broadcastStatus(id).join();
+    }
+    return broadcast.sent();
+}
+
+long heard(Client client) {
+    return LongStream.rangeClosed(1, broadcasts + 1)
+            .map(times -> times * client.find(AgentFilter.tagged("heard", "" + times)).join().size())
+            .sum();
+}
+
+/** Meanwhile another client asks one agent after another, which shows whether leaders stall. */
+void time(Client bystander, String what, Supplier<Object> action) {
+    long start = System.nanoTime();
+    var took = CompletableFuture.supplyAsync(() -> action.get() + " in " + (System.nanoTime() - start) / 1_000_000);
+    List<Long> asks = new ArrayList<>();
+    do {
+        long asked = System.nanoTime();
+        bystander.locate(name(asks.size() % FEEDER_SIZE)).join();
+        asks.add((System.nanoTime() - asked) / 1_000_000);
+        pause(5);
+    } while (!took.isDone());
+    Collections.sort(asks);
+    IO.println("  %s: %s ms; a bystander's call: median %d ms, worst %d ms"
+            .formatted(what, took.join(), asks.get(asks.size() / 2), asks.getLast()));
+}
+
+int pause(int millis) {
+    LockSupport.parkNanos(millis * 1_000_000L);
+    return 0;
+}
