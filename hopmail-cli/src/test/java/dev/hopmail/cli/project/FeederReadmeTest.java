@@ -3,6 +3,12 @@ package dev.hopmail.cli.project;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.cli.agent.Words;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.AfterEach;
+import java.util.stream.Collectors;
+import java.util.Deque;
+import java.util.ArrayDeque;
 import dev.hopmail.cli.project.Terminal.Step;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.runtime.cluster.Ports;
@@ -24,38 +30,84 @@ class FeederReadmeTest {
     @TempDir
     private Path home;
 
+    private final Deque<Process> started = new ArrayDeque<>();
+    private final Deque<Step> steps = new ArrayDeque<>();
+    private Terminal terminal;
+
+    @BeforeEach
+    void layOutARelease() throws Exception {
+        List<String> ports = Ports.free(2).stream().map(address -> String.valueOf(Names.portOf(address))).toList();
+        steps.addAll(Terminal.steps(Files.readString(EXAMPLE.resolve("README.md"))
+                .replaceAll("\\b5020\\b", ports.get(0))
+                .replaceAll("\\b1884\\b", ports.get(1))
+                .replace("~/.hopmail", "$HOPMAIL_DIR")
+                .replace("hopmail up", "hopmail up --port 0")));
+        terminal = new Terminal(home);
+        buildJar();
+        Files.copy(EXAMPLE.resolve("outages.py"), home.resolve("examples/feeder/outages.py"));
+        String buildWheel = Path.of("../clients/python/build-wheel").toAbsolutePath().toString();
+        terminal.follow(new Step(Words.quoted(buildWheel) + " clients/python", List.of()));
+    }
+
+    @AfterEach
+    void stop() throws InterruptedException {
+        for (Process process : started) {
+            process.destroy();
+            process.waitFor();
+        }
+    }
+
     @Test
     @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void theFeederIsRestored() throws Exception {
-        String port = String.valueOf(Names.portOf(Ports.free(1).getFirst()));
-        List<Step> steps =
-                Terminal.steps(Files.readString(EXAMPLE.resolve("README.md")).replace("5020", port));
-        Terminal terminal = new Terminal(home);
-        buildJar();
+        startNext("Ready\\..*");
+        Process feeder = started.getFirst();
+        startNext(".* running");
+        String servers = gatewaysIn(startNext("Ready\\..*"));
+        followUntil("hopmail bridge");
+        startNext("Bridging.*");
+        followUntil("venv/bin/python");
+        Process reader = start(steps.remove().command().replaceAll("\\S+:7405", servers));
+        feeder.outputWriter(UTF_8).append("s1\n").flush();
+        followUntil("hopmail agents");
 
-        Process feeder = terminal.start("exec " + steps.get(0).command());
-        Process up = terminal.start("exec " + steps.get(1).command() + " --port 0");
-        try {
-            BufferedReader switching = feeder.inputReader(UTF_8);
-            Terminal.assertShows(steps.get(0), Terminal.untilReady(switching));
-            Terminal.assertShows(steps.get(1), Terminal.untilReady(up.inputReader(UTF_8)));
-            for (Step step : steps.subList(2, steps.size() - 1)) {
-                terminal.follow(step);
-            }
-
-            assertThat(List.of(switching.readLine(), switching.readLine()))
-                    .containsExactlyInAnyOrder("s1 opens", "s2 opens");
-            assertThat(List.of(switching.readLine(), switching.readLine()))
-                    .containsExactlyInAnyOrder("breaker closes", "tie closes");
-            // The crew has yet to report the last.
-            String inspect = steps.getLast().command();
-            terminal.follow(new Step("while " + inspect + " | grep -q RESTORING; do sleep 1; done", List.of()));
-            terminal.follow(steps.getLast());
-        } finally {
-            feeder.destroy();
-            up.destroy();
-            up.waitFor();
+        assertThat(nextLines(feeder, 1)).singleElement().asString().contains("between s1 and s2");
+        assertThat(nextLines(feeder, 2)).containsExactlyInAnyOrder("s1 opens", "s2 opens");
+        assertThat(nextLines(feeder, 2)).containsExactlyInAnyOrder("breaker closes", "tie closes");
+        assertThat(nextLines(reader, 4)).endsWith("f12-incident-1 RESTORED: fault between s1 and s2");
+        for (Step step : steps) {
+            terminal.follow(step);
         }
+    }
+
+    private void followUntil(String command) throws IOException, InterruptedException {
+        while (!steps.element().command().startsWith(command)) {
+            terminal.follow(steps.remove());
+        }
+    }
+
+    private Process start(String command) throws IOException {
+        started.push(terminal.start("exec " + command));
+        return started.getFirst();
+    }
+
+    /** Starts the next step, which goes on running, and gives its output as far as a line like that. */
+    private String startNext(String readyLine) throws IOException {
+        Step step = steps.remove();
+        String output = Terminal.until(readyLine, start(step.command()).inputReader(UTF_8));
+        Terminal.assertShows(step, output);
+        return output;
+    }
+
+    private static List<String> nextLines(Process process, int count) {
+        return process.inputReader(UTF_8).lines().limit(count).toList();
+    }
+
+    private static String gatewaysIn(String table) {
+        return table.lines()
+                .filter(line -> line.startsWith("server-"))
+                .map(line -> Names.httpAddressOf(line.substring(line.lastIndexOf(' ') + 1)))
+                .collect(Collectors.joining(","));
     }
 
     /** Maven builds the example only after this module. */

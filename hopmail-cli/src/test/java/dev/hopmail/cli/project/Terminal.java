@@ -65,13 +65,18 @@ final class Terminal {
     }
 
     static String untilReady(BufferedReader output) throws IOException {
+        return until("Ready\\..*", output);
+    }
+
+    /** Reads as far as a line that matches. */
+    static String until(String pattern, BufferedReader output) throws IOException {
         StringBuilder seen = new StringBuilder();
         String line;
         do {
             line = output.readLine();
             assertThat(line).as("it ended after: %s", seen).isNotNull();
             seen.append(line).append('\n');
-        } while (!line.startsWith("Ready."));
+        } while (!line.matches(pattern));
         return seen.toString();
     }
 

@@ -112,13 +112,19 @@ public final class Dispatcher implements Agent {
                     new Crew.Job(turn.self(), task, sites.get(i), turn.now().plus(STAGE_LIMIT));
             turn.send(crew.get(i % crew.size()), job);
         }
-        turn.set(STATUS, status);
+        announce(turn, status);
         turn.set(JOBS_OPEN, sites.size());
         turn.setTimer("stage", STAGE_LIMIT);
     }
 
+    private static void announce(Turn turn, Status status) {
+        turn.set(STATUS, status);
+        turn.tag("stage", status.stage().name());
+        turn.emit("outages", status);
+    }
+
     private static void end(Turn turn, Stage stage, String summary) {
-        turn.set(STATUS, new Status(stage, summary));
+        announce(turn, new Status(stage, summary));
         turn.set(JOBS_OPEN, 0);
         turn.cancelTimer("stage");
     }

@@ -19,9 +19,4 @@ public record Feeder(List<String> switches, List<String> crew) {
     static String indicatorOf(String name) {
         return name + "-fault";
     }
-
-    /** The input that shows that the breaker has tripped and given up reclosing. */
-    String lockout() {
-        return switches.getFirst() + "-lockout";
-    }
 }

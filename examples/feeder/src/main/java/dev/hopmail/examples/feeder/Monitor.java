@@ -1,53 +1,37 @@
 package dev.hopmail.examples.feeder;
 
 import dev.hopmail.api.Agent;
-import dev.hopmail.api.DeviceRead;
-import dev.hopmail.api.DeviceReading;
 import dev.hopmail.api.HostFilter;
 import dev.hopmail.api.Message;
 import dev.hopmail.api.StateKey;
-import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
-import java.time.Duration;
 import java.util.List;
 
-/**
- * Stays beside a feeder's breaker, and creates a {@link Dispatcher} each time that it locks out. Create it on the
- * breaker's host, with the {@link Feeder} as its first message.
- */
+/** Hears a feeder's alarms, and creates a {@link Dispatcher} for each lockout. Its first message is the {@link Feeder}. */
 public final class Monitor implements Agent {
-    private static final StateKey<Boolean> LOCKED_OUT = StateKey.of("locked out", Boolean.class);
+    /** What the breaker's relay publishes over MQTT. The bridge takes {@code seq} as its position, so none comes twice. */
+    public record Alarm(long seq, String event) {}
+
     private static final StateKey<Integer> INCIDENTS = StateKey.of("incidents", Integer.class);
-    private static final Duration POLL = Duration.ofSeconds(1);
 
     @Override
     public void onMessage(Turn turn, Message message) {
-        turn.stay();
-        turn.set(Feeder.KEY, message.as(Feeder.class));
-        turn.setTimer("poll", POLL);
-    }
-
-    @Override
-    public void onTimer(Turn turn, Timer timer) {
-        turn.read(DeviceRead.of(
-                Feeder.CONNECTOR, turn.get(Feeder.KEY).orElseThrow().lockout()));
-    }
-
-    @Override
-    public void onReading(Turn turn, DeviceReading reading) {
-        boolean before = turn.get(LOCKED_OUT, false);
-        boolean now = reading.answered() ? reading.as(Boolean.class) : before;
-        if (now && !before) {
-            List<String> rooms = turn.hosts(HostFilter.all().withLabel("control-room"));
-            int incident = turn.get(INCIDENTS, 0) + 1;
-            turn.set(INCIDENTS, incident);
-            turn.create(
-                    turn.self() + "-incident-" + incident,
-                    "Dispatcher",
-                    rooms.isEmpty() ? turn.host() : rooms.getFirst(),
-                    turn.get(Feeder.KEY).orElseThrow());
+        if (message.is(Feeder.class)) {
+            turn.set(Feeder.KEY, message.as(Feeder.class));
+        } else if (message.as(Alarm.class).event().equals("lockout")) {
+            turn.because("lockout, in alarm " + message.as(Alarm.class).seq());
+            openIncident(turn);
         }
-        turn.set(LOCKED_OUT, now);
-        turn.setTimer("poll", POLL);
+    }
+
+    private static void openIncident(Turn turn) {
+        List<String> rooms = turn.hosts(HostFilter.all().withLabel("control-room"));
+        int incident = turn.get(INCIDENTS, 0) + 1;
+        turn.set(INCIDENTS, incident);
+        turn.create(
+                turn.self() + "-incident-" + incident,
+                "Dispatcher",
+                rooms.isEmpty() ? turn.host() : rooms.getFirst(),
+                turn.get(Feeder.KEY).orElseThrow());
     }
 }

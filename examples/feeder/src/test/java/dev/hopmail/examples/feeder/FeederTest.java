@@ -2,6 +2,7 @@ package dev.hopmail.examples.feeder;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.client.AgentFilter;
 import dev.hopmail.api.Connector;
 import dev.hopmail.examples.feeder.Dispatcher.Stage;
 import dev.hopmail.examples.feeder.Dispatcher.Status;
@@ -36,7 +37,6 @@ class FeederTest {
             builder.devices(host, name);
             units.setValue(host, name + "-fault", false);
         });
-        units.setValue("substation", "breaker-lockout", false);
         cluster = builder.start();
         FEEDER.crew().forEach(name -> cluster.create(name, Crew.class, "yard"));
         cluster.create("f12", Monitor.class, "substation", FEEDER);
@@ -50,6 +50,9 @@ class FeederTest {
         assertThat(status).isEqualTo(new Status(Stage.RESTORED, "fault between " + opened.replace(" ", " and ")));
         assertOpenedThenClosed(opened, closed);
         assertThat(cluster.hostOf(INCIDENT)).isEqualTo("office");
+        assertThat(cluster.emitted("outages", Status.class))
+                .map(Status::stage)
+                .containsExactly(Stage.LOCATING, Stage.ISOLATING, Stage.RESTORING, Stage.RESTORED);
     }
 
     @Test
@@ -74,9 +77,9 @@ class FeederTest {
     }
 
     @Test
-    void theMonitorCarriesOnBesideItsBreakerAfterACrash() {
+    void theMonitorHearsAlarmsOnAnotherHostAfterACrash() {
         cluster.crash("substation");
-        assertThat(cluster.hostOf("f12")).isEqualTo("substation");
+        assertThat(cluster.hostOf("f12")).isNotEqualTo("substation");
         cluster.restart("substation");
 
         assertThat(lockOut("breaker", "s1").stage()).isEqualTo(Stage.RESTORED);
@@ -90,6 +93,7 @@ class FeederTest {
 
         assertThat(status.stage()).isEqualTo(Stage.HANDED_OVER);
         assertThat(status.summary()).contains("in local mode");
+        assertThat(cluster.find(AgentFilter.tagged("stage", "HANDED_OVER"))).containsExactly(INCIDENT);
         assertThat(operations()).singleElement().asString().startsWith("open");
     }
 
@@ -116,7 +120,7 @@ class FeederTest {
         for (String name : sawFault) {
             units.setValue(HOSTS.get(name), name + "-fault", true);
         }
-        units.setValue("substation", "breaker-lockout", true);
+        cluster.send("f12", new Monitor.Alarm(1, "lockout"));
         return statusAfter(10);
     }
 
