@@ -4,21 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.cli.agent.Words;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.AfterEach;
-import java.util.stream.Collectors;
-import java.util.Deque;
-import java.util.ArrayDeque;
 import dev.hopmail.cli.project.Terminal.Step;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.runtime.cluster.Ports;
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.spi.ToolProvider;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,7 +35,9 @@ class FeederReadmeTest {
 
     @BeforeEach
     void layOutARelease() throws Exception {
-        List<String> ports = Ports.free(2).stream().map(address -> String.valueOf(Names.portOf(address))).toList();
+        List<String> ports = Ports.free(2).stream()
+                .map(address -> String.valueOf(Names.portOf(address)))
+                .toList();
         steps.addAll(Terminal.steps(Files.readString(EXAMPLE.resolve("README.md"))
                 .replaceAll("\\b5020\\b", ports.get(0))
                 .replaceAll("\\b1884\\b", ports.get(1))
@@ -45,7 +46,8 @@ class FeederReadmeTest {
         terminal = new Terminal(home);
         buildJar();
         Files.copy(EXAMPLE.resolve("outages.py"), home.resolve("examples/feeder/outages.py"));
-        String buildWheel = Path.of("../clients/python/build-wheel").toAbsolutePath().toString();
+        String buildWheel =
+                Path.of("../clients/python/build-wheel").toAbsolutePath().toString();
         terminal.follow(new Step(Words.quoted(buildWheel) + " clients/python", List.of()));
     }
 

@@ -1,6 +1,5 @@
 package dev.hopmail.core.client;
 
-import java.util.function.LongSupplier;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentFilter;
@@ -50,6 +49,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -359,12 +359,8 @@ public final class ClientNode implements Node, Client {
         return done(submit(held, () -> {
             Limits.checkName("an agent's", name);
             Limits.checkSize(held);
-            Request create = new AgentRequest.Create(
-                    name,
-                    type,
-                    Objects.requireNonNullElse(host, ""),
-                    first,
-                    token.getAsLong());
+            Request create =
+                    new AgentRequest.Create(name, type, Objects.requireNonNullElse(host, ""), first, token.getAsLong());
             return calls.start(
                     calls.to(new Attempt.HomeOf(name), create).outlasting(Problem.OVERLOADED, Long.MAX_VALUE));
         }));

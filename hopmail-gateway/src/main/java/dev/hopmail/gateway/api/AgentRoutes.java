@@ -1,6 +1,5 @@
 package dev.hopmail.gateway.api;
 
-import dev.hopmail.core.mail.Digests;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
@@ -12,6 +11,7 @@ import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AgentRequest.Verb;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.mail.Digests;
 import dev.hopmail.core.store.Footprint;
 import dev.hopmail.gateway.api.EntityTags.Subject;
 import dev.hopmail.gateway.http.Fields;

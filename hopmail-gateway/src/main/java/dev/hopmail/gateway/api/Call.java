@@ -1,6 +1,5 @@
 package dev.hopmail.gateway.api;
 
-import java.util.concurrent.ThreadLocalRandom;
 import dev.hopmail.api.Limits;
 import dev.hopmail.core.call.AgentRequest.Verb;
 import dev.hopmail.core.call.Answer;
@@ -24,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -158,7 +158,9 @@ public record Call(Context context, Door door, Identity caller, ClientNode clien
 
     /** The same for a repeat that has the same {@code Idempotency-Key}, and otherwise new. */
     long token(Object... request) {
-        return idempotencyKey().isEmpty() ? ThreadLocalRandom.current().nextLong() : EntityTags.digest(describe(request));
+        return idempotencyKey().isEmpty()
+                ? ThreadLocalRandom.current().nextLong()
+                : EntityTags.digest(describe(request));
     }
 
     /** What tells two equal requests apart, or empty. */

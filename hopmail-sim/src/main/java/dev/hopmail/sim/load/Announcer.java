@@ -135,7 +135,8 @@ public final class Announcer {
         // Longer than any caller waits.
         world.runFor(6 * World.SECOND);
         machines.forEach(SimMachine::kill);
-        // Outboxes need not empty, since a dead caller's courier may have asked after a coordinator that does not exist.
+        // Outboxes need not empty, since a dead caller's courier may have asked after a coordinator that does not
+        // exist.
         awaitNone(client, "has mail", agent -> agent.mailbox() > 0);
         List<String> made = list(client).stream()
                 .filter(agent -> agent.type().equals(Coordinator.TYPE))

@@ -14,6 +14,8 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.parcel.ParcelFrame;
+import dev.hopmail.core.route.Body;
+import dev.hopmail.core.route.Envelope;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
@@ -139,6 +141,42 @@ class BroadcastTest {
 
         assertThat(rig.await(found)).containsExactly("a", "y", "z");
         assertThat(cutShort).hasValue(1);
+    }
+
+    @Test
+    void anAgentThatTwoDepotsShowGetsOneMessage() {
+        createTagged(List.of("a"), "host-1");
+        Runnable mend = rig.drop(frame -> frame instanceof CallFrame.Return answer
+                && answer.answer() instanceof ServerAnswer.Agents page
+                && page.names().isEmpty());
+        var made = rig.newClient().broadcast("storm", FEEDER, "brace");
+        rig.runSeconds(0.5);
+        rig.move("a", "host-5");
+        mend.run();
+
+        assertThat(rig.await(made).receivers()).isOne();
+        assertThat(rig.awaitDiary("a", 2)).containsExactly("join", "brace");
+    }
+
+    @Test
+    void itIsNotDoneWhileALetterIsOnItsWayAndOneThatComesBackIsCounted() {
+        List<String> names = List.of("a", "b", "c");
+        names.forEach(name -> createTagged(List.of(name), "host-" + (1 + 2 * names.indexOf(name))));
+        Runnable mend =
+                rig.drop(frame -> Rig.carries(frame, Body.Mail.class) && names.contains(((Envelope) frame).to()));
+        rig.await(rig.client.broadcast("storm", FEEDER, "brace"));
+        rig.runSeconds(1);
+
+        assertThat(rig.await(rig.client.broadcastStatus("storm")))
+                .isEqualTo(new Broadcast("storm", 3, 3, 0, false, couriers()));
+        String unreached = names.stream()
+                .filter(name -> rig.handled(name) == 1)
+                .findFirst()
+                .orElseThrow();
+        rig.await(rig.client.retire(unreached));
+        mend.run();
+
+        assertThat(awaitDone()).isEqualTo(new Broadcast("storm", 3, 3, 1, true, List.of()));
     }
 
     @Test

@@ -1,15 +1,15 @@
 package dev.hopmail.examples.feeder;
 
-import java.util.stream.Stream;
-import java.util.Objects;
-import java.util.Arrays;
-import java.time.Duration;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * A Modbus TCP unit on this machine, for trying the example. Coils 0 to 4 are the switches, and inputs 0 to 4 their fault
@@ -33,7 +33,8 @@ public final class SimulatedFeeder {
         SimulatedFeeder feeder = new SimulatedFeeder();
         try (ServerSocket listener = new ServerSocket(port, 50, InetAddress.ofLiteral("127.0.0.1"))) {
             System.out.println("Ready. The unit is on port " + listener.getLocalPort() + ".");
-            Thread.startVirtualThread(() -> Stream.generate(IO::readln).takeWhile(Objects::nonNull).forEach(feeder::faultBeyond));
+            Thread.startVirtualThread(() ->
+                    Stream.generate(IO::readln).takeWhile(Objects::nonNull).forEach(feeder::faultBeyond));
             while (true) {
                 Socket connection = listener.accept();
                 Thread.startVirtualThread(() -> feeder.serve(connection));
@@ -49,7 +50,8 @@ public final class SimulatedFeeder {
         }
         Arrays.fill(inputs, false);
         Arrays.fill(inputs, 0, last + 1, true);
-        System.out.println("A fault between " + SWITCHES.get(last) + " and " + SWITCHES.get(last + 1) + " has locked the breaker out.");
+        System.out.println("A fault between " + SWITCHES.get(last) + " and " + SWITCHES.get(last + 1)
+                + " has locked the breaker out.");
     }
 
     private synchronized boolean sawFault(int address) {

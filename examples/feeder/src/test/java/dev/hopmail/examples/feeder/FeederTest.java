@@ -2,8 +2,8 @@ package dev.hopmail.examples.feeder;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hopmail.client.AgentFilter;
 import dev.hopmail.api.Connector;
+import dev.hopmail.client.AgentFilter;
 import dev.hopmail.examples.feeder.Dispatcher.Stage;
 import dev.hopmail.examples.feeder.Dispatcher.Status;
 import dev.hopmail.testkit.FakeDevice;
