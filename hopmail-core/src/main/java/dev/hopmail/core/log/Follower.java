@@ -36,7 +36,7 @@ final class Follower implements Role {
         this.log = replica.log;
         this.leader = leader;
         this.term = replica.term();
-        this.silenceMillis = Candidate.silenceMillis(replica);
+        this.silenceMillis = Candidate.firstSilenceMillis(replica, leader);
         this.heardAt = replica.now();
     }
 
