@@ -102,12 +102,13 @@ public final class Director {
         int[] hosts = stage.census().hosts();
         Groups.Leaders leaders = stage.groups().leaders();
         BitSet selected = target.hosts();
-BitSet struck = agents(agent -> selected.get(hosts[agent]) || agent == traveller);
-Set<Integer> beheaded = action.stops() ? ledBy(leaders, target.servers()) : Set.of();
-// Beforehand, since a walk over millions of agents would count as part of the recovery.
-BitSet probed = drawProbes(beheaded, hosts, dice);
-probed.or(struck);
-long now = stage.board().now(); if (now >= stage.workload().duration()) {
+        BitSet struck = agents(agent -> selected.get(hosts[agent]) || agent == traveller);
+        Set<Integer> beheaded = action.stops() ? ledBy(leaders, target.servers()) : Set.of();
+        // Beforehand, since a walk over millions of agents would count as part of the recovery.
+        BitSet probed = drawProbes(beheaded, hosts, dice);
+        probed.or(struck);
+        long now = stage.board().now();
+        if (now >= stage.workload().duration()) {
             throw new IllegalStateException("it could not land before the end of the run");
         }
         occurrence.land(target, now);
@@ -115,24 +116,27 @@ long now = stage.board().now(); if (now >= stage.workload().duration()) {
         Actions.Ending ending = actions.begin(occurrence, dice);
 
         occurrence.hit(struck);
-if (action.stops()) {
-stage.outsiders().probe(occurrence.number(), occurrence.landed(), probed);
-occurrence.hit(dependants(beheaded, hosts));
-}
-return ending;
-}
+        if (action.stops()) {
+            stage.outsiders().probe(occurrence.number(), occurrence.landed(), probed);
+            occurrence.hit(dependants(beheaded, hosts));
+        }
+        return ending;
+    }
 
-private BitSet drawProbes(Set<Integer> depots, int[] hosts, KeyedRandom dice) {
-BitSet drawn = new BitSet();
-int[] depotOf = IntStream.range(0, stage.workload().hosts()).map(stage::depotOf).toArray();
-for (int depot : depots) {
-List<Integer> residents = agents(agent -> depotOf[hosts[agent]] == depot).stream().boxed().toList();
-dice.shuffled(residents).stream().limit(PROBES_PER_DEPOT).forEach(drawn::set);
-}
-return drawn;
-}
+    private BitSet drawProbes(Set<Integer> depots, int[] hosts, KeyedRandom dice) {
+        BitSet drawn = new BitSet();
+        int[] depotOf =
+                IntStream.range(0, stage.workload().hosts()).map(stage::depotOf).toArray();
+        for (int depot : depots) {
+            List<Integer> residents = agents(agent -> depotOf[hosts[agent]] == depot).stream()
+                    .boxed()
+                    .toList();
+            dice.shuffled(residents).stream().limit(PROBES_PER_DEPOT).forEach(drawn::set);
+        }
+        return drawn;
+    }
 
-/** An action that stops nothing may still have cost a group its leader. */
+    /** An action that stops nothing may still have cost a group its leader. */
     private void hitDeposed(Occurrence occurrence, Groups.Leaders before) {
         Groups.Leaders after = stage.groups().leaders();
         Set<Integer> deposed = ledBy(before, occurrence.target().servers());

@@ -20,7 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Sends the external streams and the probes, and adds what it sends to the record. */
 public final class Outsiders {
-private static final int AGENTS_PER_PROBER = 200_000;
+    private static final int AGENTS_PER_PROBER = 200_000;
 
     /** One outside sender. It numbers its messages in the order in which they reach the client. */
     private final class Voice {
@@ -44,7 +44,12 @@ private static final int AGENTS_PER_PROBER = 200_000;
             receivers
                     .computeIfAbsent(
                             receiver,
-                            _ -> new Correspondence(probe ? probers.get(receiver) : clients.get(number), name, script.name(receiver), totals, retries))
+                            _ -> new Correspondence(
+                                    probe ? probers.get(receiver) : clients.get(number),
+                                    name,
+                                    script.name(receiver),
+                                    totals,
+                                    retries))
                     .send(() -> probe ? letter.seal(receiver, 0) : script.seal(letter, receiver));
         }
     }
@@ -52,7 +57,7 @@ private static final int AGENTS_PER_PROBER = 200_000;
     private final Noticeboard board;
     private final LoadSchedule script;
     private final Clients clients;
-private final Clients probers;
+    private final Clients probers;
     private final Rows rows;
     private final Map<Integer, Voice> voices = new ConcurrentHashMap<>();
     private final Correspondence.Totals totals = new Correspondence.Totals(new AtomicLong(), new ConcurrentHashMap<>());
@@ -66,9 +71,9 @@ private final Clients probers;
                 .mapToDouble(Traffic::timerRate)
                 .sum();
         clients = participant.outsiders(1 + (int) (rate / 10_000), timeout);
-// One client's window would take longer over a region's probes than the cluster takes to recover.
-int agents = script.workload().agents();
-probers = agents < AGENTS_PER_PROBER ? clients : participant.outsiders(1 + agents / AGENTS_PER_PROBER, timeout);
+        // One client's window would take longer over a region's probes than the cluster takes to recover.
+        int agents = script.workload().agents();
+        probers = agents < AGENTS_PER_PROBER ? clients : participant.outsiders(1 + agents / AGENTS_PER_PROBER, timeout);
     }
 
     /** Sends an external stream, each message when it falls due, and returns at its end. */

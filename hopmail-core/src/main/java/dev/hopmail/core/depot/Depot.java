@@ -45,17 +45,21 @@ public final class Depot implements Service<DepotRecord> {
     /** Hints lie in the part of the heap that the budget leaves over. */
     private static final int HINTS_SHARE = 64;
 
+    private static final int MOST_TICKS_AT_ONCE = 5;
+
     private final GroupContext<DepotRecord> context;
     private final Uplinks uplinks;
     private final Distributions distributions = new Distributions();
     private final Hints hints;
     private final MapCheck mapCheck;
+    private long tickedAt;
     private DepotMachine machine;
     private @Nullable DepotLeader leader;
 
     public Depot(GroupContext<DepotRecord> context) {
         this.context = context;
         this.mapCheck = new MapCheck(context);
+        this.tickedAt = context.env().nanos();
         this.uplinks = new Uplinks(context);
         // Bulletins keep hints true, so they may last as long as pointers.
         this.hints = new Hints(
@@ -207,12 +211,22 @@ public final class Depot implements Service<DepotRecord> {
     @Override
     public void tick() {
         machine.rules.state.tidy(context.headroom().spare() < 0);
-        uplinks.tick();
+        tickUplinks();
         hints.tick(context.env().nanos());
         hints.growTo(context.headroom().budget() / HINTS_SHARE);
         if (leader != null) {
             leader.tick();
             mapCheck.tick();
+        }
+    }
+
+    /** A busy thread skips ticks, and would take twice as long to miss a host. A pause still counts for only a few. */
+    private void tickUplinks() {
+        long now = context.env().nanos();
+        long due = (now - tickedAt + GroupContext.TICK_NANOS / 2) / GroupContext.TICK_NANOS;
+        tickedAt = now;
+        for (int i = Math.clamp(due, 1, MOST_TICKS_AT_ONCE); i > 0; i--) {
+            uplinks.tick();
         }
     }
 

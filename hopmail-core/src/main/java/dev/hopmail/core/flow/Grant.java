@@ -12,8 +12,10 @@ package dev.hopmail.core.flow;
 public record Grant(int mailBytes, int hops, long largestParcel, long largestBacklog, long held) {
     public static final Grant NONE = new Grant(0, 0, Long.MAX_VALUE, Long.MAX_VALUE, 0);
 
-    /** The most parcels of any kind. */
+    /** The most parcels on the way at which an agent may hop, or be created. */
     public static final int PARCELS = 512;
+    /** The same for one that must leave its host. A busy depot takes most of a tenth of a second over each. */
+    public static final int FORCED_PARCELS = 2_048;
 
     private static final int MAIL_BYTES_IN_ALL = 128 << 20;
 

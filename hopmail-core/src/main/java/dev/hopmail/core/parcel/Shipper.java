@@ -90,6 +90,10 @@ public final class Shipper {
     }
 
     public boolean hasCredit(int target, long footprint) {
+        return hasCredit(target, footprint, Grant.PARCELS);
+    }
+
+    public boolean hasCredit(int target, long footprint, int mostParcels) {
         if (context.unchecked().contains(target)) {
             return false;
         }
@@ -99,7 +103,7 @@ public final class Shipper {
         }
         return debt == null
                 || debt.parcels == 0
-                || (debt.parcels < Grant.PARCELS
+                || (debt.parcels < mostParcels
                         && (bulky(footprint) ? debt.bulky < CREDIT_BULKY : debt.smallBytes < CREDIT_SMALL_BYTES));
     }
 

@@ -135,6 +135,7 @@ public final class DepotLeader implements DepotEvents {
     private final Sweeper sweeper;
     private final Recalls recalls;
     private final Reviews reviews;
+    private final Rush rush;
 
     private final AgentScan rounds;
     private final Survey survey;
@@ -178,13 +179,14 @@ public final class DepotLeader implements DepotEvents {
         departures = new Departures(context, hosts, deploys, reports, shipper, mapCheck, this::wake);
         workReports = new WorkReports(context, hosts);
         joiningHosts = new JoiningHosts(context, uplinks, hosts);
-        leavingHosts = new LeavingHosts(context, state.outbound, uplinks, hosts, departures, shipper);
-        rescue = new Rescue(context, uplinks, hosts, departures, shipper, joiningHosts);
+        leavingHosts = new LeavingHosts(context, state, uplinks, hosts, departures, shipper);
+        rescue = new Rescue(context, state, uplinks, hosts, departures, shipper, joiningHosts);
         openAttempts = new OpenAttempts(context, state, hosts);
         effects = new EffectDispatcher(context, departures::goBack, openAttempts, uplinks, this::wake);
         recalls = new Recalls(context, router, this::wake);
         inquiries = new Inquiries(context, router, desk, departures, memory, copies, mapCheck, recalls);
         survey = new Survey(context, state);
+        rush = new Rush(state.agents().size());
         sweeper = new Sweeper(context, state, mailroom, reports::retired, survey::see);
         alertEvents = new AlertEvents(context);
         notices = new Notices(context);
@@ -208,30 +210,34 @@ public final class DepotLeader implements DepotEvents {
 
     private void sessionBegan(Resident agent) {
         EffectDispatcher.restart(agent);
-        wake(agent);
+        if (!agent.atRest()) {
+            wake(agent);
+        }
     }
 
     public void start() {
+        // First, so that hosts list their copies meanwhile.
+        uplinks.all().stream().filter(uplink -> uplink.open).forEach(hosts::welcome);
         // The one pass over all agents, since each needs a session. Few have work under way.
         Set<Resident> busy = new LinkedHashSet<>();
         state.totals.directory.unusual().forEach(busy::add);
-        for (Resident agent : state.agents()) {
+        long now = context.env().nanos();
+        state.forEach(state.totals.directory, agent -> {
             context.progressed();
-            landed(agent);
+            agent.session = new AgentSession(agent.incarnation, now, pool);
             if (!agent.outbox().isEmpty()) {
                 busy.add(agent);
             }
             if (!agent.ended) {
                 hosts.seat(agent);
-                rescue.seated(agent);
             }
-        }
+        });
+        rescue.inherit(state.totals.directory.iterator());
         for (Resident agent : busy) {
             context.progressed();
             outboxes.adopt(agent);
             wake(agent);
         }
-        uplinks.all().stream().filter(uplink -> uplink.open).forEach(hosts::welcome);
     }
 
     public void stop() {
@@ -239,7 +245,7 @@ public final class DepotLeader implements DepotEvents {
         router.stop();
         rescue.stop();
         leavingHosts.stop();
-        state.agents().forEach(agent -> agent.session = null);
+        state.forEach(state.totals.directory, agent -> agent.session = null);
     }
 
     public void call(Link link, long id, Identity caller, Request request) {
@@ -533,7 +539,10 @@ public final class DepotLeader implements DepotEvents {
         recalls.tick();
 
         shipper.tick();
-        reports.tick();
+        boolean rushed = rush.tick();
+        if (!rushed || ticks % 8 == 0) {
+            reports.tick();
+        }
         deploys.tick();
         departures.tick();
         joiningHosts.tick();
@@ -545,7 +554,7 @@ public final class DepotLeader implements DepotEvents {
         largeRoom.review();
         copies.tick();
         // Sweeping frees room, so it goes on under overload, but slowly.
-        if (!admission.behind() || ticks % 8 == 0) {
+        if (!(rushed || admission.behind()) || ticks % 8 == 0) {
             sweeper.tick();
         }
         sweeper.tickEndings();
@@ -659,6 +668,7 @@ public final class DepotLeader implements DepotEvents {
             sweeper.landed(landed);
             revokedLanes.review(landed);
             admission.landed(landed);
+            rush.moved(landed.lastCause());
         }
     }
 
@@ -699,6 +709,7 @@ public final class DepotLeader implements DepotEvents {
             context.count(Counter.AGENTS_RECOVERED);
         }
         context.count(Counter.HOPS);
+        rush.moved(depart.cause());
         ClusterMap.Host host = context.topology().host(agent.host);
         distributions.hopped(host == null ? "" : host.region());
         if (parcel != null) {
@@ -802,6 +813,7 @@ public final class DepotLeader implements DepotEvents {
             notices.saved(agent, (Entry.Notice) entry.toEntry());
         }
         hosts.saved(agent, entry);
+        rescue.gotMail(agent);
     }
 
     @Override

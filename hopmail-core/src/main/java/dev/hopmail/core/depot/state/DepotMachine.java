@@ -38,6 +38,7 @@ public final class DepotMachine {
             lookahead.readBytes(records.array(), records.position(), Math.min(records.remaining(), FETCHED_BYTES));
             window.read(records, micros);
             lookahead.read(window);
+            AgentPass.readDepartures(rules.state, window);
             for (int i = 0; i < window.size(); i++) {
                 ParsedRecord record = window.record(i);
                 switch (record.type) {

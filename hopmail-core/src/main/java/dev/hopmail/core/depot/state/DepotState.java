@@ -100,8 +100,27 @@ public final class DepotState {
         return attached.get(attachment);
     }
 
+    /** The same for a batch, whose agents it brings into the cache. */
+    public @Nullable Resident[] attached(long[] batch) {
+        long sum = 0;
+        for (long attachment : batch) {
+            sum += attached.peek(attachment);
+        }
+        @Nullable Resident[] found = new Resident[batch.length];
+        for (int i = 0; i < batch.length; i++) {
+            found[i] = attached.get(batch[i]);
+        }
+        sink += sum + AgentPass.read(found);
+        return found;
+    }
+
     public Collection<Resident> agents() {
         return agents;
+    }
+
+    /** For a pass over very many agents, in which none leaves. */
+    public void forEach(Iterable<Resident> many, Consumer<Resident> action) {
+        AgentPass.forEach(this, many.iterator(), action);
     }
 
     /** As {@link NumberIndex#peek}. */

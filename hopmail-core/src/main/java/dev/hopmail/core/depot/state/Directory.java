@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Directory extends AbstractCollection<Resident> {
     private static final int CAPACITY = 256;
+    private static final int JOIN_STEP = 16;
     private static final int MOST_READS = 16 * CAPACITY;
     private static final Comparator<Resident> BY_NAME = Comparator.comparing(agent -> agent.name);
 
@@ -106,7 +107,9 @@ public final class Directory extends AbstractCollection<Resident> {
         range.remove(agent.slotInRange);
         agent.range = null;
         size--;
-        if (range.size <= CAPACITY / 2) {
+        // Finding its neighbours is dearer than all the rest, so a range that is being emptied does so only now and
+        // then.
+        if (range.size <= CAPACITY / 2 && range.size % JOIN_STEP == 0) {
             joinIfSparse(range, ranges.higherEntry(range.from));
             Map.Entry<String, Range> lower = ranges.lowerEntry(range.from);
             if (lower != null) {

@@ -264,11 +264,12 @@ public final class Resident extends AgentHeader {
 
     /** The heap that it takes, as {@link Footprint} estimates it. */
     public long footprint() {
-        return footprintOutsideArena()
-                + memory().footprint()
-                + mailbox().footprint()
-                + outbox().footprint()
-                + (long) Footprint.ITEM * lanes().size();
+        return footprintOutsideArena() + stateAndMailFootprint() + (long) Footprint.ITEM * lanes().size();
+    }
+
+    /** Most of that, from the fields that lie in this object itself. */
+    public long stateAndMailFootprint() {
+        return memory().footprint() + mailbox().footprint() + outbox().footprint();
     }
 
     long footprintOutsideArena() {
@@ -379,6 +380,11 @@ public final class Resident extends AgentHeader {
                 HopCauses.ofArrival(this));
     }
 
+    /** True only if it has no arrival, mail, effect or hop before it, as is so of nearly all agents of a large depot. */
+    public boolean atRest() {
+        return arrival == null && putOff == null && mailbox().size() == 0 && !Traits.has(traits, Traits.UNUSUAL);
+    }
+
     /** Whether it stands still until its hop or move ends. */
     public boolean awaitsHop() {
         return putOff != null && !putOff.owed();
@@ -386,6 +392,11 @@ public final class Resident extends AgentHeader {
 
     public List<AgentInfo.Hop> trail() {
         return trail;
+    }
+
+    /** Why it came to its host. */
+    public Arrival.Cause lastCause() {
+        return trail.lastCause();
     }
 
     void noteHop(AgentInfo.Hop hop) {

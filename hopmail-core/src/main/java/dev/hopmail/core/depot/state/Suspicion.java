@@ -2,9 +2,9 @@ package dev.hopmail.core.depot.state;
 
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Input;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,17 +25,25 @@ public record Suspicion(long micros, int entries, List<String> timers) {
 
     /** Null if the agent had nothing to run. */
     static @Nullable Suspicion of(Resident agent, long micros, long hostAheadMicros) {
-        Stream<String> due = agent.memory().timers().stream()
-                .filter(timer -> timer.dueMicros() <= micros + hostAheadMicros)
-                .sorted(Comparator.comparingLong(Action.SetTimer::dueMicros))
-                .map(Action.SetTimer::name);
-        List<String> timers = due.limit(MOST_TIMERS).toList();
+        List<String> timers = timersDue(agent, micros + hostAheadMicros);
         // A suspect runs only the turn that it has announced, so a further loss casts no doubt on the mail behind it.
         Suspicion earlier = agent.health.careful() ? agent.health.suspicion() : null;
         int entries = Math.min(agent.mailbox().size(), earlier == null ? MOST_ENTRIES : Math.max(1, earlier.entries()));
         return entries == 0 && timers.isEmpty() && agent.arrival == null && agent.health.starting() == null
                 ? null
                 : new Suspicion(micros, entries, timers);
+    }
+
+    private static List<String> timersDue(Resident agent, long micros) {
+        List<Action.SetTimer> due = new ArrayList<>(agent.memory().timers());
+        due.removeIf(timer -> timer.dueMicros() > micros);
+        return due.isEmpty()
+                ? List.of()
+                : due.stream()
+                        .sorted(Comparator.comparingLong(Action.SetTimer::dueMicros))
+                        .map(Action.SetTimer::name)
+                        .limit(MOST_TIMERS)
+                        .toList();
     }
 
     /** What is left once a turn on that input has committed. Null if nothing is. */

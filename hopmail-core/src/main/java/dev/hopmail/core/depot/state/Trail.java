@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.api.Arrival;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.CodedBy;
@@ -7,6 +8,7 @@ import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.Out;
 import java.util.AbstractList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -22,6 +24,8 @@ public final class Trail extends AbstractList<AgentInfo.Hop> {
     private static final int LENGTH = 8;
     private static final int USUAL_HOP_BYTES = 64;
     private static final Codec<AgentInfo.Hop> HOPS = Codec.of(AgentInfo.Hop.class);
+
+    private static final List<Arrival.Cause> CAUSES = List.of(Arrival.Cause.values());
 
     private final byte[] hops;
     private final int size;
@@ -60,6 +64,15 @@ public final class Trail extends AbstractList<AgentInfo.Hop> {
         last.readLong();
         last.skipBytes();
         return last.readLong();
+    }
+
+    /** Likewise. */
+    Arrival.Cause lastCause() {
+        In last = skip(new In(hops), Objects.checkIndex(size - 1, size));
+        last.readLong();
+        last.skipBytes();
+        last.readLong();
+        return CAUSES.get(last.readInt());
     }
 
     @Override

@@ -15,6 +15,7 @@ import dev.hopmail.core.depot.leader.host.Reviewer;
 import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Observer;
@@ -84,7 +85,9 @@ public final class Departures implements Reviewer {
 
     /** Its host has just been sent it. */
     public void loaded(Resident agent) {
-        delayOf(agent).count(agent, context.env().nanos());
+        if (!agent.atRest() || AgentSession.of(agent).hop != null) {
+            delayOf(agent).count(agent, context.env().nanos());
+        }
     }
 
     /** Its host has given up a turn through no fault of the agent's. */
@@ -271,8 +274,12 @@ public final class Departures implements Reviewer {
     }
 
     boolean hasCredit(Resident agent, ClusterMap.Host host) {
+        return hasCredit(agent, host, Grant.PARCELS);
+    }
+
+    boolean hasCredit(Resident agent, ClusterMap.Host host, int mostParcels) {
         return host.depot() == context.group()
-                || (shipper.hasCredit(host.depot(), agent.parcelFootprint()) && fitsInMemory(agent, host));
+                || (shipper.hasCredit(host.depot(), agent.parcelFootprint(), mostParcels) && fitsInMemory(agent, host));
     }
 
     private boolean fitsInMemory(Resident agent, ClusterMap.Host host) {
@@ -294,7 +301,9 @@ public final class Departures implements Reviewer {
         AgentSession stay = AgentSession.of(agent);
         Invariant.check(!stay.leaving, "an agent has one departure on its way at a time");
         stay.leaving = true;
-        delayOf(agent).over();
+        if (stay.hop != null) {
+            delayOf(agent).over();
+        }
         if (cause == Arrival.Cause.HOPPED) {
             context.observer()
                     .hopReached(
@@ -326,7 +335,7 @@ public final class Departures implements Reviewer {
     }
 
     private static int nextChain(Resident agent) {
-        return HopState.of(agent).homeKnows ? 1 : agent.chain + 1;
+        return AgentSession.of(agent).hop instanceof HopState hop && hop.homeKnows ? 1 : agent.chain + 1;
     }
 
     public void tick() {
@@ -363,7 +372,7 @@ public final class Departures implements Reviewer {
     public static void observe(GroupContext<DepotRecord> context, Observer.HopStep step, Resident agent) {
         List<AgentInfo.Hop> trail = agent.trail();
         int size = trail.size();
-        if (size > 1 && agent.arrivedAs == agent.incarnation && trail.getLast().cause() == Arrival.Cause.HOPPED) {
+        if (size > 1 && agent.arrivedAs == agent.incarnation && agent.lastCause() == Arrival.Cause.HOPPED) {
             ClusterMap.Host from = context.topology().host(trail.get(size - 2).host());
             if (from != null) {
                 context.observer()

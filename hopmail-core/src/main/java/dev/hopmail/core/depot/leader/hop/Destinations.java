@@ -5,6 +5,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.parcel.Shipper;
 import java.util.ArrayList;
@@ -172,7 +173,7 @@ final class Destinations {
     private boolean canTake(Resident agent, ClusterMap.Host host) {
         return (host.depot() != context.group() || hosts.session(host.name()).inSession())
                 && departures.obstacle(host) == null
-                && departures.hasCredit(agent, host);
+                && departures.hasCredit(agent, host, Grant.FORCED_PARCELS);
     }
 
     /** Whether it could take the agent, and its depot is not holding hops back. */

@@ -2,9 +2,9 @@ package dev.hopmail.core.depot.leader.hop;
 
 import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.HostSession;
+import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -15,15 +15,19 @@ final class Evacuation {
     private static final int LOOKS_PER_TICK = 128;
 
     private final BiPredicate<Resident, HostSession> mayLeave;
+    private final DepotState state;
     private final MoveQueue queue;
     private Set<HostSession> hosts = Set.of();
     private int restTicks;
+    private int passedOver;
 
     Evacuation(
             GroupContext<?> context,
+            DepotState state,
             MovePace pace,
             BiPredicate<Resident, HostSession> mayLeave,
             MoveQueue.Mover mover) {
+        this.state = state;
         this.mayLeave = mayLeave;
         this.queue = new MoveQueue(context, pace, this::mustMove, mover);
     }
@@ -35,23 +39,41 @@ final class Evacuation {
 
     /** Takes the hosts that are to be emptied now. */
     void tick(List<HostSession> now) {
-        boolean added = !hosts.containsAll(now);
-        if (added || now.size() != hosts.size()) {
-            hosts = new LinkedHashSet<>(now);
+        if (now.isEmpty() && hosts.isEmpty()) {
+            return;
         }
-        if (added || (!now.isEmpty() && queue.isEmpty() && --restTicks < 0)) {
-            List<Resident> agents = new ArrayList<>();
-            restTicks = 0;
-            for (HostSession host : now) {
-                restTicks += host.agents.size();
-                host.agents.stream()
-                        .filter(agent -> !AgentSession.of(agent).leaving && mayLeave.test(agent, host))
-                        .forEach(agents::add);
+        List<HostSession> added =
+                now.stream().filter(host -> !hosts.contains(host)).toList();
+        if (!added.isEmpty() || now.size() != hosts.size()) {
+            hosts = new LinkedHashSet<>(now);
+            if (now.isEmpty()) {
+                queue.offer(List.of());
             }
-            restTicks = (restTicks - agents.size()) / LOOKS_PER_TICK;
-            queue.offer(agents);
+        }
+        if (!queue.isEmpty()) {
+            added.forEach(this::enqueue);
+        } else if (!added.isEmpty() || (!now.isEmpty() && --restTicks < 0)) {
+            queue.offer(List.of());
+            passedOver = 0;
+            now.forEach(this::enqueue);
+            restTicks = passedOver / LOOKS_PER_TICK;
         }
         queue.tick();
+    }
+
+    private void enqueue(HostSession host) {
+        state.forEach(host.agents, agent -> {
+            if (!AgentSession.of(agent).leaving && mayLeave.test(agent, host)) {
+                queue.add(agent);
+            } else {
+                passedOver++;
+            }
+        });
+    }
+
+    /** As {@link MoveQueue#hurry}. */
+    void hurry(Resident agent) {
+        queue.hurry(agent);
     }
 
     void stop() {

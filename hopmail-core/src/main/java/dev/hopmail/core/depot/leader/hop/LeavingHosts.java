@@ -5,6 +5,7 @@ import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.leader.host.Uplinks;
 import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
@@ -72,18 +73,18 @@ public final class LeavingHosts {
 
     public LeavingHosts(
             GroupContext<DepotRecord> context,
-            Outbound outbound,
+            DepotState state,
             Uplinks uplinks,
             HostSessions hosts,
             Departures departures,
             Shipper shipper) {
         this.context = context;
-        this.outbound = outbound;
+        this.outbound = state.outbound;
         this.uplinks = uplinks;
         this.hosts = hosts;
         this.departures = departures;
         this.shipper = shipper;
-        this.followers = new Evacuation(context, MovePace.RESCUE, (agent, _) -> canFollow(agent), this::follow);
+        this.followers = new Evacuation(context, state, MovePace.RESCUE, (agent, _) -> canFollow(agent), this::follow);
     }
 
     public void claimed(int depot, DistrictFrame.Claim claim) {

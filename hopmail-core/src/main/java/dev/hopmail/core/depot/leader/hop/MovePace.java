@@ -14,6 +14,8 @@ enum MovePace {
     RESCUE(2.0, 100_000_000, 256, 10_000_000),
     /** A draining host still runs its agents. */
     DRAIN(1.25, 2_000_000, 24, 50_000_000),
+    /** A drain that is behind its schedule. Ordinary jitter keeps the gentler window too small for tens of thousands. */
+    LATE_DRAIN(1.5, 20_000_000, 24, 10_000_000),
     /** Nobody waits for it. */
     RETURN(1.1, 1_000_000, 16, 50_000_000);
 
@@ -29,6 +31,11 @@ enum MovePace {
         this.queueingNanos = queueingNanos;
         this.leastMoves = leastMoves;
         this.sampleNanos = sampleNanos;
+    }
+
+    /** The pace that takes over while the moves are behind their schedule. */
+    MovePace whenLate() {
+        return this == DRAIN ? LATE_DRAIN : this;
     }
 
     DelayWindow newWindow(long now) {

@@ -2,7 +2,6 @@ package dev.hopmail.core.depot.leader.hop;
 
 import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.state.Resident;
-import dev.hopmail.core.flow.DelayWindow;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Env;
@@ -18,8 +17,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class MoveQueue {
     private static final long POLL_NANOS = 2_000_000;
+    private static final long POLL_NANOS_PER_MOVE = 2_000;
     /** A move that takes longer waits for something else than a queue, such as a dead depot or a slow handler. */
     private static final long LONGEST_MOVE_NANOS = 500_000_000;
+
+    /** All moves should have begun within this time, at an even rate. */
+    private static final long SCHEDULE_NANOS = 3_000_000_000L;
 
     private static final int MISSES_AT_ONCE = 32;
     private static final int BYTES_PER_MOVE = 32 << 10;
@@ -38,13 +41,17 @@ final class MoveQueue {
     private final MovePace pace;
     private final Predicate<Resident> mustMove;
     private final Mover mover;
+    private final ArrayDeque<Resident> urgent = new ArrayDeque<>();
     private final ArrayDeque<Resident> waiting = new ArrayDeque<>();
     private final List<UnderWay> underWay = new ArrayList<>();
-    private DelayWindow window;
-    private long sampledAt;
+    private MoveWindow window;
+    private MoveWindow lateWindow;
     private long used;
-    private long delaysNanos;
-    private int delays;
+    // The schedule of the present spell of work: the most that have waited, and how many of them should have begun and
+    // have not.
+    private int mostWaiting;
+    private double overdue;
+    private long advancedAt;
     private boolean polling;
     private boolean stopped;
 
@@ -52,43 +59,51 @@ final class MoveQueue {
         this.context = context;
         this.env = context.env();
         this.pace = pace;
-        this.window = pace.newWindow(env.nanos());
+        this.window = new MoveWindow(pace, env.nanos());
+        this.lateWindow = new MoveWindow(pace.whenLate(), env.nanos());
         this.mustMove = mustMove;
         this.mover = mover;
     }
 
     boolean isEmpty() {
-        return waiting.isEmpty();
+        return urgent.isEmpty() && waiting.isEmpty();
     }
 
     /** Replaces those that wait. One that cannot move when its turn comes is dropped, to be offered again. */
     void offer(List<Resident> agents) {
-        if (waiting.isEmpty() && underWay.isEmpty()) {
-            window = pace.newWindow(env.nanos());
-            sampledAt = env.nanos();
-            delaysNanos = 0;
-            delays = 0;
+        if (isEmpty() && underWay.isEmpty()) {
+            window = new MoveWindow(pace, env.nanos());
+            lateWindow = new MoveWindow(pace.whenLate(), env.nanos());
+            mostWaiting = 0;
+            overdue = 0;
+            advancedAt = env.nanos();
         }
+        urgent.clear();
         waiting.clear();
-        for (Resident agent : agents) {
-            // Large agents are longest on their way.
-            if (agent.footprint() > LARGE_BYTES) {
-                waiting.addFirst(agent);
-            } else {
-                waiting.addLast(agent);
-            }
+        agents.forEach(this::add);
+    }
+
+    /** Adds one to those that wait. */
+    void add(Resident agent) {
+        // Large agents are longest on their way.
+        if (agent.stateAndMailFootprint() > LARGE_BYTES) {
+            urgent.addFirst(agent);
+        } else {
+            (agent.atRest() ? waiting : urgent).addLast(agent);
+        }
+        mostWaiting = Math.max(mostWaiting, urgent.size() + waiting.size());
+    }
+
+    /** Lets one that waits pass those that have nothing to do. Its old place is skipped when that comes up. */
+    void hurry(Resident agent) {
+        if (urgent.size() < waiting.size()) {
+            urgent.addLast(agent);
         }
     }
 
     void tick() {
-        // The mean, since the quickest receiver says nothing of the others.
-        if (delays >= pace.leastMoves / 2 && env.nanos() - sampledAt >= pace.sampleNanos) {
-            sampledAt = env.nanos();
-            window.sample(delaysNanos / delays);
-            window.review(env.nanos(), pace.leastMoves, mostMoves());
-            delaysNanos = 0;
-            delays = 0;
-        }
+        window.review(env.nanos(), mostMoves());
+        lateWindow.review(env.nanos(), mostMoves());
         if (!polling) {
             advance();
         }
@@ -96,7 +111,7 @@ final class MoveQueue {
 
     /** Beyond what the other depots grant, the rest would all go to this district's hosts. */
     private int mostMoves() {
-        return Grant.PARCELS * Math.clamp(context.topology().depots().size() - 1L, 2, 16);
+        return Grant.FORCED_PARCELS / 2 * Math.clamp(context.topology().depots().size() - 1L, 1, 8);
     }
 
     void stop() {
@@ -107,33 +122,42 @@ final class MoveQueue {
         if (stopped) {
             return;
         }
-        underWay.removeIf(this::ends);
+        long now = env.nanos();
+        underWay.removeIf(each -> ends(each, now));
+        overdue += (double) mostWaiting * (now - advancedAt) / SCHEDULE_NANOS;
+        advancedAt = now;
         int misses = 0;
-        while (used < window.size() && misses < MISSES_AT_ONCE && !waiting.isEmpty()) {
-            Resident agent = waiting.remove();
+        while (hasRoom() && misses < MISSES_AT_ONCE && !isEmpty()) {
+            Resident agent = (urgent.isEmpty() ? waiting : urgent).remove();
             if (agent.session != null && !AgentSession.of(agent).leaving && mustMove.test(agent)) {
                 Destinations.Move move = mover.begin(agent);
                 if (move == null) {
                     misses++;
                 } else {
                     long weight = Math.min(1 + agent.footprint() / BYTES_PER_MOVE, pace.leastMoves / 2);
-                    underWay.add(new UnderWay(move, weight, env.nanos()));
+                    underWay.add(new UnderWay(move, weight, now));
+                    overdue--;
                     used += weight;
                 }
             }
         }
         window.used(used);
+        lateWindow.used(used);
         polling = !underWay.isEmpty();
         if (polling) {
-            env.schedule(POLL_NANOS, this::advance);
+            env.schedule(Math.max(POLL_NANOS, POLL_NANOS_PER_MOVE * underWay.size()), this::advance);
         }
     }
 
-    private boolean ends(UnderWay each) {
-        long nanos = env.nanos() - each.startNanos;
+    private boolean hasRoom() {
+        return used < window.size() || (overdue >= 1 && used < lateWindow.size());
+    }
+
+    private boolean ends(UnderWay each, long now) {
+        long nanos = now - each.startNanos;
         if (each.move.arrived()) {
-            delaysNanos += nanos;
-            delays++;
+            window.arrivedAfter(nanos);
+            lateWindow.arrivedAfter(nanos);
         } else if (nanos < LONGEST_MOVE_NANOS) {
             return false;
         }

@@ -65,7 +65,7 @@ public final class Reports {
     public void seated(Resident agent) {
         if (agent.incarnation == 1) {
             HopState.of(agent).homeKnows = true;
-        } else if (atChainLimit(agent) || agent.trail().getLast().cause() == Arrival.Cause.RECOVERED) {
+        } else if (atChainLimit(agent) || agent.lastCause() == Arrival.Cause.RECOVERED) {
             report(agent);
         } else {
             rest(agent);

@@ -11,10 +11,13 @@ import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.leader.host.Uplinks;
 import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.parcel.Shipper;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,7 @@ public final class Rescue {
     // Since this member started. After a power cut its hosts need time to boot.
     private static final int UNHEARD_TICKS = 1_000;
     private static final int MISSING_TICKS = 150;
+    private static final int INHERITED_PER_TICK = 1_000;
 
     private final GroupContext<DepotRecord> context;
     private final Uplinks uplinks;
@@ -44,10 +48,13 @@ public final class Rescue {
     private final Stragglers stragglers;
     private final Outage outage = new Outage();
     private List<String> hostsDown = List.of();
+    private Iterator<Resident> inherited = Collections.emptyIterator();
+    private boolean rescuing;
     private long ticks;
 
     public Rescue(
             GroupContext<DepotRecord> context,
+            DepotState state,
             Uplinks uplinks,
             HostSessions hosts,
             Departures departures,
@@ -60,14 +67,16 @@ public final class Rescue {
         this.departures = departures;
         destinations = new Destinations(context, hosts, departures, shipper);
         rescues = new Evacuation(
-                context, MovePace.RESCUE, (agent, session) -> session.down && needsHelp(agent), this::move);
+                context, state, MovePace.RESCUE, (agent, session) -> session.down && needsHelp(agent), this::move);
         drains = new Evacuation(
                 context,
+                state,
                 MovePace.DRAIN,
-                (agent, _) -> !EffectDispatcher.holdsDrain(agent) && needsHelp(agent),
+                (agent, _) -> (agent.atRest() || !EffectDispatcher.holdsDrain(agent)) && needsHelp(agent),
                 this::move);
         diversions = new Evacuation(
                 context,
+                state,
                 MovePace.RESCUE,
                 (agent, session) -> session.missing && justHopped(agent) && needsHelp(agent),
                 this::move);
@@ -82,6 +91,14 @@ public final class Rescue {
         stragglers.forget(agent);
     }
 
+    /** It has been saved mail, so it is rescued ahead of agents that nobody waits for. */
+    public void gotMail(Resident agent) {
+        HostSession host = rescuing && agent.mailbox().size() == 1 ? AgentSession.of(agent).host : null;
+        if (host != null && host.down) {
+            rescues.hurry(agent);
+        }
+    }
+
     /** Its host has its copy. */
     public void loaded(Resident agent) {
         stragglers.forget(agent);
@@ -89,6 +106,21 @@ public final class Rescue {
 
     public void addAlerts(List<DepotStatus.Alert> alerts) {
         crowding.addAlerts(alerts);
+    }
+
+    /** Takes the agents that a new leader has found. None of this is urgent, so they are looked at a slice at a time. */
+    public void inherit(Iterator<Resident> agents) {
+        inherited = agents;
+        seatInherited();
+    }
+
+    private void seatInherited() {
+        for (int i = 0; i < INHERITED_PER_TICK && inherited.hasNext(); i++) {
+            Resident agent = inherited.next();
+            if (!agent.ended) {
+                seated(agent);
+            }
+        }
     }
 
     public void seated(Resident agent) {
@@ -118,6 +150,7 @@ public final class Rescue {
 
     public void tick() {
         ticks++;
+        seatInherited();
         List<ClusterMap.Host> district = context.topology().district(context.group());
         // When most fall silent together the fault is likelier this member's, and another may be about to take over.
         boolean mostSilent = district.size() > 1 && 2 * uplinks.heardLately() <= district.size();
@@ -165,6 +198,7 @@ public final class Rescue {
             }
         }
         hostsDown = down;
+        rescuing = !dead.isEmpty();
         rescues.tick(dead);
         diversions.tick(missing);
         drains.tick(draining);

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Returns {
     private static final int TICKS_PER_REVIEW = 50;
+    private static final int COUNTED_EXACTLY = 256;
 
     /** Those that chose one host. */
     private static final class Displaced {
@@ -45,7 +46,7 @@ final class Returns {
     }
 
     void seated(Resident agent) {
-        Arrival.Cause cause = agent.trail().getLast().cause();
+        Arrival.Cause cause = agent.lastCause();
         if (cause == Arrival.Cause.HOPPED || cause == Arrival.Cause.CREATED) {
             return;
         }
@@ -102,10 +103,17 @@ final class Returns {
             return 0;
         }
         return fit.stream()
-                .mapToLong(each -> each.getValue().agents.stream()
-                        .filter(agent -> isFree(agent, each.getKey()))
-                        .count())
+                .mapToLong(each -> countFree(each.getValue().agents, each.getKey()))
                 .sum();
+    }
+
+    /** Status must not read a crowd of them, so past a few that are free all count. */
+    private static long countFree(Set<Resident> agents, String chosen) {
+        long free = agents.stream()
+                .filter(agent -> isFree(agent, chosen))
+                .limit(COUNTED_EXACTLY)
+                .count();
+        return free < COUNTED_EXACTLY ? free : agents.size();
     }
 
     private boolean isFit(String name) {

@@ -57,14 +57,15 @@ final class Stragglers {
 
     /** Where it has been put since it was last on the host that it chose. */
     private static List<String> unchosenHosts(Resident agent) {
-        if (Binding.isChoice(agent.trail().getLast())) {
-            return List.of();
+        List<String> hosts = new ArrayList<>();
+        for (int i = agent.trail().size() - 1; i >= 0; i--) {
+            AgentInfo.Hop hop = agent.trail().get(i);
+            if (Binding.isChoice(hop) || hop.host().equals(Binding.chosenHost(agent))) {
+                break;
+            }
+            hosts.add(hop.host());
         }
-        String chosen = Binding.chosenHost(agent);
-        return agent.trail().reversed().stream()
-                .takeWhile(hop -> !Binding.isChoice(hop) && !hop.host().equals(chosen))
-                .map(AgentInfo.Hop::host)
-                .toList();
+        return hosts;
     }
 
     /** Its host has answered for its copy, or it has left. */

@@ -104,7 +104,7 @@ public final class Admission {
 
     /** Agents that are created here or rescued were not attracted, so they are no sign of swelling. */
     public void landed(Resident agent) {
-        if (holding && agent.trail().getLast().cause() != Arrival.Cause.HOPPED) {
+        if (holding && agent.lastCause() != Arrival.Cause.HOPPED) {
             agentsThen++;
         }
     }

@@ -31,6 +31,8 @@ public final class AgentSession implements Resident.LeaderData {
     List<Preview> previews = List.of();
 
     public @Nullable HostSession host;
+    /** Its place among that host's agents. */
+    int seat;
 
     /** Whether its host has its current attachment, in the current session. */
     public boolean loaded;

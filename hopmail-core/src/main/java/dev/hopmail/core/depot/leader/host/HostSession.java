@@ -8,14 +8,15 @@ import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.FrameDraft;
 import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's view of one host: who is seated there, and its session. */
 public final class HostSession {
     public final String host;
-    public final SequencedSet<Resident> agents = new LinkedHashSet<>();
+    /** In no order. Each knows its place here, since a hash set of them would be most of a new leader's work. */
+    public final List<Resident> agents = new ArrayList<>();
 
     /** For the agents whose copies it could not keep. */
     final ArrayDeque<DepotRecord.Attach> reloads = new ArrayDeque<>();
@@ -28,6 +29,8 @@ public final class HostSession {
     public long cededAt;
     /** Whether its offer on that link has been answered, so that agents, mail and effects may be sent. */
     public boolean ready;
+    /** Whether this leader has ever answered an offer of it. Until then none of its agents is loaded. */
+    boolean everReady;
     /** Declared failed, until its next session. */
     public boolean down;
     /** Not heard since this member started. It may only be booting, so its agents wait, but no more are sent. */

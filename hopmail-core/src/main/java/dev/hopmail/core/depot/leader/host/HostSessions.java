@@ -13,11 +13,8 @@ import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -73,6 +70,7 @@ public final class HostSessions {
     public void seat(Resident agent) {
         Invariant.check(AgentSession.of(agent).host == null, "an agent is seated on one host at a time");
         HostSession session = session(agent.host);
+        AgentSession.of(agent).seat = session.agents.size();
         session.agents.add(agent);
         AgentSession.of(agent).host = session;
         parking.seated(agent, session);
@@ -82,7 +80,10 @@ public final class HostSessions {
         AgentSession stay = AgentSession.of(agent);
         Invariant.check(!stay.loaded && stay.handed == 0, "an agent leaves its host only once its copy is fenced");
         if (stay.host != null) {
-            stay.host.agents.remove(agent);
+            Resident last = stay.host.agents.getLast();
+            Invariant.check(stay.host.agents.set(stay.seat, last).equals(agent), "an agent knows its seat");
+            AgentSession.of(last).seat = stay.seat;
+            stay.host.agents.removeLast();
             stay.host = null;
             stay.parked = false;
             stay.withheld = false;
@@ -115,7 +116,7 @@ public final class HostSessions {
         ClusterMap.Host host = context.topology().host(session.host);
         if (host == null || (host.depot() == context.group() && host.moveVersion() <= session.cededAt)) {
             session.welcomed = true;
-            uplink.link.send(new DepotFrame.Welcome(context.term()));
+            uplink.link.sendNow(new DepotFrame.Welcome(context.term()));
         }
     }
 
@@ -172,29 +173,28 @@ public final class HostSessions {
         session.ready = true;
         session.down = false;
         session.missing = false;
-        for (Resident agent : session.agents) {
-            context.progressed();
-            unload(agent);
+        boolean first = !session.everReady;
+        session.everReady = true;
+        if (!first) {
+            state.forEach(session.agents, agent -> {
+                context.progressed();
+                unload(agent);
+            });
         }
-        BitSet bits = new BitSet(offer.copies());
-        List<Resident> kept = new ArrayList<>(offer.copies());
-        for (int copy = 0; copy < offer.copies(); copy++) {
-            context.progressed();
-            Resident agent = seatedAt(session, offer.attachment(copy));
-            if (agent != null && offer.turns(copy) == agent.turns) {
-                bits.set(copy);
-                kept.add(agent);
-            }
-        }
-        session.send(new DepotFrame.Keep(bits.toByteArray(), context.appliedCut()));
-        for (Resident agent : kept) {
+        KeptCopies kept = new KeptCopies(state, session, offer, first, context::progressed);
+        session.send(new DepotFrame.Keep(kept.bits(), context.appliedCut()));
+        for (Resident agent : kept.toResume()) {
             context.progressed();
             loaded(agent);
         }
-        for (Resident agent : session.agents) {
+        for (Resident agent : kept.toResume()) {
+            context.progressed();
+            each.accept(agent);
+        }
+        for (Resident agent : kept.withoutCopy()) {
             context.progressed();
             AgentSession stay = AgentSession.of(agent);
-            if (!stay.loaded && !agent.health.isPaused()) {
+            if (!agent.health.isPaused()) {
                 boolean ranThere = lost && !stay.parked && !stay.withheld;
                 session.reloads.add(new DepotRecord.Attach(
                         agent.name, agent.incarnation, agent.attachment, ranThere, session.clockAheadMicros()));
