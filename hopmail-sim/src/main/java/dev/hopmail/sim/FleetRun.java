@@ -1,5 +1,6 @@
 package dev.hopmail.sim;
 
+import java.util.TreeMap;
 import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.log.LogTuning;
@@ -50,9 +51,11 @@ public final class FleetRun {
             int mostLinksOfAHost,
             double serverFramesPerHost,
             double announcementsPerHost,
-            int mostLinksOfAServer) {}
+            int mostLinksOfAServer,
+Map<String, Double> framesPerHostByKind) {}
 
-    private long hostFrames;
+    private final Map<String, Long> byKind = new TreeMap<>();
+private long hostFrames;
     private long hostBytes;
     private long serverFrames;
     private long announcements;
@@ -92,7 +95,9 @@ public final class FleetRun {
         int appliedBefore = ledger.appliedOnce().count();
         world.runFor(MEASURED_NANOS);
         double hostSeconds = hosts.size() * (MEASURED_NANOS / 1e9);
-        Figures figures = new Figures(
+        Map<String, Double> kinds = new TreeMap<>();
+byKind.forEach((kind, frames) -> kinds.put(kind, frames / hostSeconds));
+Figures figures = new Figures(
                 hosts.size(),
                 shape.servers(),
                 cluster.founding().map().groups().size(),
@@ -103,14 +108,16 @@ public final class FleetRun {
                 mostLinks(hosts.stream()),
                 serverFrames / hostSeconds,
                 announcements / hostSeconds,
-                mostLinks(cluster.servers().stream().map(SimServer::machine)));
+                mostLinks(cluster.servers().stream().map(SimServer::machine)),
+kinds);
         stage.windDown();
         new Progress(cluster, ledger).awaitWork();
         return figures;
     }
 
     private void count(boolean ofHost, Frame frame, int bytes) {
-        if (ofHost) {
+        byKind.merge((ofHost ? "host " : "server ") + frame.getClass().getSimpleName(), 1L, Long::sum);
+if (ofHost) {
             hostFrames++;
             hostBytes += bytes;
         } else if (frame instanceof GroupFrame.Leading) {

@@ -1,6 +1,7 @@
 package dev.hopmail.core.cluster;
 
 import dev.hopmail.core.node.FeedAddress;
+import java.util.ArrayList;
 import dev.hopmail.core.node.Identity;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -17,7 +18,8 @@ public final class Topology {
     private final ClusterMap map;
     private final Map<String, ClusterMap.Server> servers = new HashMap<>();
     private final Map<Integer, ClusterMap.Group> groups = new HashMap<>();
-    private final HostIndex hosts;
+    private final Map<String, List<Integer>> depotsByServer = new HashMap<>();
+private final HostIndex hosts;
     private final List<Integer> homes;
     private final List<Integer> depots;
     private final List<String> revokedServers;
@@ -38,7 +40,8 @@ public final class Topology {
         map.groups().forEach(group -> groups.put(group.id(), group));
         homes = ids(ClusterMap.Kind.HOME);
         depots = ids(ClusterMap.Kind.DEPOT);
-        revokedServers = map.revokedServers();
+        depots.forEach(depot -> members(depot).forEach(server -> depotsByServer.computeIfAbsent(server, _ -> new ArrayList<>()).add(depot)));
+revokedServers = map.revokedServers();
         revoked = Set.copyOf(map.revoked());
         stamp = new MapStamp(map.version(), Digests.ofAllButHosts(map) + hosts.digest());
     }
@@ -171,6 +174,12 @@ public final class Topology {
 
     public List<Integer> depots() {
         return depots;
+    }
+
+    
+    /** The depots of which that server is a member. */
+    public List<Integer> depotsOn(String server) {
+        return depotsByServer.getOrDefault(server, List.of());
     }
 
     /** An agent's permanent home, which also takes its history. The function is part of the disk format. */

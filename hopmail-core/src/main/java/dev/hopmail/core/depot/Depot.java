@@ -114,6 +114,7 @@ public final class Depot implements Service<DepotRecord> {
 
     @Override
     public void lead() {
+uplinks.endRests();
         leader = new DepotLeader(
                 context, machine.rules.state, machine.lookahead, uplinks, hints, distributions, mapCheck);
         machine.rules.events = leader;
@@ -293,6 +294,16 @@ public final class Depot implements Service<DepotRecord> {
     @Override
     public int hostsHeard() {
         return uplinks.heardLately();
+    }
+
+    @Override
+    public int hostsStranded() {
+        return uplinks.stranded();
+    }
+
+    @Override
+    public long strandings() {
+        return uplinks.wakings();
     }
 
     @Override

@@ -113,6 +113,16 @@ public interface GroupContext<R> {
     /** Whether that group's last two announcements came from different leaders, or from different runs of one. */
     boolean justChanged(int group);
 
+    /** For a member that has just been elected: how long ago it last heard the leader before it. */
+    default long leaderlessNanos() {
+        return 0;
+    }
+
+    /** How many hosts the other depots' leaders lately said are down. */
+    default int reportedDown() {
+        return 0;
+    }
+
     /** Whether that depot's leader lately said that the host is down. */
     boolean reportedDown(int depot, String host);
 

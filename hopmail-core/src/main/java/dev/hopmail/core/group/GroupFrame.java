@@ -32,9 +32,15 @@ public sealed interface GroupFrame extends Frame {
             long taken)
             implements GroupFrame, Control, Testimony {}
 
-    /** From a follower to the other members. {@code resting} says why it last gave up the lead, while it may not have it again. */
+    /**
+     * From a follower to the other members.
+     *
+     * @param hosts those that it hears, of which some may have died in the last seconds
+     * @param stranded those of them that have just said that the leader does not answer
+     * @param resting why it last gave up the lead, while it may not have it again
+     */
     @Tag(41)
-    record Hearing(int hosts, String resting, Slowness lenient, Slowness strict, long syncedIndex)
+    record Hearing(int hosts, int stranded, String resting, Slowness lenient, Slowness strict, long syncedIndex)
             implements GroupFrame, Control {}
 
     /** From a follower that stays behind the others to the roster's members, with what makes it slow. */
@@ -123,16 +129,16 @@ public sealed interface GroupFrame extends Frame {
 
     /** From a group's heir to other groups, whose leaders answer with {@link Leading}. */
     @Tag(39)
-    record Scouting(Landmark seen) implements GroupFrame, Control, Testimony {}
-
-    /** A leader's answer to a {@link Testimony}: a later landmark, to keep in place of the one with that seal. */
-    @Tag(170)
-    record Remember(Landmark landmark, long judgedSeal) implements GroupFrame, Control {
+    record Scouting(Landmark seen) implements GroupFrame, Control, Testimony {
         @Override
-        public boolean patient() {
+        public boolean leisurely() {
             return true;
         }
     }
+
+    /** A leader's answer to a {@link Testimony}: a later landmark, to keep in place of the one with that seal. */
+    @Tag(170)
+    record Remember(Landmark landmark, long judgedSeal) implements GroupFrame, Control {}
 
     /** From a leader with that boot to a depot's, after a cold election. */
     @Tag(171)

@@ -123,13 +123,12 @@ public final class Headroom {
     private long announcedOn(String member) {
         long here = 0;
         long elsewhere = 0;
-        for (int depot : context.topology().depots()) {
-            List<String> servers = context.topology().members(depot);
-            if (depot == context.group() || !servers.contains(member)) {
+        for (int depot : context.topology().depotsOn(member)) {
+            if (depot == context.group()) {
                 continue;
             }
-            if (servers.contains(context.server())) {
-                here += budget.heldBy(depot);
+            if (context.topology().members(depot).contains(context.server())) {
+here += budget.heldBy(depot);
             } else {
                 elsewhere += context.grantFrom(depot).held();
             }

@@ -13,19 +13,21 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Who leads the other groups. Each leader announces itself to the others' leaders, and to all of a group's members
- * while it cannot find theirs. An announcement leaves early if it can share another frame's packet, so only an idle
+ * while it cannot find theirs. A routine announcement waits to share another frame's packet, so only an idle
  * link pays for it.
  */
 final class Leaders {
     private static final long ANNOUNCE_NANOS = 1_000_000_000;
-    private static final long EARLY_NANOS = 600_000_000;
+    
     private static final long STALE_NANOS = 2_500_000_000L;
     private static final long SEARCH_NANOS = 150_000_000;
     // Longer than an election. It counts ticks, so that a pause of this process is not blamed on the others.
     private static final int APART_TICKS = 400;
 
     private static final int FORWARDING_BACKLOG_BYTES = 4 << 20;
-    static final int ALL = Integer.MAX_VALUE;
+    // In a blackout a depot has news at every tick, and every other group to tell.
+private static final int CHANGES_TOLD_A_TICK = 40;
+static final int ALL = Integer.MAX_VALUE;
 
     private static final class Leader {
         final KeptFrames kept = new KeptFrames();
@@ -59,7 +61,8 @@ final class Leaders {
     private List<String> ownHostsDown = List.of();
     private Grant ownGrant = Grant.NONE;
     private long ledSince;
-    private long tickedAt;
+    private long changeAt;
+private int hostsReportedDown;
 
     Leaders(GroupContext<?> context, Service<?> service, Seen seen, Peers peers, CutNumber cut) {
         this.cut = cut;
@@ -88,6 +91,7 @@ final class Leaders {
 
     void lead() {
         ledSince = context.env().nanos();
+changeAt = ledSince;
         for (Leader leader : leaders.values()) {
             leader.confirmed = false;
             leader.ticksApart = 0;
@@ -108,18 +112,14 @@ final class Leaders {
     void send(int group, Frame frame) {
         Leader leader = leaders.get(group);
         if (leader != null) {
-            transmit(leader.peer, frame, Math.max(leader.gatherNanos, context.gatherNanos()));
+            transmit(leader.peer, frame, frame.leisurely() ? Frame.LEISURE_NANOS : Math.max(leader.gatherNanos, context.gatherNanos()));
             if (!leader.confirmed) {
                 leader.kept.keep(frame, context.env().nanos());
             }
-            if (leader.confirmed && leader.announceAt - tickedAt < EARLY_NANOS && context.leading()) {
-                peers.send(leader.peer, announcement(group), Frame.PATIENCE_NANOS);
-                leader.announceAt = tickedAt + ANNOUNCE_NANOS;
             }
-        }
-    }
+}
 
-    private void transmit(Peers.Peer peer, Frame frame, long waitNanos) {
+private void transmit(Peers.Peer peer, Frame frame, long waitNanos) {
         Link link = peers.linkTo(peer);
         if (link != null) {
             peers.send(peer, cut.mark(link, frame), waitNanos);
@@ -161,7 +161,11 @@ final class Leaders {
         return leader == null ? ownGrant : leader.grant;
     }
 
-    boolean reportedDown(int depot, String host) {
+    int reportedDown() {
+return hostsReportedDown;
+}
+
+boolean reportedDown(int depot, String host) {
         Leader leader = leaders.get(depot);
         return leader != null && leader.hostsDown.contains(host);
     }
@@ -186,7 +190,9 @@ final class Leaders {
         leader.linkLost = false;
         leader.searches = 0;
         leader.heardAt = context.env().nanos();
+        hostsReportedDown -= leader.hostsDown.size();
         leader.hostsDown = Set.copyOf(leading.hostsDown());
+        hostsReportedDown += leader.hostsDown.size();
         leader.grant = leading.grant();
         leader.gatherNanos = leading.gatherNanos();
         if (news && context.leading()) {
@@ -211,10 +217,12 @@ final class Leaders {
     /** Only while leading. */
     void tick(List<String> hostsDown, Grant grant) {
         long now = context.env().nanos();
-        tickedAt = now;
-        boolean changed = !hostsDown.equals(ownHostsDown) || !grant.equals(ownGrant);
-        ownGrant = grant;
-        ownHostsDown = hostsDown;
+        boolean changed = now - changeAt >= 0 && (!hostsDown.equals(ownHostsDown) || !grant.equals(ownGrant));
+        if (changed) {
+            changeAt = now + leaders.size() / CHANGES_TOLD_A_TICK * GroupContext.TICK_NANOS;
+            ownGrant = grant;
+            ownHostsDown = hostsDown;
+        }
         for (Leader leader : leaders.values()) {
             leader.confirmed &= now - leader.heardAt < STALE_NANOS;
             leader.ticksApart = leader.confirmed && leader.hearsUs ? 0 : leader.ticksApart + 1;
@@ -224,7 +232,7 @@ final class Leaders {
             }
             GroupFrame.Leading announcement = announcement(leader.peer.group);
             if (leader.confirmed) {
-                peers.send(leader.peer, announcement);
+                peers.send(leader.peer, announcement, changed ? 0 : Frame.LEISURE_NANOS);
             } else {
                 ask(leader.peer.group, leader.searches++ > 0 ? ALL : leader.linkLost ? 2 : 1, announcement);
             }
@@ -239,7 +247,7 @@ final class Leaders {
         Stream.concat(Stream.of(leader.peer.server), context.topology().members(group).stream())
                 .distinct()
                 .limit(members)
-                .forEach(server -> peers.send(peers.peer(server, group), frame));
+                .forEach(server -> peers.send(peers.peer(server, group), frame, frame.leisurely() ? Frame.LEISURE_NANOS : 0));
     }
 
     GroupFrame.Leading announcement(int to) {

@@ -268,7 +268,7 @@ public final class Member<R> implements Node, GroupContext<R> {
             }
             case GroupFrame.Scouting _ -> {
                 if (leading) {
-                    link.send(leaders.announcement(peer.group));
+                    link.send(leaders.announcement(peer.group), Frame.LEISURE_NANOS);
                 }
             }
             case GroupFrame.Leading announcement -> {
@@ -591,6 +591,16 @@ public final class Member<R> implements Node, GroupContext<R> {
     @Override
     public void tellMembers(int target, Frame frame) {
         topology.members(target).forEach(member -> peers.send(peers.peer(member, target), frame));
+    }
+
+    @Override
+    public long leaderlessNanos() {
+        return tenure.leaderlessNanos();
+    }
+
+    @Override
+    public int reportedDown() {
+        return leaders.reportedDown();
     }
 
     @Override

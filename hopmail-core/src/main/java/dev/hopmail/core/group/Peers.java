@@ -55,13 +55,15 @@ public final class Peers {
     private final Map<Link, Peer> byLink = new HashMap<>();
     // As of the last tick: reading the clock for every frame would cost more than the precision is worth.
     private long now;
-    private @Nullable Peer lastHeard;
+    private long scanAt;
+private @Nullable Peer lastHeard;
 
     public Peers(Env env, String self, Function<String, @Nullable String> addressOf) {
         this.env = env;
         this.self = self;
         this.addressOf = addressOf;
         this.now = env.nanos();
+this.scanAt = now;
     }
 
     public Peer peer(String server, int group) {
@@ -94,6 +96,11 @@ public final class Peers {
     @Nullable
     Link linkTo(Peer peer) {
         return peer.link != null ? peer.link : dial(peer);
+    }
+
+    /** Since it was last heard, or dialled. */
+    long silentNanos(Peer peer) {
+        return now - peer.heardAt;
     }
 
     public long backlogBytes(Peer peer) {
@@ -167,10 +174,21 @@ public final class Peers {
     /** Gives {@code givenUp} each link that it closes for want of an answer, to pass on to {@link #closed}. */
     public void tick(Consumer<Link> givenUp) {
         now = env.nanos();
+        if (now - scanAt < 0) {
+            return;
+        }
+        // Whatever is sent from now on has longer.
+        scanAt = now + UNANSWERED_NANOS;
         List<Link> silent = new ArrayList<>();
         for (Peer peer : peers.values()) {
-            if (peer.link != null && peer.unansweredSince != NEVER && now - peer.unansweredSince > UNANSWERED_NANOS) {
+            if (peer.link == null || peer.unansweredSince == NEVER) {
+                continue;
+            }
+            long dueAt = peer.unansweredSince + UNANSWERED_NANOS;
+            if (now - dueAt > 0) {
                 silent.add(peer.link);
+            } else if (dueAt - scanAt < 0) {
+                scanAt = dueAt;
             }
         }
         for (Link link : silent) {

@@ -114,6 +114,16 @@ public interface Service<R> {
         return 0;
     }
 
+    /** How many of those say that no leader answers them. Only while following. */
+    default int hostsStranded() {
+        return 0;
+    }
+
+    /** Rises each time that a host begins to say so. */
+    default long strandings() {
+        return 0;
+    }
+
     /** The hosts that other groups should not send agents to. Only while leading. */
     default List<String> hostsDown() {
         return List.of();

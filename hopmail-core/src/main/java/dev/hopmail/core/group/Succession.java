@@ -160,9 +160,11 @@ final class Succession {
         int most = withMargin(ownHosts);
         for (String member : members) {
             GroupFrame.Hearing other = hearingOf(member);
-            if (other != null && other.hosts() > most) {
+            // A follower hears its hosts seldom, so it counts more than the leader only by those that still call for one.
+            int heard = other == null ? 0 : Math.min(other.hosts(), ownHosts + other.stranded());
+            if (heard > most) {
                 best = member;
-                most = other.hosts();
+                most = heard;
                 patience = DEAF_PATIENCE;
             } else if (other != null && other.hosts() >= ownHosts && member.equals(members.getFirst())) {
                 best = member;

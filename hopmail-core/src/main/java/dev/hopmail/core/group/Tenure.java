@@ -22,6 +22,10 @@ final class Tenure {
     private String leaving = "";
 
     private boolean outclassed;
+private Peers.@Nullable Peer lastLeader;
+private long strandingsReported;
+private long reportedIndex;
+private boolean skippedReport;
 
     Tenure(GroupContext<?> context, Service<?> service, ReplicatedLog log, Peers peers, StandbyLinks standbyLinks) {
         this.context = context;
@@ -43,6 +47,10 @@ final class Tenure {
 
     void tick() {
         gauge.tick();
+        // A deaf leader is about to give these hosts up, so this cannot wait for the next review.
+        if (lastLeader != null && service.strandings() != strandingsReported && !context.leading()) {
+            peers.send(lastLeader, hearing());
+        }
         if (handover != null && !handover.tick(context.env().nanos())) {
             handover = null;
         }
@@ -146,16 +154,33 @@ final class Tenure {
         }
     }
 
+    long leaderlessNanos() {
+        return lastLeader == null ? 0 : peers.silentNanos(lastLeader);
+    }
+
+    private GroupFrame.Hearing hearing() {
+        strandingsReported = service.strandings();
+        return new GroupFrame.Hearing(
+                service.hostsHeard(), service.hostsStranded(), succession.resting(context.env().nanos()), gauge.lenient(), gauge.strict(), log.syncedIndex());
+    }
+
     /** Reports to the other followers too, so that an election need not wait for a handshake. */
     private void standBy(String leader) {
         long now = context.env().nanos();
         List<String> followers =
                 members().stream().filter(member -> !member.equals(leader)).toList();
-        GroupFrame.Hearing hearing = new GroupFrame.Hearing(
-                service.hostsHeard(), succession.resting(now), gauge.lenient(), gauge.strict(), log.syncedIndex());
-        Stream.concat(Stream.of(leader), followers.stream())
-                .filter(member -> !member.equals(context.server()))
-                .forEach(member -> peers.send(peers.peer(member, context.group()), hearing));
+        if (!leader.equals(context.server())) {
+            lastLeader = peers.peer(leader, context.group());
+        }
+        // With nothing written and nobody stranded, every other report will do.
+        skippedReport = !skippedReport && log.syncedIndex() == reportedIndex && service.hostsStranded() == 0;
+        if (!skippedReport) {
+            reportedIndex = log.syncedIndex();
+            GroupFrame.Hearing hearing = hearing();
+            Stream.concat(Stream.of(leader), followers.stream())
+                    .filter(member -> !member.equals(context.server()))
+                    .forEach(member -> peers.send(peers.peer(member, context.group()), hearing));
+        }
         if (followers.indexOf(context.server()) == 0) {
             standbyLinks.goRound(now);
         }

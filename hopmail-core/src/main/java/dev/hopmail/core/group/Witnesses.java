@@ -1,5 +1,6 @@
 package dev.hopmail.core.group;
 
+import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.log.Landmark;
 import dev.hopmail.core.log.ReplicatedLog;
 import dev.hopmail.core.log.Testimony;
@@ -38,7 +39,7 @@ final class Witnesses {
         }
         Landmark latest = log.landmark();
         if (!latest.equals(testimony.seen())) {
-            link.send(new GroupFrame.Remember(latest, testimony.seen().seal()));
+            link.send(new GroupFrame.Remember(latest, testimony.seen().seal()), Frame.LEISURE_NANOS);
         }
         return true;
     }

@@ -22,6 +22,9 @@ import org.slf4j.LoggerFactory;
 /**
  * A host's links to the members of its depot. Whichever leads sends a welcome, which makes its link the uplink. A host that
  * changes district dials its new depot at once, and keeps its old uplink until its farewell.
+ *
+ * <p>While the leader answers, the other links rest between rare beats. One unanswered beat wakes them all, so followers
+ * know who has lost the leader before the leader can give those hosts up. See journal/idle-cost.md.
  */
 final class DepotLinks {
     private static final int SILENT_BEATS = 7;
@@ -37,7 +40,10 @@ final class DepotLinks {
         Link link;
 
         int silentBeats;
-        int failures;
+int failures;
+
+/** How many more beats its member expects to be spared. */
+int restBeats;
 
         Line(ClusterMap.Server server, int depot) {
             this.depot = depot;
@@ -228,7 +234,8 @@ final class DepotLinks {
     private void dial(Line line) {
         if (line.link == null && district != null && lines.contains(line)) {
             line.silentBeats = 0;
-            line.link = env.connect(line.server.name(), line.server.address(), line.depot);
+line.restBeats = 0;
+line.link = env.connect(line.server.name(), line.server.address(), line.depot);
             line.link.send(beatFor(district, line, 0, true));
         }
     }
@@ -244,7 +251,18 @@ final class DepotLinks {
                 clock.check(),
                 wantsTime ? env.nanos() : 0,
                 codePending ? (env.nanos() - codeWantedNanos) / 1_000_000_000 : 0,
-                seen.of(line.depot));
+                seen.of(line.depot),
+line.restBeats > 0);
+    }
+
+    /** Null also until the clock is checked, since every member must hear of that. */
+    private @Nullable Line answeringLeader() {
+        for (Line line : lines) {
+            if (uplink != null && uplink.equals(line.link) && line.silentBeats == 0 && clock.settled()) {
+                return line;
+            }
+        }
+        return null;
     }
 
     private void hangUp(Line line) {
@@ -276,14 +294,22 @@ final class DepotLinks {
         }
     }
 
-    /** Called at each {@link HostFrame.Beat#INTERVAL_NANOS}. */
-    void beat(long timersHeldMicros) {
+    /** Called at each {@link HostFrame.Beat#INTERVAL_NANOS}. On a {@code busy} uplink the beat waits to share a turn's packet. */
+    void beat(long timersHeldMicros, boolean busy) {
         boolean wantsTime = clock.wantsTime();
+        Line leader = answeringLeader();
         for (Line line : lines) {
-            if (line.link != null && ++line.silentBeats > SILENT_BEATS) {
+            boolean rests = leader != null && line != leader && line.depot == leader.depot;
+            if (line.link == null || (rests && !wantsTime && line.silentBeats == 0 && line.restBeats-- > 0)) {
+                continue;
+            }
+            line.restBeats = rests ? HostFrame.Beat.RESTING_BEATS - 1 : 0;
+            if (++line.silentBeats > SILENT_BEATS) {
                 redial(line);
-            } else if (line.link != null && district != null) {
-                line.link.send(beatFor(district, line, timersHeldMicros, wantsTime));
+            } else if (district != null) {
+                line.link.send(
+                        beatFor(district, line, timersHeldMicros, wantsTime),
+                        busy && line == leader && !wantsTime ? Frame.PATIENCE_NANOS : 0);
             }
         }
         // The depot may have moved to other servers while this host was cut off.

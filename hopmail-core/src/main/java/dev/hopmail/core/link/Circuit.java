@@ -65,13 +65,22 @@ final class Circuit extends StreamLink {
         return ended;
     }
 
-    /** Only a patient frame waits here. Others wait on the trunk, where all circuits to that server share a packet. */
+    /**
+     * Only a patient frame waits here. Others wait on the trunk, where all circuits to that server share a packet. So does one
+     * at leisure, unless that would take patient ones along early.
+     */
     @Override
     public void send(Frame frame, long mayWaitNanos) {
-        if (!frame.patient()) {
-            trunkWaitNanos = Math.min(trunkWaitNanos, mayWaitNanos);
+        if (mayWaitNanos < Frame.LEISURE_NANOS) {
+            trunkWaitNanos = Math.min(Math.min(trunkWaitNanos, TRUNK_WAIT_NANOS), frame.patient() ? TRUNK_WAIT_NANOS : mayWaitNanos);
+            super.send(frame, 0);
+        } else if (queue.bytes() > 0 || due) {
+            super.send(frame, mayWaitNanos);
+        } else {
+            trunkWaitNanos = mayWaitNanos;
+            super.send(frame, 0);
+            writeSoon();
         }
-        super.send(frame, 0);
     }
 
     @Override
@@ -102,8 +111,7 @@ final class Circuit extends StreamLink {
         Slice slice = new Slice(bytes, offset, length);
         circuits.consign(
                 key.server(),
-                new Carriage(ends(), lane, queue.taken(lane) - length, ordinaryReported, bulkReported, slice),
-                trunkWaitNanos);
+                new Carriage(ends(), lane, queue.taken(lane) - length, ordinaryReported, bulkReported, slice), trunkWaitNanos);
     }
 
     private TrunkFrame.Ends ends() {

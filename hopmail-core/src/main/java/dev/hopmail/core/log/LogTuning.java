@@ -15,6 +15,11 @@ public record LogTuning(int heartbeatMillis, int silenceMillis, int frameBytes, 
         return Math.max(1, heartbeatMillis / 4);
     }
 
+    /** As rare as can be without a follower taking the gap for a pause, which would make it more patient. */
+    int idleHeartbeatMillis() {
+        return 2 * heartbeatMillis - tickMillis();
+    }
+
     /** How long a member stands by a leader that it has heard, or a candidate that it has voted for. */
     int loyaltyMillis() {
         return silenceMillis * 2 / 3;

@@ -55,7 +55,9 @@ final class Peer {
     private long windowBytes;
     private long round;
     private long sentAt = LONG_AGO;
-    private long sentRound;
+    private long entriesSentAt = LONG_AGO;
+private boolean answered;
+private long sentRound;
     private long sentCommit;
     private long beatAt = LONG_AGO;
     private long beatRound;
@@ -117,7 +119,8 @@ final class Peer {
 
     void heard(long itsBoot, boolean itIsVerified, long itsRound) {
         heardAt = replica.now();
-        if (itsBoot != boot) {
+answered = true;
+if (itsBoot != boot) {
             // It may have come back with less than it acknowledged.
             boot = itsBoot;
             verified = false;
@@ -245,7 +248,7 @@ final class Peer {
         }
         boolean awaitsVerdict = !verified && sentCommit < log.rollIndex() && commit() >= log.rollIndex();
         boolean worthAsking = round > sentRound && (streaming() || heardWithin(replica.tuning.silenceMillis()));
-        if (awaitsVerdict || worthAsking || replica.now() - sentAt >= replica.tuning.heartbeatMillis()) {
+        if (awaitsVerdict || worthAsking || replica.now() - sentAt >= heartbeatMillis()) {
             send(Math.max(next - 1, log.base()), List.of());
         }
         boolean beatDue = round > beatRound || replica.now() - beatAt >= replica.tuning.heartbeatMillis();
@@ -254,6 +257,12 @@ final class Peer {
             beatRound = round;
             replica.network.send(name, new LogFrame.Heartbeat(term, round));
         }
+    }
+
+    /** An idle log beats less often, for as long as each beat is answered. Silence is judged as ever. */
+    private int heartbeatMillis() {
+        boolean idle = verified && applied == log.lastIndex() && answered && replica.now() - entriesSentAt > replica.tuning.silenceMillis();
+        return idle ? replica.tuning.idleHeartbeatMillis() : replica.tuning.heartbeatMillis();
     }
 
     /** A spare member gets small entries several at a time, which saves packets, wake-ups and syncs. See journal/wake-ups.md. */
@@ -325,6 +334,7 @@ final class Peer {
 
     private void sendEntries(List<LogEntry> entries) {
         send(next - 1, entries);
+entriesSentAt = sentAt;
         long bytes = LogEntry.bytes(entries);
         next += entries.size();
         largeThrough = largeThrough == UNREAD ? next - 1 : largeThrough;
@@ -334,7 +344,8 @@ final class Peer {
 
     private void send(long previous, List<LogEntry> entries) {
         sentAt = replica.now();
-        sentRound = round;
+answered = false;
+sentRound = round;
         sentCommit = commit();
         replica.network.send(
                 name, new Append(term, attempt, previous, log.termAt(previous), entries, sentCommit, round));

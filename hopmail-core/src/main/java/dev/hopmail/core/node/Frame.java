@@ -13,6 +13,9 @@ public interface Frame {
     /** How long a {@link #patient} frame may wait. Among many servers, acknowledgments would be half of all packets. */
     long PATIENCE_NANOS = 25_000_000;
 
+    /** A wait for what every group tells every other. Even among hundreds of servers, a busy pair has a packet in this time. */
+    long LEISURE_NANOS = 120_000_000;
+
     /** The key of a {@link Barrier}. */
     long EVERY_KEY = Long.MIN_VALUE;
 
@@ -28,6 +31,11 @@ public interface Frame {
 
     /** Whether it may wait a moment to share a later frame's packet, since no message's delivery waits for it. */
     default boolean patient() {
+        return false;
+    }
+
+    /** Whether, between groups, it may even wait {@link #LEISURE_NANOS}. */
+    default boolean leisurely() {
         return false;
     }
 

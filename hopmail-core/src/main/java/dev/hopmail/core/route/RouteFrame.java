@@ -38,7 +38,7 @@ public sealed interface RouteFrame extends Frame
     @Tag(66)
     record Bulletin(byte[] arrivals) implements RouteFrame {
         @Override
-        public boolean patient() {
+        public boolean leisurely() {
             return true;
         }
     }

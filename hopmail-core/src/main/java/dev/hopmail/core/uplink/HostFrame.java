@@ -38,6 +38,7 @@ public sealed interface HostFrame extends Frame {
      * @param correctionMicros what it adds to its clock, for turns and timers
      * @param askedNanos its monotonic clock if it wants a {@link DepotFrame.Time}, and otherwise 0
      * @param codeLateSeconds how long it has been fetching code that it should run, and otherwise 0
+     * @param resting another member leads and answers, so this one's next beat comes only after {@link #RESTING_BEATS}
      */
     @Tag(70)
     record Beat(
@@ -50,9 +51,11 @@ public sealed interface HostFrame extends Frame {
             Check check,
             long askedNanos,
             long codeLateSeconds,
-            Landmark seen)
+Landmark seen,
+boolean resting)
             implements HostFrame, Control, Testimony {
         public static final long INTERVAL_NANOS = 400_000_000;
+public static final int RESTING_BEATS = 9;
 
         /** What its correction rests on. */
         public enum Check {

@@ -58,7 +58,7 @@ class DepotLinksTest {
 
         lost.start(1);
         while (dialled.size() < seeds.size()) {
-            lost.beat(0);
+            lost.beat(0, false);
         }
 
         assertThat(dialled).containsExactlyInAnyOrderElementsOf(seeds);

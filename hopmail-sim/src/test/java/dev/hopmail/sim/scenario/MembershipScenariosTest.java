@@ -152,8 +152,7 @@ class MembershipScenariosTest {
                         0,
                         HostFrame.Beat.Check.NONE,
                         0,
-                        0,
-                        Landmark.NONE));
+                        0, Landmark.NONE, false));
                 link.send(frame);
             }
 

@@ -70,6 +70,8 @@ public final class LeavingHosts {
     private final Evacuation followers;
     private final Map<HostSession, Leaver> leavers = new LinkedHashMap<>();
     private long ticks;
+private long reviewedVersion;
+private int reviewedSessions;
 
     public LeavingHosts(
             GroupContext<DepotRecord> context,
@@ -113,7 +115,12 @@ public final class LeavingHosts {
     public void tick() {
         ticks++;
         List<HostSession> emptying = new ArrayList<>();
-        for (HostSession session : hosts.sessions()) {
+        long version = context.topology().map().version();
+        // Only a new map or a new session can bring a first leaver.
+        boolean quiet = leavers.isEmpty() && version == reviewedVersion && hosts.sessions().size() == reviewedSessions;
+        reviewedVersion = version;
+        reviewedSessions = hosts.sessions().size();
+        for (HostSession session : quiet ? List.<HostSession>of() : hosts.sessions()) {
             ClusterMap.Host host = context.topology().host(session.host);
             if (host == null || host.depot() == context.group()) {
                 leavers.remove(session);

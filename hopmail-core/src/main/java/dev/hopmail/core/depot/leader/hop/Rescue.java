@@ -158,9 +158,9 @@ public final class Rescue {
         if (destinations.roomHere() && !outage.unsettled()) {
             outage.over();
         } else {
-            List<ClusterMap.Host> fleet = context.topology().map().hosts();
-            outage.observe((int) fleet.stream().filter(departures::isDown).count(), fleet.size());
-        }
+            int downHere = (int) district.stream().filter(departures::isDown).count();
+            outage.observe(downHere + context.reportedDown(), context.topology().map().hosts().size());
+}
         List<String> down = new ArrayList<>();
         List<HostSession> dead = new ArrayList<>();
         List<HostSession> draining = new ArrayList<>();

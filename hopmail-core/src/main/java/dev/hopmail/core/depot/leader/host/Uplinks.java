@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Uplinks {
     private static final int HEARD_TICKS = (int) (2 * HostFrame.Beat.INTERVAL_NANOS / GroupContext.TICK_NANOS);
+    private static final int RESTING_TICKS = (int) ((HostFrame.Beat.RESTING_BEATS - 1) * HostFrame.Beat.INTERVAL_NANOS / GroupContext.TICK_NANOS);
     // Each answer wakes the host. It gives a link up after seven unanswered beats, so one answer may still be lost.
     private static final int BEATS_PER_ANSWER = 3;
     // Several times the longest wait of a host that dials again.
@@ -32,7 +33,7 @@ public final class Uplinks {
         final String host;
         public final Link link;
         public boolean open = true;
-        /** Since it was last heard or, once closed, since then. */
+        /** Since it was last heard, less the rest that it announced, or, once closed, since then. */
         public int silentTicks;
         /** The longest silence that it has lately come back from. */
         public int longestSilence;
@@ -51,6 +52,7 @@ public final class Uplinks {
 
         final long boot;
         private long beats;
+private boolean resting;
         /** The tick of its last beat, or of the last answer that stood in for one. */
         private long beatAt;
         /** When another process was last refused under its name. */
@@ -66,7 +68,7 @@ public final class Uplinks {
 
         /** Whether a follower should answer the beat just heard. */
         public boolean answerDue() {
-            return beats % BEATS_PER_ANSWER == 1;
+            return resting || beats % BEATS_PER_ANSWER == 1;
         }
 
         public boolean isHeard() {
@@ -75,7 +77,7 @@ public final class Uplinks {
 
         private void heard() {
             longestSilence = Math.max(longestSilence, silentTicks);
-            silentTicks = 0;
+silentTicks = resting ? -RESTING_TICKS : 0;
         }
     }
 
@@ -85,7 +87,8 @@ public final class Uplinks {
     private final Map<String, HostClock> clocks = new HashMap<>();
 
     private long ticks;
-    private long bundle;
+    private long wakings;
+private long bundle;
 
     public Uplinks(GroupContext<DepotRecord> context) {
         this.context = context;
@@ -118,12 +121,16 @@ public final class Uplinks {
             uplink = new Uplink(name, link, first.boot());
             byHost.put(name, uplink);
         }
+        if (frame instanceof HostFrame.Beat beat) {
+            wakings += uplink.resting && !beat.resting() ? 1 : 0;
+uplink.resting = beat.resting() && !context.leading();
+        }
         uplink.heard();
         if (frame instanceof HostFrame.Beat beat) {
             uplink.beats++;
             uplink.beatAt = ticks;
             uplink.outlivedRival = ticks - uplink.rivalTick < RIVAL_TICKS;
-            uplink.longestSilence = Math.max(0, uplink.longestSilence - 1);
+            uplink.longestSilence = Math.max(0, uplink.longestSilence - (uplink.resting ? HostFrame.Beat.RESTING_BEATS : 1));
             uplink.certificateExpiry = beat.certificateExpiry();
             uplink.timersHeldMicros = beat.timersHeldMicros();
             uplink.codeLateSeconds = beat.codeLateSeconds();
@@ -212,6 +219,31 @@ public final class Uplinks {
     private @Nullable Uplink on(Link link) {
         Uplink uplink = byHost.get(link.peer().name());
         return uplink != null && uplink.link.equals(link) ? uplink : null;
+    }
+
+    /** This member leads now. A live host stopped resting when the last leader fell silent, so silence counts from then. */
+    public void endRests() {
+        long leaderless = context.leaderlessNanos() / GroupContext.TICK_NANOS;
+        for (Uplink uplink : byHost.values()) {
+            if (uplink.resting && uplink.open) {
+                uplink.silentTicks = Math.clamp(leaderless, uplink.silentTicks, uplink.silentTicks + RESTING_TICKS);
+            }
+            uplink.resting = false;
+        }
+    }
+
+    /** For a follower: how many of the hosts that it hears have no leader that answers. */
+    public int stranded() {
+        int stranded = 0;
+        for (Uplink uplink : byHost.values()) {
+            stranded += uplink.isHeard() && !uplink.resting ? 1 : 0;
+        }
+        return stranded;
+    }
+
+    /** How often a host has stopped resting. */
+    public long wakings() {
+        return wakings;
     }
 
     public long ticks() {

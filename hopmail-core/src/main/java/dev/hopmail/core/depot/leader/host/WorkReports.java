@@ -1,5 +1,8 @@
 package dev.hopmail.core.depot.leader.host;
 
+import java.util.List;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.roster.DistrictFrame;
 import java.util.HashMap;
@@ -11,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class WorkReports {
     private static final long INTERVAL_NANOS = 1_000_000_000;
     private static final int INTERVALS_WHEN_CALM = 5;
-    // A new map may have a new depot, whose share is worked out from everybody's reports.
-    private static final int INTERVALS_AFTER_A_NEW_MAP = 10;
+    // A new depot's share, and each step toward it, is worked out from everybody's reports.
+    private static final int INTERVALS_AFTER_A_MOVE = 10;
 
     private record Reading(Uplinks.@Nullable Uplink uplink, long weight) {}
 
@@ -21,7 +24,9 @@ public final class WorkReports {
     private Map<String, Reading> readings = Map.of();
     private long readNanos;
     private long busyNanos;
-    private long mapVersion;
+    private int depots;
+private int districtSize;
+private List<ClusterMap.Host> moving = List.of();
     private int eager;
     private int skipped;
 
@@ -44,9 +49,12 @@ public final class WorkReports {
         int most = context.env().warmingUp() ? DistrictFrame.Work.CALM : 100;
         DistrictFrame.Work work =
                 new DistrictFrame.Work(Math.clamp(100 * worked / elapsed, 0, most), behind, readHosts(elapsed));
-        if (mapVersion != context.topology().map().version()) {
-            mapVersion = context.topology().map().version();
-            eager = INTERVALS_AFTER_A_NEW_MAP;
+        Topology topology = context.topology();
+        if (depots != topology.depots().size() || !moving.equals(topology.movingHosts()) || districtSize != topology.district(context.group()).size()) {
+            depots = topology.depots().size();
+            moving = topology.movingHosts();
+            districtSize = topology.district(context.group()).size();
+            eager = INTERVALS_AFTER_A_MOVE;
         } else if (behind || work.busy() >= DistrictFrame.Work.CALM) {
             // Also the next, which may say that this has ended.
             eager = Math.max(eager, 2);

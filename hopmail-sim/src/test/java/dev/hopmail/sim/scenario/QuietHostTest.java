@@ -1,0 +1,78 @@
+package dev.hopmail.sim.scenario;
+
+import java.util.List;
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.hopmail.core.node.Tuning;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.core.call.Counter;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A host beats seldom to its depot's followers, and no failure is found later for that. */
+class QuietHostTest {
+    private static final int HOSTS = 30;
+
+    private final Rig rig = new Rig(4, 4, HOSTS, HOSTS, Tuning.DEFAULT);
+    private final int depot = rig.depotOf("host-1");
+    private final List<SimMachine> aThird = IntStream.rangeClosed(1, HOSTS / 3).mapToObj(i -> rig.machine("host-" + i)).toList();
+
+    @BeforeEach
+    void settle() {
+        rig.runSeconds(20);
+    }
+
+    @Test
+    void anIdleHostsLinksCarryFewFrames() {
+        List<Frame> frames = new ArrayList<>();
+        rig.network.tap((from, to, frame, _) -> !(from.name().startsWith("host") || to.name().startsWith("host")) || frames.add(frame));
+        rig.runSeconds(20);
+
+        assertThat(frames.size() / 20.0 / HOSTS).isBetween(5.0, 9.0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.05, 0.1, 0.15, 0.2, 0.25, 0.3, 0.35})
+    void aLeaderThatLosesAThirdOfItsHostsHandsOverBeforeItGivesUpMostOfThem(double phase) {
+        rig.runSeconds(phase);
+        SimServer deaf = rig.leaderOf(depot);
+        rig.network.partition(List.of(deaf.machine()), aThird, true);
+        rig.runSeconds(1.5);
+
+        assertThat(rig.leaderOf(depot)).isNotEqualTo(deaf);
+        rig.runSeconds(5);
+        assertThat(rig.count(Counter.HOSTS_FAILED)).isLessThan(aThird.size() / 2);
+    }
+
+    @Test
+    void hostsThatFallSilentAreFoundInTimeAndTheFollowersDoNotOutbidTheLeader() {
+        long term = term();
+        aThird.forEach(rig::isolate);
+        rig.runSeconds(1.6);
+
+        assertThat(rig.count(Counter.HOSTS_FAILED)).isEqualTo(aThird.size());
+        rig.runSeconds(10);
+        assertThat(term()).isEqualTo(term);
+    }
+
+    @Test
+    void aNewLeaderFindsJustTheHostsThatFellSilentWithTheOldOneInTime() {
+        SimServer old = rig.leaderOf(depot);
+        rig.isolate(old.machine());
+        aThird.forEach(rig::isolate);
+        rig.runSeconds(1.6);
+
+        assertThat(rig.count(Counter.HOSTS_FAILED)).isEqualTo(aThird.size());
+        rig.runSeconds(10);
+        assertThat(rig.count(Counter.HOSTS_FAILED)).isEqualTo(aThird.size());
+    }
+
+    private long term() {
+        return rig.leaderOf(depot).members().get(depot).member().term();
+    }
+}
