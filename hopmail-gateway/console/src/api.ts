@@ -2,7 +2,7 @@
 const TOKEN = "hopmail-token";
 
 /** The one answer whose decimals are for arithmetic, and not someone's data. */
-export const STATUS_PATH = "/v1/status";
+export const STATUS_PATH = "/v1/status?brief=true";
 
 /** A problem+json answer, or status 0 when none came. */
 export class ApiError extends Error {

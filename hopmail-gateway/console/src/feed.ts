@@ -3,7 +3,7 @@ import type { Status } from "./model";
 
 const HISTORY = 120;
 /** A poll can take four seconds while a server is down. */
-const FRESH_MILLIS = 6000;
+export const FRESH_MILLIS = 6000;
 
 /** Runs a task now and then at intervals, never two at once, and not while the tab is hidden. */
 export function repeat(task: () => Promise<void>, signal: AbortSignal, intervalMillis = 1000): void {

@@ -21,7 +21,21 @@ export interface Status {
   backlogs: Backlog[];
   servers: Server[];
   groups: Group[];
+  layout: { trial: boolean; groupSize: number; near: string[]; groupsMoving: number; cannotSurvive: string[] };
+  /** With those that `alerts` leaves out. */
+  alertCount: number;
+  regions: { name: string; tally: Tally; districts: { depot: number; tally: Tally }[] }[];
+  /** Empty in a large fleet. */
   hosts: Host[];
+}
+
+export type DrainTally = Record<"hosts" | "draining" | "drainKnown" | "agentsToDrain" | "parked", number>;
+export type Tally = DrainTally & Record<"up" | "down" | "unknown" | "moving" | "agents", number>;
+
+export interface HostPage {
+  hosts: Host[];
+  matches: number;
+  next: string | null;
 }
 
 export interface Rates {
@@ -58,6 +72,7 @@ export interface Server {
   address: string;
   region: string;
   machine: string;
+  site: string;
   up: boolean;
   retiring: boolean;
 }

@@ -1,6 +1,6 @@
 // Uses the console as an operator would. ConsoleTest runs it, with a sign-in link, against a real cluster.
 import assert from "node:assert/strict";
-import type { Caller, Status } from "../src/model";
+import type { Caller, HostPage, Status } from "../src/model";
 import { launch } from "./browser";
 
 const [link = "", hostile = "", screenshots = ".", gateway = "", credentials = "", ...majority] = process.argv.slice(2);
@@ -198,7 +198,7 @@ async function neverDoublesASendInDoubt(): Promise<void> {
   await act("Send", { ...reading, Value: '{"number": 400}' }, "Saved earlier, as message 4");
 
   await sendUnheard({ ...reading, Value: '{"number": 500}' });
-  const release = await hang("**/v1/status");
+  const release = await hang("**/v1/status?*");
   await page.reload();
   await confirm("Send", { ...reading, Value: '{"number": 500}' });
   await release();
@@ -307,14 +307,14 @@ async function marksOldAndUnknownFigures(): Promise<void> {
   await button("Read this large state now").click();
   await see("As read at", card("State"));
 
-  await alter<Status>("**/v1/status", ({ hosts }) => {
+  await alter<HostPage>("**/v1/hosts?*", ({ hosts }) => {
     Object.assign(hosts.find((host) => host.name === "host-1") ?? {}, { state: "unknown", agents: null });
   });
   await page.goto(`${new URL(link).origin}/#/agents?host=host-1`);
   await see("agents unknown", ".title");
   await page.unrouteAll({ behavior: "wait" });
 
-  await alter<Status>("**/v1/status", ({ groups, hosts }) => {
+  await alter<Status>("**/v1/status?*", ({ groups, hosts }) => {
     for (const group of groups) {
       Object.assign(group, { leader: "", health: "stalled", agents: null });
     }
@@ -337,7 +337,7 @@ async function marksOldAndUnknownFigures(): Promise<void> {
 }
 
 async function avoidsDeadEnds(): Promise<void> {
-  await alter<Status>("**/v1/status", ({ alerts }) => {
+  await alter<Status>("**/v1/status?*", ({ alerts }) => {
     alerts.unshift(
       { kind: "memory", subject: "group-9", detail: "" },
       { kind: "certificate", subject: "server-0", detail: "" },
@@ -383,7 +383,7 @@ async function drainsARegion(): Promise<void> {
   await page.getByLabel("Name, region or state").fill("host-0");
   await act("Drain");
   await see("the host is safe to switch off", "table");
-  await alter<Status>("**/v1/status", ({ hosts }) => {
+  await alter<HostPage>("**/v1/hosts?*", ({ hosts }) => {
     for (const host of hosts) {
       host.drainKnown = false;
     }

@@ -1,5 +1,6 @@
 import { count, counted } from "../format";
-import type { Flow, Host } from "../model";
+import type { Flow } from "../model";
+import type { Spot } from "../regions";
 import { bend, type Disc, NAMED_HOSTS } from "./layout";
 
 const FONT = "Inter, system-ui, sans-serif";
@@ -11,7 +12,7 @@ export const FLOW_BOW = 0.1;
 export function paintGround(context: CanvasRenderingContext2D, discs: Disc[], flows: Flow[]): void {
   paintTracks(context, discs, flows);
   const hosts = discs.reduce((sum, disc) => sum + disc.dots.length, 0);
-  const average = discs.reduce((sum, disc) => sum + disc.region.agents, 0) / hosts;
+  const average = discs.reduce((sum, disc) => sum + disc.region.tally.agents, 0) / hosts;
   context.textAlign = "center";
   context.textBaseline = "middle";
   for (const disc of discs) {
@@ -50,40 +51,40 @@ function paintRegion(context: CanvasRenderingContext2D, { x, y, radius, region, 
   context.arc(x, y, radius, 0, 2 * Math.PI);
   context.fill();
   context.stroke();
-  const down = region.down ? ` · ${count(region.down)} down` : "";
+  const down = region.tally.down ? ` · ${count(region.tally.down)} down` : "";
   write(context, region.name, x, labelY + 13, `600 13px ${FONT}`, "#e6ecf8");
   if (radius > 45) {
-    const agents = region.heard ? counted(region.agents, "agent") : "agents unknown";
-    const summary = `${counted(region.hosts.length, "host")}${down} · ${agents}`;
+    const agents = region.tally.unknown ? "agents unknown" : counted(region.tally.agents, "agent");
+    const summary = `${counted(region.tally.hosts, "host")}${down} · ${agents}`;
     write(context, summary, x, labelY + 30, `12px ${FONT}`, "#8fa0c0");
   }
 }
 
 function paintHosts(context: CanvasRenderingContext2D, { dots, dotRadius }: Disc, average: number): void {
-  for (const { host, x, y } of dots) {
-    context.fillStyle = colourOf(host, average);
+  for (const { spot, x, y } of dots) {
+    context.fillStyle = colourOf(spot, average);
     context.beginPath();
     // One failed host among a thousand must still catch the eye.
-    context.arc(x, y, host.state === "down" ? Math.max(dotRadius, 3.5) : dotRadius, 0, 2 * Math.PI);
+    context.arc(x, y, spot.state === "down" ? Math.max(dotRadius, 3.5) : dotRadius, 0, 2 * Math.PI);
     context.fill();
-    if (dotRadius >= 11 && host.state === "up") {
-      const ink = host.agents || host.draining ? "#050b18" : "#8fa0c0";
-      write(context, count(host.agents ?? 0), x, y + 0.5, `600 11px ${FONT}`, ink, 2 * dotRadius - 4);
+    if (dotRadius >= 11 && spot.state === "up") {
+      const ink = spot.agents || spot.draining ? "#050b18" : "#8fa0c0";
+      write(context, count(spot.agents ?? 0), x, y + 0.5, `600 11px ${FONT}`, ink, 2 * dotRadius - 4);
     }
     if (dotRadius >= 11 && dots.length <= NAMED_HOSTS) {
-      write(context, host.name, x, y + dotRadius + 10, `11px ${FONT}`, "#b4c1dc", 5 * dotRadius);
+      write(context, spot.name, x, y + dotRadius + 10, `11px ${FONT}`, "#b4c1dc", 5 * dotRadius);
     }
   }
 }
 
-function colourOf(host: Host, average: number): string {
-  if (host.state !== "up") {
-    return host.state === "down" ? "#fb7185" : "#565f73";
+function colourOf(spot: Spot, average: number): string {
+  if (spot.state !== "up") {
+    return spot.state === "down" ? "#fb7185" : "#565f73";
   }
-  if (host.draining) {
-    return host.agents ? "#fbbf24" : "#8f7434";
+  if (spot.draining) {
+    return spot.agents ? "#fbbf24" : "#8f7434";
   }
-  return LOAD[Math.min(LOAD.length - 1, Math.ceil((3 * (host.agents ?? 0)) / (average || 1)))] as string;
+  return LOAD[Math.min(LOAD.length - 1, Math.ceil((3 * (spot.agents ?? 0)) / (average || 1)))] as string;
 }
 
 function write(

@@ -1,5 +1,4 @@
-import type { Host } from "../model";
-import type { Region } from "../regions";
+import type { Region, Spot } from "../regions";
 
 export interface Point {
   x: number;
@@ -7,10 +6,10 @@ export interface Point {
 }
 
 export interface Dot extends Point {
-  host: Host;
+  spot: Spot;
 }
 
-/** A region as drawn: a disc that holds a dot for each host. */
+/** A region as drawn: a disc that holds a dot for each spot. */
 export interface Disc extends Point {
   region: Region;
   radius: number;
@@ -28,7 +27,7 @@ const MARGIN = 14;
 
 /** Spreads regions around an ellipse, as large as they can be without touching. */
 export function layOut(regions: Region[], width: number, height: number): Disc[] {
-  const mostHosts = Math.max(...regions.map((region) => region.hosts.length));
+  const mostHosts = Math.max(...regions.map((region) => region.spots.length));
   let radius = Math.min(width / 2.5, height / 2.5, 90 + 12 * Math.sqrt(mostHosts));
   while (radius > 10 && crowded(centres(regions.length, radius, width, height), radius)) {
     radius *= 0.97;
@@ -69,16 +68,16 @@ function crowded(points: Point[], radius: number): boolean {
 
 /** A few hosts sit on a ring. More follow a sunflower's spiral, which packs any number evenly. */
 function fillDisc(region: Region, centre: Point, radius: number, height: number): Disc {
-  const count = region.hosts.length;
+  const count = region.spots.length;
   const ring = count <= NAMED_HOSTS;
   const dotRadius = ring
     ? Math.min(22, radius / Math.max(5.5, count + 1))
     : Math.min(16, (0.6 * radius) / Math.sqrt(count));
   const reach = radius - dotRadius - 6;
-  const dots = region.hosts.map((host, i) => {
+  const dots = region.spots.map((spot, i) => {
     const angle = ring ? (2 * Math.PI * i) / count - (count % 2 ? Math.PI / 2 : Math.PI) : i * GOLDEN_ANGLE;
     const distance = ring ? Math.min(count - 1, 1) * radius * 0.6 : reach * Math.sqrt((i + 0.5) / count);
-    return { host, x: centre.x + distance * Math.cos(angle), y: centre.y + distance * Math.sin(angle) };
+    return { spot, x: centre.x + distance * Math.cos(angle), y: centre.y + distance * Math.sin(angle) };
   });
   const labelY = centre.y < height / 2 - 1 ? centre.y - radius - LABEL_HEIGHT : centre.y + radius;
   return { ...centre, region, radius, dotRadius, dots, labelY };

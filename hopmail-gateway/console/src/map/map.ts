@@ -1,8 +1,8 @@
 import { canvas2d, el, fill, resetCanvas } from "../dom";
 import { count, counted } from "../format";
-import { href } from "../links";
+
 import type { Visit } from "../page";
-import { regionsOf } from "../regions";
+import { regionsOf, total } from "../regions";
 import { paintGround } from "./ground";
 import { type Disc, dotAt, layOut } from "./layout";
 import { Traffic } from "./traffic";
@@ -14,6 +14,7 @@ export function liveMap({ feed, signal }: Visit): HTMLElement {
   const tip = el("div", { className: "tip", hidden: true });
   const field = el("div", "field-of-hosts", ground.canvas, air.canvas, tip);
   const scale = el("span", "key spark");
+  const load = el("span", "key load");
   const traffic = new Traffic();
   let discs: Disc[] = [];
 
@@ -22,11 +23,12 @@ export function liveMap({ feed, signal }: Visit): HTMLElement {
     if (status && field.isConnected) {
       const flows = status.rates?.flows ?? [];
       const { width, height } = resetCanvas(ground);
-      discs = layOut(regionsOf(status.hosts), width, height);
+      discs = layOut(regionsOf(status), width, height);
       paintGround(ground, discs, flows);
+      load.textContent = `${status.hosts.length ? "host" : "district"}, by its agents`;
       const hops = traffic.follow(discs, flows);
       scale.textContent = `${hops === 1 ? "a hop" : `${count(hops)} hops`}, placed by region`;
-      ground.canvas.ariaLabel = `${counted(status.hosts.length, "host")} in ${counted(discs.length, "region")}`;
+      ground.canvas.ariaLabel = `${counted(total(status, "hosts"), "host")} in ${counted(discs.length, "region")}`;
     }
   };
   const resizes = new ResizeObserver(() => {
@@ -53,12 +55,7 @@ export function liveMap({ feed, signal }: Visit): HTMLElement {
     tip.hidden = !dot;
     air.canvas.style.cursor = dot ? "pointer" : "";
     if (dot) {
-      const { name, state, draining, agents, depot } = dot.host;
-      fill(
-        tip,
-        el("b", "", name),
-        `${state}${draining ? ", draining" : ""} · ${agents === null ? "agents unknown" : counted(agents, "agent")} · depot ${depot}`,
-      );
+      fill(tip, el("b", "", dot.spot.name), dot.spot.summary);
       tip.style.left = `${dot.x}px`;
       tip.style.top = `${dot.y}px`;
     }
@@ -69,11 +66,11 @@ export function liveMap({ feed, signal }: Visit): HTMLElement {
   air.canvas.onclick = (event) => {
     const dot = pointedAt(event);
     if (dot) {
-      location.hash = href("agents", { host: dot.host.name });
+      location.hash = dot.spot.link;
     }
   };
 
   const keys = ["draining", "down", "unknown"].map((state) => el("span", `key ${state}`, state));
-  const legend = el("div", "legend", el("span", "key load", "host, by its agents"), ...keys, scale);
+  const legend = el("div", "legend", load, ...keys, scale);
   return el("section", { className: "card map", ariaLabel: "Map" }, field, legend);
 }

@@ -29,12 +29,12 @@ export class Traffic {
 
   /** Returns how many hops one spark stands for. */
   follow(discs: Disc[], flows: Flow[]): number {
-    const live = new Map(discs.map((disc) => [disc.region.name, disc.dots.filter((dot) => dot.host.state === "up")]));
+    const live = new Map(discs.map((disc) => [disc.region.name, disc.dots.filter((dot) => dot.spot.state === "up")]));
     const total = flows.reduce((sum, flow) => sum + flow.perSecond, 0);
     const hopsPerSpark = Math.max(1, Math.ceil(total / SPARKS_PER_SECOND));
     this.streams = flows.map((flow) => ({
       from: live.get(flow.from) ?? [],
-      to: (live.get(flow.to) ?? []).filter((dot) => !dot.host.draining),
+      to: (live.get(flow.to) ?? []).filter((dot) => !dot.spot.draining),
       bow: flow.from === flow.to ? 0.3 : FLOW_BOW,
       sparksPerMilli: flow.perSecond / hopsPerSpark / 1000,
     }));

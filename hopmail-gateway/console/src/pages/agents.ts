@@ -1,10 +1,12 @@
 import { actionButton, field } from "../actions";
 import { call, describe, poll } from "../api";
 import { badge, el, empty, fill, table } from "../dom";
-import { drainButton, drainProgress } from "../drain";
+import { drainProgress, hostDrainButton, tallyOf } from "../drain";
 import { repeat } from "../feed";
 import { bytes, count, counted } from "../format";
+import { watchHosts } from "../host-watch";
 import { agentLink, hostLink, href } from "../links";
+import type { Host } from "../model";
 import { type Agent, type AgentPage, PHASES, type Retried } from "../model";
 import type { Page, Visit } from "../page";
 
@@ -49,7 +51,8 @@ export const agentsPage: Page = (visit) => {
     }
   };
   const host = el("div", "title");
-  const showHost = () => fill(host, ...hostHeading(visit, filters().host ?? ""));
+  const named = (name = filters().host) => (name ? { name } : undefined);
+  const showHost = watchHosts(visit, named, (page, stale) => fill(host, ...hostHeading(visit, page?.hosts[0], stale)));
   let typing: ReturnType<typeof setTimeout> | undefined;
   form.oninput = () => {
     history.replaceState(null, "", href("agents", filters()));
@@ -60,7 +63,6 @@ export const agentsPage: Page = (visit) => {
     fill(results, empty("Searching…"));
     typing = setTimeout(search, TYPING_MILLIS);
   };
-  visit.feed.watch(showHost, visit.signal);
   repeat(search, visit.signal, REFRESH_MILLIS);
   return el("div", "stack", host, form, results);
 };
@@ -100,8 +102,7 @@ function retrying({ prefix = "", type = "", host = "", phase = "" }: Record<stri
   };
 }
 
-function hostHeading({ caller, feed }: Visit, name: string): HTMLElement[] {
-  const host = feed.latest?.hosts.find((candidate) => candidate.name === name);
+function hostHeading({ caller }: Visit, host: Host | undefined, stale: boolean): HTMLElement[] {
   if (!host) {
     return [el("h1", "", "Agents")];
   }
@@ -110,8 +111,8 @@ function hostHeading({ caller, feed }: Visit, name: string): HTMLElement[] {
     el("h1", "", `Agents on ${host.name}`),
     badge(host.draining && host.state === "up" ? "draining" : host.state),
     el("span", "muted", `${host.region} · depot ${host.depot} · ${agents}`),
-    el("span", "", drainProgress([host], feed.trouble !== "")),
-    el("div", "buttons", drainButton(caller, host.name, [host])),
+    el("span", "", drainProgress(tallyOf(host), stale)),
+    el("div", "buttons", hostDrainButton(caller, host)),
   ];
 }
 

@@ -1,52 +1,73 @@
 import { backlogTable } from "../backlogs";
-import { badge, card, el, fill, table } from "../dom";
+import { badge, type Child, card, el, fill, table } from "../dom";
 import { drainButton, drainProgress } from "../drain";
 import { count } from "../format";
+import { href } from "../links";
 import type { Group } from "../model";
 import type { Page } from "../page";
 import { regionsOf } from "../regions";
+import { layoutLines } from "./layout";
 
-export const clusterPage: Page = ({ caller, feed, signal }) => {
+const ROWS = 50;
+
+export const clusterPage: Page = ({ caller, feed, query, signal }) => {
   const [title, regions, servers, groups] = [el("div", "title"), el("div"), el("div"), el("div")];
-  const backlogs = el("div");
+  const [backlogs, layout] = [el("div"), el("div")];
+  const all = query.has("all");
   feed.watch((status) => {
     fill(backlogs, backlogTable(status.backlogs));
     const code = status.bundle ? `bundle ${status.bundle}` : "no bundle";
     fill(title, el("h1", "", "Cluster"), el("span", "muted", `${code} · types: ${status.agentTypes.join(", ")}`));
-    const regionRows = regionsOf(status.hosts).map(({ name, hosts, down, agents, heard }) => [
+    fill(layout, ...layoutLines(caller, status));
+    const regionRows = regionsOf(status).map(({ name, tally }) => [
       name,
-      count(hosts.length),
-      heard ? count(down) : "unknown",
-      count(hosts.filter((host) => host.draining).length),
-      heard ? count(agents) : "unknown",
-      drainProgress(hosts, feed.trouble !== ""),
-      el("div", "buttons", drainButton(caller, name, hosts)),
+      count(tally.hosts),
+      tally.unknown ? "unknown" : count(tally.down),
+      count(tally.draining),
+      tally.unknown ? "unknown" : count(tally.agents),
+      drainProgress(tally, feed.trouble !== ""),
+      el("div", "buttons", drainButton(caller, name, { region: name }, tally)),
     ]);
     fill(
       regions,
       table(["Region", "#Hosts", "#Down", "#Draining", "#Agents", "Drain", ""], regionRows, "There is no host."),
     );
-    const serverRows = status.servers.map(({ name, up, retiring, address, region, machine }) => [
+    const [shownServers, moreServers] = shorten(status.servers, (server) => !server.up || server.retiring, all);
+    const serverRows = shownServers.map(({ name, up, retiring, address, region, machine, site }) => [
       name,
       badge(up ? (retiring ? "retiring" : "up") : "down"),
       address,
       region,
+      site,
       machine,
     ]);
-    fill(servers, table(["Server", "State", "Address", "Region", "Machine"], serverRows, "There is no server."));
+    fill(
+      servers,
+      table(["Server", "State", "Address", "Region", "Site", "Machine"], serverRows, "All are up."),
+      moreServers,
+    );
     const headings = ["Group", "Health", "Members", "#Agents", "Waiting for"];
-    fill(groups, table(headings, status.groups.map(groupRow), "There is no group."));
+    const [shownGroups, moreGroups] = shorten(status.groups, (group) => group.health !== "healthy", all);
+    fill(groups, table(headings, shownGroups.map(groupRow), "All are healthy."), moreGroups);
   }, signal);
   return el(
     "div",
     "stack",
     title,
     card("Regions", regions),
+    card("Layout", layout),
     card("Backlogs", backlogs),
     card("Groups", groups),
     card("Servers", servers),
   );
 };
+
+/** A long list shows only what needs attention, and a link to the rest. */
+function shorten<T>(items: T[], notable: (item: T) => boolean, all: boolean): [T[], Child] {
+  return all || items.length <= ROWS
+    ? [items, false]
+    : [items.filter(notable), el("a", { href: href("cluster", { all: "1" }) }, `Show all ${count(items.length)}`)];
+}
 
 function groupRow({ id, kind, health, leader, members, agents, waitingFor }: Group) {
   const badges = members.map(({ server, state }) => {

@@ -4,7 +4,7 @@ import { drainProgress } from "../drain";
 import { count, counted } from "../format";
 import { agentLink, hostLink, href } from "../links";
 import { liveMap } from "../map/map";
-import type { Alert, Group, Host, Status } from "../model";
+import type { Alert, Group, Server, Status } from "../model";
 import type { Page } from "../page";
 import { regionsOf } from "../regions";
 import { tiles } from "./tiles";
@@ -36,7 +36,7 @@ export const overviewPage: Page = (visit) => {
   visit.feed.watch((status) => {
     fill(alerts, ...alertList(status));
     fill(groups, ...groupRows(status.groups));
-    fill(drains, ...drainBars(status.hosts, visit.feed.trouble !== "", mostToMove));
+    fill(drains, ...drainBars(status, visit.feed.trouble !== "", mostToMove));
     drainCard.hidden = !drains.hasChildNodes();
     fill(backlogs, ...backlogLines(status.backlogs));
     backlogCard.hidden = !backlogs.hasChildNodes();
@@ -45,21 +45,21 @@ export const overviewPage: Page = (visit) => {
   return el("div", "overview", tiles(visit), liveMap(visit), side);
 };
 
-function alertList({ alerts, hosts }: Status): HTMLElement[] {
+function alertList({ alerts, alertCount, servers }: Status): HTMLElement[] {
   if (alerts.length === 0) {
     return [empty("Nothing needs an operator.")];
   }
   const shown = alerts
     .slice(0, ALERTS_SHOWN)
-    .map((alert) => el("div", "alert", badge(alert.kind), subjectLink(alert, hosts), el("p", "", alert.detail)));
-  return alerts.length > ALERTS_SHOWN ? [...shown, empty(`and ${count(alerts.length - ALERTS_SHOWN)} more`)] : shown;
+    .map((alert) => el("div", "alert", badge(alert.kind), subjectLink(alert, servers), el("p", "", alert.detail)));
+  return alertCount > shown.length ? [...shown, empty(`and ${count(alertCount - shown.length)} more`)] : shown;
 }
 
-function subjectLink({ kind, subject }: Alert, hosts: Host[]): HTMLElement {
+function subjectLink({ kind, subject }: Alert, servers: Server[]): HTMLElement {
   if (kind === "device-locked") {
     return el("a", { href: href("locks") }, subject);
   }
-  if (kind === "certificate" && hosts.some((host) => host.name === subject)) {
+  if (kind === "certificate" && !servers.some((server) => server.name === subject)) {
     return hostLink(subject);
   }
   if (kind === "certificate" || CLUSTER_ALERTS.includes(kind)) {
@@ -81,22 +81,20 @@ function groupRows(groups: Group[]): HTMLElement[] {
 }
 
 /** `mostToMove` remembers, for each region, the most agents that this page has seen on its draining hosts. */
-function drainBars(hosts: Host[], stale: boolean, mostToMove: Map<string, number>): HTMLElement[] {
-  const regions = regionsOf(hosts.filter((host) => host.draining));
+function drainBars(status: Status, stale: boolean, mostToMove: Map<string, number>): HTMLElement[] {
+  const regions = regionsOf(status).filter((region) => region.tally.draining);
   if (regions.length === 0) {
     mostToMove.clear();
   }
-  return regions.map((region) => {
-    const max = Math.max(mostToMove.get(region.name) ?? 1, region.agents);
-    mostToMove.set(region.name, max);
-    const { heard } = region;
-    const all = hosts.filter((host) => host.region === region.name);
+  return regions.map(({ name, tally }) => {
+    const max = Math.max(mostToMove.get(name) ?? 1, tally.agentsToDrain);
+    mostToMove.set(name, max);
     return el(
       "div",
       "drain",
-      el("span", "", `${region.name} · ${counted(region.hosts.length, "host")}`),
-      el("span", "muted", drainProgress(all, stale)),
-      el("progress", heard ? { max, value: max - region.agents } : {}),
+      el("span", "", `${name} · ${counted(tally.draining, "host")}`),
+      el("span", "muted", drainProgress(tally, stale)),
+      el("progress", tally.drainKnown === tally.draining ? { max, value: max - tally.agentsToDrain } : {}),
     );
   });
 }

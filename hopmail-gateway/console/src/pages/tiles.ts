@@ -3,6 +3,7 @@ import type { Moment } from "../feed";
 import { count, counted, measure } from "../format";
 import type { Status } from "../model";
 import type { Visit } from "../page";
+import { total } from "../regions";
 
 interface Tile {
   title: string;
@@ -39,8 +40,7 @@ const TILES: Tile[] = [
     title: "Agents",
     colour: "#67c7f5",
     read: (moment) => moment.totals.agents,
-    note: ({ hosts }) =>
-      `${count(hosts.filter((host) => host.state === "up").length)} of ${count(hosts.length)} hosts up`,
+    note: (status) => `${count(total(status, "up"))} of ${count(total(status, "hosts"))} hosts up`,
   },
   {
     title: "Mail waiting",

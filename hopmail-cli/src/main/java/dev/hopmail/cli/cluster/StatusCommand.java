@@ -15,7 +15,7 @@ public final class StatusCommand extends OperatorCommand {
     /** Longer lists show only what needs attention. */
     private static final int ROWS = 30;
 
-    @Option(names = "--all", description = "List every group, host and alert, however many.")
+    @Option(names = "--all", description = "List every server, group, host and alert, however many.")
     private boolean all;
 
     @Override
@@ -69,18 +69,13 @@ public final class StatusCommand extends OperatorCommand {
     }
 
     private void servers(ClusterStatus status) {
-        Table table = new Table("SERVER", "STATE", "REGION", "ADDRESS", "GROUPS", "LEADS");
-        for (ClusterStatus.Server server : status.servers()) {
-            String role = server.retiring() ? ", leaving" : server.groups() == 0 ? ", spare" : "";
-            table.row(
-                    server.name(),
-                    (server.up() ? "up" : "DOWN") + role,
-                    server.region(),
-                    server.address(),
-                    server.groups(),
-                    server.leads());
-        }
-        print(table);
+        list(status.servers(), server -> !server.up() || server.retiring(), "servers",
+                new Table("SERVER", "STATE", "REGION", "ADDRESS", "GROUPS", "LEADS"),
+                server -> new Object[] {server.name(), state(server), server.region(), server.address(), server.groups(), server.leads()});
+    }
+
+    private static String state(ClusterStatus.Server server) {
+        return (server.up() ? "up" : "DOWN") + (server.retiring() ? ", leaving" : server.groups() == 0 ? ", spare" : "");
     }
 
     private void groups(ClusterStatus status) {

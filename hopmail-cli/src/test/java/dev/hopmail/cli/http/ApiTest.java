@@ -641,7 +641,7 @@ class ApiTest {
                 .authority()
                 .issue(identity, List.of("127.0.0.1"), grid.folder.credentials(identity.name())));
         Grid.await(() -> admin.get("/v1/status").at("/alerts"), alerts -> !alerts.contains("certificate"));
-        assertThat(new OwnMembers(grid.folder.map(), List.of(), Instant.EPOCH).obstacles())
+        assertThat(new OwnMembers("server-0", grid.folder.map(), List.of(), Instant.EPOCH).obstacles())
                 .singleElement()
                 .asString()
                 .contains("certificate expired");

@@ -33,6 +33,10 @@ public sealed interface ServerAnswer extends Answer {
     @Tag(230)
     record MapNews(@Nullable MapUpdate update) implements ServerAnswer {}
 
+    /** The answers of the members of those groups. The others that were asked did not answer at once. */
+    @Tag(232)
+    record Accounts(List<Integer> groups, List<MemberStatus> statuses, List<Events> events) implements ServerAnswer {}
+
     @Tag(4)
     record YourDistrict(District district) implements ServerAnswer {}
 

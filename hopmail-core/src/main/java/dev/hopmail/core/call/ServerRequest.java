@@ -1,5 +1,6 @@
 package dev.hopmail.core.call;
 
+import java.util.List;
 import dev.hopmail.client.AgentFilter;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.cluster.MapStamp;
@@ -20,13 +21,17 @@ public sealed interface ServerRequest extends Request {
     @Tag(1)
     record GetMap(long have) implements ServerRequest {}
 
-    /** Of a supervisor. Answered with {@link ServerAnswer.MapNews}. */
+    /** Of a supervisor, or of the roster's leader. Answered with {@link ServerAnswer.MapNews}. */
     @Tag(230)
     record GetMapUpdate(MapStamp have) implements ServerRequest {}
 
     /** Of a supervisor: the version of its own map. */
     @Tag(231)
     record GetMapVersion() implements ServerRequest {}
+
+    /** Of a supervisor: {@link GetEvents} or else {@link GetStatus}, of its members of those groups. */
+    @Tag(232)
+    record AskMembers(List<Integer> groups, boolean events) implements ServerRequest {}
 
     /** Of a supervisor, by a host. */
     @Tag(2)

@@ -140,12 +140,15 @@ final class Calls {
         call.enter(new Attempt.BackingOff(false));
     }
 
+    /** Its answer brings this client's map up to date. */
+    ServerRequest mapRequest() {
+        Topology known = lines.topology();
+        return new ServerRequest.GetMapUpdate(known == null ? MapStamp.NONE : known.stamp());
+    }
+
     /** Asks a supervisor for the map. */
     CompletableFuture<Topology> topology() {
-        Topology known = lines.topology();
-        return start(to(
-                        new Attempt.AnySteward(),
-                        new ServerRequest.GetMapUpdate(known == null ? MapStamp.NONE : known.stamp())))
+        return start(to(new Attempt.AnySteward(), mapRequest()))
                 .thenApply(answer -> {
                     if (answer instanceof ServerAnswer.MapNews news && news.update() != null) {
                         repeatNow(call -> call.line() == null);

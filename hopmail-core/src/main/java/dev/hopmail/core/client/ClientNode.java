@@ -263,9 +263,8 @@ public final class ClientNode implements Node, Client {
     }
 
     /** The roster's map, which unlike one server's is never behind. It needs the roster to have a majority. */
-    CompletableFuture<Topology> confirmedTopology() {
-        return call(ClusterMap.ROSTER, new RosterRequest.ReadMap())
-                .thenApply(answer -> new Topology(((ServerAnswer.CurrentMap) answer).map()));
+    public CompletableFuture<Topology> confirmedTopology() {
+        return submit(() -> calls.start(calls.to(new Attempt.Leader(ClusterMap.ROSTER), calls.mapRequest())).thenApply(_ -> calls.knownTopology()));
     }
 
     /** Calls a group's leader. */

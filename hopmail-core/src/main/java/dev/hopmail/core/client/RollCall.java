@@ -1,5 +1,10 @@
 package dev.hopmail.core.client;
 
+import dev.hopmail.core.call.ServerAnswer;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.function.Consumer;
+import dev.hopmail.core.node.Link;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer.MemberStatus;
 import dev.hopmail.core.call.ServerRequest;
@@ -13,7 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks every member one question, for as long as answers keep coming. A fixed time would be either long whenever a
+ * Asks every member one question, by way of its server, for as long as answers keep coming. A fixed time would be either long whenever a
  * server is down, or too short for a new client's handshakes on a busy machine, which would then see all as down.
  */
 final class RollCall<A> {
@@ -22,14 +27,17 @@ final class RollCall<A> {
     private final Env env;
     private final Calls calls;
     private final Class<A> type;
-    private final long startedAt;
+    private final ServerRequest request;
+private final long startedAt;
     private final List<Attempt> asked = new ArrayList<>();
     private final List<A> accounts = new ArrayList<>();
     private final CompletableFuture<List<A>> result = new CompletableFuture<>();
-    private int ended;
+    private int expected;
+private int ended;
 
-    private RollCall(Env env, Calls calls, Class<A> type) {
-        this.type = type;
+    private RollCall(Env env, Calls calls, ServerRequest request, Class<A> type) {
+this.request = request;
+this.type = type;
         this.env = env;
         this.calls = calls;
         this.startedAt = env.nanos();
@@ -45,13 +53,34 @@ final class RollCall<A> {
 
     static <A> CompletableFuture<List<A>> take(
             Env env, Calls calls, ClusterMap map, ServerRequest request, Class<A> type) {
-        RollCall<A> roll = new RollCall<>(env, calls, type);
-        members(map).forEach(member -> roll.asked.add(calls.to(member, request)));
+        RollCall<A> roll = new RollCall<>(env, calls, request, type);
+        Map<String, List<Integer>> groups = new LinkedHashMap<>();
+        members(map).forEach(member -> groups.computeIfAbsent(member.server(), _ -> new ArrayList<>()).add(member.group()));
+        roll.expected = groups.size();
         roll.finishIfQuiet(FIRST_ANSWER_NANOS);
-        for (Attempt call : roll.asked) {
-            var _ = calls.start(call).whenComplete((answer, _) -> roll.hear(answer));
-        }
+        groups.forEach(roll::askServer);
         return roll.result;
+    }
+
+    private void askServer(String server, List<Integer> groups) {
+        var question = new ServerRequest.AskMembers(groups, request instanceof ServerRequest.GetEvents);
+        ask(server, Link.SUPERVISOR, question, answer -> {
+            if (answer instanceof ServerAnswer.Accounts given && !result.isDone()) {
+                Stream.concat(given.statuses().stream(), given.events().stream()).forEach(this::note);
+                List<Integer> slow = groups.stream().filter(group -> !given.groups().contains(group)).toList();
+                expected += slow.size();
+                slow.forEach(group -> ask(server, group, request, this::note));
+            }
+        });
+    }
+
+    private void ask(String server, int group, ServerRequest question, Consumer<@Nullable Answer> then) {
+        Attempt call = calls.to(new Attempt.OneMember(server, group), question);
+        asked.add(call);
+        var _ = calls.start(call).whenComplete((answer, _) -> {
+            then.accept(answer);
+            callEnded();
+        });
     }
 
     /** With those that are leaving, since one may still lead. */
@@ -62,11 +91,14 @@ final class RollCall<A> {
                 .toList();
     }
 
-    private void hear(@Nullable Answer answer) {
+    private void note(@Nullable Answer answer) {
         if (type.isInstance(answer)) {
             accounts.add(type.cast(answer));
         }
-        if (++ended == asked.size()) {
+        }
+
+private void callEnded() {
+if (++ended == expected) {
             finish();
         } else {
             // The slower the others have been, the longer the rest are given.

@@ -62,7 +62,11 @@ final class Freeze {
         return link.equals(holder) ? end.index() : log.committed().commitIndex();
     }
 
-    /** Whether the member must not hear that frame. */
+    boolean holds() {
+return holder != null;
+}
+
+/** Whether the member must not hear that frame. */
     boolean drops(Link link, Frame frame) {
         if (holder == null
                 || (frame instanceof CallFrame.Call call

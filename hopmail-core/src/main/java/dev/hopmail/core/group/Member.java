@@ -1,5 +1,6 @@
 package dev.hopmail.core.group;
 
+import java.util.function.Consumer;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
@@ -301,12 +302,11 @@ public final class Member<R> implements Node, GroupContext<R> {
                 && !isDeviceEvent(caller, request)) {
             link.send(CallFrame.Return.of(
                     call.id(), new ServerAnswer.Refused(Problem.DENIED, caller.lacks(request.needs()))));
-        } else if (request instanceof ServerRequest.GetStatus) {
-            service.depotStatus(depot -> link.send(CallFrame.Return.of(call.id(), status(depot))));
+        } else if (request instanceof ServerRequest.GetStatus || request instanceof ServerRequest.GetEvents) {
+            account(request instanceof ServerRequest.GetEvents, answer -> link.send(CallFrame.Return.of(call.id(), answer)));
         } else if (request instanceof BackupRequest backup && backups.canAnswer(backup)) {
             backups.answer(link, call.id(), backup);
-        } else if (request instanceof ServerRequest.GetEvents) {
-            link.send(CallFrame.Return.of(call.id(), new ServerAnswer.Events(events.latest())));
+        
         } else if (request instanceof ServerRequest.TrustDisk(long boot, boolean acceptLoss)) {
             link.send(CallFrame.Return.of(call.id(), trustDisk(boot, acceptLoss)));
         } else if (leading) {
@@ -322,6 +322,17 @@ public final class Member<R> implements Node, GroupContext<R> {
         return caller.role() == Identity.Role.HOST
                 && request instanceof AgentRequest.ToAgent toAgent
                 && toAgent.op() instanceof AgentRequest.Ingest;
+    }
+
+    /** Gives its events or else its status, perhaps later or never. Only on this member's thread. */
+    public void account(boolean ofEvents, Consumer<Answer> answer) {
+        if (freeze.holds()) {
+            return;
+        } else if (ofEvents) {
+            answer.accept(new ServerAnswer.Events(events.latest()));
+        } else {
+            service.depotStatus(depot -> answer.accept(status(depot)));
+        }
     }
 
     private Answer trustDisk(long boot, boolean acceptLoss) {

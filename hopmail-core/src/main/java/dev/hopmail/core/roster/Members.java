@@ -1,5 +1,6 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.core.group.Member;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.group.LineQuality;
@@ -24,5 +25,10 @@ public interface Members {
     void deleteStrays();
 
     /** Asks a running member for its log's status. The answer may come on any thread, or never. */
-    void status(int group, Consumer<LogStatus> answer);
+    default void status(int group, Consumer<LogStatus> answer) {
+        visit(group, member -> answer.accept(member.logStatus()));
+    }
+
+    /** Runs that on a member's own thread, unless it is not running. */
+    void visit(int group, Consumer<Member<?>> visitor);
 }

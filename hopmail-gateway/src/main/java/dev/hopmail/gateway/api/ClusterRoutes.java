@@ -1,5 +1,8 @@
 package dev.hopmail.gateway.api;
 
+import dev.hopmail.gateway.status.HostQuery;
+import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Identity;
@@ -42,7 +45,8 @@ final class ClusterRoutes {
                         "/v1/whoami",
                         call -> call.answer(
                                 new Who(call.caller().name(), call.caller().role(), authority))),
-                Route.get("/v1/status", call -> status(call, status)),
+                Route.get("/v1/status", call -> status(call, status), "brief"),
+Route.get("/v1/hosts", call -> listHosts(call, status), "name", "text", "region", "depot", "state", "after", "limit"),
                 Route.get("/v1/audit", ClusterRoutes::audit, "limit"),
                 Route.get("/v1/events", ClusterRoutes::events, "limit"),
                 Route.order("/v1/drain", call -> drain(call, true)),
@@ -50,7 +54,9 @@ final class ClusterRoutes {
                 Route.get("/v1/drain", ClusterRoutes::drainProgress),
                 Route.order("/v1/hosts", ClusterRoutes::addHosts),
                 Route.order("/v1/host-moves", ClusterRoutes::moveHosts),
-                Route.order("/v1/balancing", ClusterRoutes::balanceHosts),
+                Route.order("/v1/group-size", ClusterRoutes::setGroupSize),
+Route.order("/v1/quorum", ClusterRoutes::setQuorum),
+Route.order("/v1/balancing", ClusterRoutes::balanceHosts),
                 Route.delete("/v1/hosts/{host}", ClusterRoutes::removeHost).needingTag(),
                 Route.order("/v1/servers", ClusterRoutes::addServer),
                 Route.get("/v1/servers/{server}", ClusterRoutes::inspectServer),
@@ -65,9 +71,33 @@ final class ClusterRoutes {
     }
 
     private static void status(Call call, StatusFeed feed) {
-        StatusFeed.Poll poll = feed.latest();
+        boolean brief = call.queryFlag("brief", false);
+StatusFeed.Poll poll = feed.latest();
         feed.orders(poll).ifPresent(count -> call.offerTag(Subject.CLUSTER, count));
-        poll.document().respond(call.context());
+        poll.document(brief).respond(call.context());
+    }
+
+    private static void listHosts(Call call, StatusFeed feed) {
+        HostQuery query = new HostQuery(call.query("name"), call.query("text"), call.query("region"),
+                call.queryNumber("depot", 0, Integer.MAX_VALUE), call.queryChoice("state", HostQuery.State.values()),
+                call.query("after"), call.queryNumber("limit", 100, 1_000));
+        feed.latest().hosts(query).respond(call.context());
+    }
+
+    private static void setGroupSize(Call call) {
+        Fields body = call.body("size");
+        long size = body.integer("size");
+        call.operator(size).ask(new RosterRequest.SetGroupSize(Math.clamp(size, Integer.MIN_VALUE, Integer.MAX_VALUE)));
+        call.context().status(202);
+    }
+
+    private static void setQuorum(Call call) {
+        Fields body = call.body("kind", "regions");
+        boolean near = Quorums.isNear(body.text("kind"));
+        List<String> regions = body.has("regions") ? body.texts("regions") : List.of();
+        body.require(body.has("regions") != regions.isEmpty(), "regions", "left out, or a list of at least one region");
+        call.operator(near, regions).ask(new RosterRequest.SetNear(regions, near));
+        call.context().status(202);
     }
 
     private static void audit(Call call) {
@@ -155,10 +185,10 @@ final class ClusterRoutes {
     }
 
     private static void addServer(Call call) {
-        Fields body = call.body("name", "address", "region", "machine", "spare");
+        Fields body = call.body("name", "address", "region", "machine", "site", "spare");
         String address = body.text("address").strip();
         Addresses.parse(address);
-        var server = new ClusterMap.Server(body.text("name"), address, body.text("region"), body.text("machine"));
+        var server = new ClusterMap.Server(body.text("name"), address, body.text("region"), body.text("machine"), body.has("site") ? body.text("site") : "");
         boolean spare = body.has("spare") && body.bool("spare");
         call.operator(server, spare).addServer(server, spare);
         call.context().status(204);

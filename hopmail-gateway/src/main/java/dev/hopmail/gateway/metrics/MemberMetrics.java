@@ -82,11 +82,11 @@ final class MemberMetrics {
         return Labels.of("group", String.valueOf(group.id()), "kind", Json.word(group.kind()));
     }
 
-    /** Every server names every group, so that one whose members are all silent still has a series to alert on. */
+    /** Other servers name a group too, so that one whose members are all silent still has a series to alert on. */
     private void addGroups(OwnMembers own) {
         Map<Labels, Boolean> serving = new LinkedHashMap<>();
         for (ClusterMap.Group group :
-                own.map() == null ? List.<ClusterMap.Group>of() : own.map().groups()) {
+                own.watched()) {
             MemberStatus member = members.get(labels(group));
             serving.put(
                     labels(group),

@@ -1,5 +1,7 @@
 package dev.hopmail.gateway.status;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.gateway.http.Document;
@@ -38,8 +40,35 @@ public final class StatusFeed {
         return new StatusFeed(() -> Sample.take(client), client::rosterOrders);
     }
 
-    /** {@code document} is a {@link StatusView}, encoded. */
-    public record Poll(Document document, boolean rosterServes) {}
+    /** One sample. Each form of it is encoded once, if anyone asks for it. */
+    public static final class Poll {
+        private final Sample sample;
+        private final Instant time = Instant.now();
+        private final @Nullable Rates rates;
+        private final Map<Boolean, Document> documents = new ConcurrentHashMap<>();
+
+        private Poll(Sample sample, @Nullable Rates rates) {
+            this.sample = sample;
+            this.rates = rates;
+        }
+
+        /** A {@link StatusView}. */
+        public Document document(boolean brief) {
+            return documents.computeIfAbsent(brief, _ -> encoded(StatusView.of(sample, time, rates, brief)));
+        }
+
+        public Document hosts(HostQuery query) {
+            return encoded(query.pageOf(sample.summary().hosts()));
+        }
+
+        private static Document encoded(Object view) {
+            return Document.of("application/json", Json.MAPPER.writeValueAsBytes(view));
+        }
+
+        private boolean rosterServes() {
+            return sample.summary().groups().stream().anyMatch(group -> group.id() == ClusterMap.ROSTER && !group.stalled());
+        }
+    }
 
     public Poll latest() {
         return latest.get();
@@ -65,10 +94,6 @@ public final class StatusFeed {
         Rates rates =
                 last == null || sample.nanos() - last.nanos() > RATE_WINDOW_NANOS ? null : Rates.between(last, sample);
         last = sample;
-        return new Poll(
-                Document.of(
-                        "application/json", Json.MAPPER.writeValueAsBytes(StatusView.of(sample, Instant.now(), rates))),
-                sample.summary().groups().stream()
-                        .anyMatch(group -> group.id() == ClusterMap.ROSTER && !group.stalled()));
-    }
+        return new Poll(sample, rates);
+}
 }

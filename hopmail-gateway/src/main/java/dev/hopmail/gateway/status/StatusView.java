@@ -1,5 +1,8 @@
 package dev.hopmail.gateway.status;
 
+import java.util.HashMap;
+import java.util.TreeMap;
+import java.util.function.Function;
 import dev.hopmail.core.call.BacklogStatus;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.DepotStatus.Alert;
@@ -22,13 +25,21 @@ record StatusView(
         long bundle,
         List<String> agentTypes,
         boolean balancingOff,
-        Totals totals,
+Layout layout,
+Totals totals,
         @Nullable Rates rates,
-        List<Alert> alerts,
-        List<BacklogStatus> backlogs,
+        int alertCount,
+List<Alert> alerts,
+List<BacklogStatus> backlogs,
         List<Server> servers,
         List<Group> groups,
+        List<Region> regions,
         List<Host> hosts) {
+    /** A brief view of a larger cluster lists none. */
+    private static final int BRIEF_HOSTS = 1_000;
+
+    private static final int BRIEF_ALERTS_OF_A_KIND = 50;
+
     /** The gravest first. Other kinds follow, and then single hosts, which fail as a matter of routine. */
     private static final List<String> GRAVE =
             List.of("halted", "group-stalled", "device-locked", "unknown-effect", "server-down");
@@ -44,7 +55,14 @@ record StatusView(
         static final Totals UNKNOWN = new Totals(null, null, null, null, null, null);
     }
 
-    record Server(String name, String address, String region, String machine, boolean up, boolean retiring) {}
+    record Server(String name, String address, String region, String machine, String site, boolean up, boolean retiring) {}
+
+    record Layout(boolean trial, int groupSize, List<String> near, int groupsMoving, List<String> cannotSurvive) {}
+
+    record Region(String name, HostTally tally, List<District> districts) {}
+
+    /** The part of one that lies in a region. */
+    record District(int depot, HostTally tally) {}
 
     enum Health {
         HEALTHY,
@@ -80,8 +98,8 @@ record StatusView(
             @Nullable Integer parked,
             @Nullable Integer movingFrom) {}
 
-    static StatusView of(Sample sample, Instant time, @Nullable Rates rates) {
-        ClusterStatus status = sample.summary();
+    static StatusView of(Sample sample, Instant time, @Nullable Rates rates, boolean brief) {
+ClusterStatus status = sample.summary();
         ClusterMap map = sample.topology().map();
         Map<Integer, ClusterMap.Kind> kinds =
                 map.groups().stream().collect(Collectors.toMap(ClusterMap.Group::id, ClusterMap.Group::kind));
@@ -89,22 +107,50 @@ record StatusView(
                 .map(group -> group(group, Objects.requireNonNull(kinds.get(group.id()))))
                 .toList();
         List<Server> servers = status.servers().stream()
-                .map(s -> new Server(s.name(), s.address(), s.region(), s.machine(), s.up(), s.retiring()))
+                .map(s -> new Server(s.name(), s.address(), s.region(), s.machine(), Objects.requireNonNull(sample.topology().server(s.name())).site(), s.up(), s.retiring()))
                 .toList();
-        List<Host> hosts = status.hosts().stream().map(StatusView::host).toList();
+        List<Alert> alerts = alerts(status);
+List<Host> hosts = brief && status.hosts().size() > BRIEF_HOSTS ? List.of() : status.hosts().stream().map(StatusView::host).toList();
         return new StatusView(
                 status.cluster(),
                 time,
                 status.bundle(),
                 map.agentTypes(),
                 status.balancingOff(),
+new Layout(status.trial(), map.groupSize(), map.quorums().near(), (int) map.groups().stream().filter(ClusterMap.Group::moving).count(), status.cannotSurvive()),
                 totals(sample, groups),
                 rates,
-                alerts(status),
+alerts.size(),
+brief ? firstOfEachKind(alerts) : alerts,
                 status.backlogs(),
                 servers,
                 groups,
+                regions(status.hosts()),
                 hosts);
+    }
+
+    private static List<Region> regions(List<ClusterStatus.Host> hosts) {
+        List<Region> regions = new ArrayList<>();
+        by(hosts, ClusterStatus.Host::region).forEach((name, ofRegion) -> regions.add(new Region(
+                name,
+                HostTally.of(ofRegion),
+                by(ofRegion, ClusterStatus.Host::depot).entrySet().stream().map(part -> new District(part.getKey(), HostTally.of(part.getValue()))).toList())));
+        return regions;
+    }
+
+    private static <K> Map<K, List<ClusterStatus.Host>> by(List<ClusterStatus.Host> hosts, Function<ClusterStatus.Host, K> key) {
+        return hosts.stream().collect(Collectors.groupingBy(key, TreeMap::new, Collectors.toList()));
+    }
+
+    private static List<Alert> firstOfEachKind(List<Alert> alerts) {
+        Map<String, Integer> seen = new HashMap<>();
+        List<Alert> first = new ArrayList<>();
+        for (Alert alert : alerts) {
+            if (seen.merge(alert.kind(), 1, Integer::sum) <= BRIEF_ALERTS_OF_A_KIND) {
+                first.add(alert);
+            }
+        }
+        return first;
     }
 
     private static Group group(ClusterStatus.Group group, ClusterMap.Kind kind) {
@@ -128,7 +174,7 @@ record StatusView(
         return group.healthy() ? Health.HEALTHY : Health.DEGRADED;
     }
 
-    private static Host host(ClusterStatus.Host host) {
+    static Host host(ClusterStatus.Host host) {
         HostState seen = host.up() ? HostState.UP : HostState.DOWN;
         return new Host(
                 host.name(),

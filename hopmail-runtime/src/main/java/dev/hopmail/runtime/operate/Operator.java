@@ -106,12 +106,7 @@ public final class Operator {
         if (status.groups().stream().anyMatch(group -> group.id() == ClusterMap.ROSTER && group.stalled())) {
             return false;
         }
-        return await(client.call(ClusterMap.ROSTER, new SupervisorRequest.ReadVersion())
-                .thenCompose(answer -> ((RosterAnswer.Version) answer).version() > status.version()
-                        ? client.call(ClusterMap.ROSTER, new RosterRequest.ReadMap())
-                                .thenApply(_ -> true)
-                        : CompletableFuture.completedFuture(false))
-                .exceptionally(_ -> false));
+        return await(client.confirmedTopology().thenApply(current -> current.map().version() > status.version()).exceptionally(_ -> false));
     }
 
     /** Only the roster can say that a host does not exist. */
@@ -123,7 +118,7 @@ public final class Operator {
 
     /** By the roster's map. Hosts that have been removed are left out. */
     public DrainProgress drainProgress(List<String> hosts) {
-        Topology current = new Topology(map());
+        Topology current = await(client.confirmedTopology());
         return status(current.map())
                 .drainProgress(hosts.stream()
                         .filter(host -> !current.removedHost(host))

@@ -140,10 +140,10 @@ final class RunningMembers implements Members {
     }
 
     @Override
-    public void status(int group, Consumer<LogStatus> answer) {
+    public void visit(int group, Consumer<Member<?>> visitor) {
         Running each = running.get(group);
         if (each != null) {
-            each.loop().execute(() -> answer.accept(each.member().logStatus()));
+            each.loop().execute(() -> visitor.accept(each.member()));
         }
     }
 }

@@ -297,10 +297,10 @@ public final class SimServer {
         }
 
         @Override
-        public void status(int group, Consumer<LogStatus> answer) {
+        public void visit(int group, Consumer<Member<?>> visitor) {
             Running found = running.get(group);
             if (found != null) {
-                found.thread.execute(() -> answer.accept(found.member.logStatus()));
+                found.thread.execute(() -> visitor.accept(found.member));
             }
         }
     }
