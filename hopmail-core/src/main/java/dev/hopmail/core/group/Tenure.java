@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries out what {@link Succession} chooses. A follower says how quick it is, and a leader hands over. */
 final class Tenure {
+private static final int TRIAL_REVIEWS = 50;
+
     private final GroupContext<?> context;
     private final Service<?> service;
     private final ReplicatedLog log;
@@ -22,6 +24,7 @@ final class Tenure {
     private String leaving = "";
 
     private boolean outclassed;
+private int trialReviews;
 private Peers.@Nullable Peer lastLeader;
 private long strandingsReported;
 private long reportedIndex;
@@ -67,7 +70,8 @@ private boolean skippedReport;
             succession.tookOffice();
         } else if (!leaving.isEmpty()) {
             succession.leftForSlowness(leaving, context.env().nanos());
-            context.event("slow-server", label, context.server() + " gives up the lead, since " + leaving);
+            trialReviews = TRIAL_REVIEWS;
+context.event("slow-server", label, context.server() + " gives up the lead, since " + leaving);
         }
         handover = null;
         leaving = "";
@@ -86,7 +90,7 @@ private boolean skippedReport;
 
     /** Called once in each {@link Succession#INTERVAL_NANOS}. */
     void review() {
-        Slowness own = gauge.lenient();
+        Slowness own = judged();
         List<String> relief = succession.relief(
                 members(), own, service.hostsHeard(), context.env().nanos());
         outclassed = !relief.isEmpty();
@@ -103,6 +107,15 @@ private boolean skippedReport;
             standBy(leader);
             reportLag();
         }
+    }
+
+    /** A queue on its line is taken for its load's doing, unless it comes as a server that was too slow leads again. */
+    private Slowness judged() {
+        Slowness own = gauge.lenient();
+        trialReviews = context.leading() ? Math.max(0, trialReviews - 1) : trialReviews;
+        return context.leading() && trialReviews > 0
+                ? new Slowness(gauge.strict().lineNanos(), own.stallNanos(), own.diskNanos(), own.hostsNanos())
+                : own;
     }
 
     private void reportLag() {
