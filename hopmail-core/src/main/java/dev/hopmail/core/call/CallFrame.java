@@ -43,7 +43,8 @@ public sealed interface CallFrame extends Frame {
     @Tag(32)
     record NotLeader(long id, String leader, long term) implements CallFrame {}
 
-    /** From a home: some depot has a new leader, so calls that were passed on to it before may have been lost. */
+    /** From a home: some depot has a new leader, so calls that were passed on to it before may have been lost.
+ * It had read the link's calls up to the one with that id. */
     @Tag(36)
-    record AskAgain() implements CallFrame {}
+    record AskAgain(long lastCall) implements CallFrame {}
 }

@@ -411,11 +411,16 @@ final class Calls {
     void receive(Link link, Frame frame) {
         long now = env.nanos();
         lines.heard(link, now, false);
-        if (frame instanceof CallFrame.AskAgain) {
+        if (frame instanceof CallFrame.AskAgain(long lastCall)) {
+            // What the home had yet to read is not lost, and thousands of copies would only queue behind it.
+            Attempt last = pending.get(Math.abs(lastCall));
+            long readThrough = last == null ? Long.MAX_VALUE : last.askedSerial;
+            Lines.Line asking = lines.of(link);
             // A newer call may only be on its way, and has little patience anyway.
             repeatNow(call -> call.group == link.peerGroup()
                     && call.target instanceof Attempt.Near
-                    && now - call.startedAt > RepeatPolicy.MIN_PATIENCE_NANOS);
+&& (call.askedSerial <= readThrough || !Objects.equals(call.line(), asking))
+&& now - call.startedAt > RepeatPolicy.MIN_PATIENCE_NANOS);
             return;
         }
         long id = frame instanceof CallFrame.Return answer

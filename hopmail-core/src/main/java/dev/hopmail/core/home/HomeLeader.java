@@ -289,7 +289,7 @@ final class HomeLeader {
         ticksSinceAskAgain = Math.min(ticksSinceAskAgain + 1, ASK_AGAIN_GAP_TICKS);
         if (callsLost && ticksSinceAskAgain == ASK_AGAIN_GAP_TICKS) {
             // A client's own questions are rationed, so after an outage thousands of its calls would take seconds.
-            desk.tellClients(new CallFrame.AskAgain());
+            desk.askClientsAgain();
             callsLost = false;
             ticksSinceAskAgain = 0;
         }

@@ -22,9 +22,18 @@ import org.jspecify.annotations.Nullable;
 public final class Desk {
     private static final int SMALL_REPLY_BYTES = 4 << 10;
 
+    private static final class Session {
+        final long number;
+        long lastCall;
+
+        Session(long number) {
+            this.number = number;
+        }
+    }
+
     private final GroupContext<?> context;
     // Random, so that an answer meant for an earlier leader's client reaches nobody.
-    private final Map<Link, Long> sessions = new LinkedHashMap<>();
+    private final Map<Link, Session> sessions = new LinkedHashMap<>();
     private final Map<Long, Link> links = new HashMap<>();
 
     public Desk(GroupContext<?> context) {
@@ -69,12 +78,13 @@ public final class Desk {
     }
 
     public Ticket ticket(Link link, long id, Identity caller) {
-        long session = sessions.computeIfAbsent(link, _ -> {
+        Session session = sessions.computeIfAbsent(link, _ -> {
             long drawn = context.env().random().nextLong();
             links.put(drawn, link);
-            return drawn;
-        });
-        return new Ticket(context.group(), session, id, caller.name());
+            return new Session(drawn);
+});
+session.lastCall = id;
+return new Ticket(context.group(), session.number, id, caller.name());
     }
 
     public void answer(Ticket ticket, Answer answer, Place place) {
@@ -123,9 +133,9 @@ public final class Desk {
     }
 
     public void closed(Link link) {
-        Long session = sessions.remove(link);
+        Session session = sessions.remove(link);
         if (session != null) {
-            links.remove(session);
+            links.remove(session.number);
         }
     }
 }
