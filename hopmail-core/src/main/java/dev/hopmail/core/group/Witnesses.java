@@ -16,6 +16,8 @@ import java.util.Map;
  * which settles the matter, since a deposed leader's entry never commits.
  */
 final class Witnesses {
+private static final int FRESH_WITNESSES = 24;
+
     private record Witness(Identity identity, int group) {}
 
     private final GroupContext<?> context;
@@ -38,10 +40,16 @@ final class Witnesses {
             return !context.leading();
         }
         Landmark latest = log.landmark();
-        if (!latest.equals(testimony.seen())) {
+        if (!latest.equals(testimony.seen()) && isDue(witness)) {
             link.send(new GroupFrame.Remember(latest, testimony.seen().seal()), Frame.LEISURE_NANOS);
         }
         return true;
+    }
+
+    /** Every other group is a witness each second, and its server writes each landmark down. A few dozen fresh ones will do. */
+    private boolean isDue(Witness witness) {
+        int groups = context.topology().map().groups().size();
+        return !isServer(witness.identity()) || groups <= FRESH_WITNESSES || context.env().random().nextInt(groups) < FRESH_WITNESSES;
     }
 
     /** Whether a new leader may serve. */

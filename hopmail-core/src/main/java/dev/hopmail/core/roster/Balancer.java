@@ -1,5 +1,7 @@
 package dev.hopmail.core.roster;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import dev.hopmail.core.cluster.ClusterMap.Host;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Env;
@@ -16,6 +18,8 @@ final class Balancer {
     private static final long REST_NANOS = TimeUnit.MINUTES.toNanos(1);
     private static final long SHUNNED_NANOS = TimeUnit.MINUTES.toNanos(10);
     private static final int RETURNS_AT_ONCE = 4;
+// Each takes a pass over all hosts, and a hundred would keep the leader silent until it was deposed.
+private static final int FILLED_AT_ONCE = 12;
 
     private final Env env;
     private final DistrictLoads loads;
@@ -70,8 +74,13 @@ final class Balancer {
 
     private boolean fill(Decision decision, Topology topology, HostChanges changes) {
         HostShares shares = new HostShares(topology, loads, this::movable);
-        for (int depot : decision.state.balance.filling) {
-            if (takesHosts(depot) && shares.step(depot)) {
+        List<Integer> ready = new ArrayList<>(decision.state.balance.filling);
+        ready.removeIf(depot -> !takesHosts(depot));
+        if (ready.size() > FILLED_AT_ONCE) {
+            Collections.shuffle(ready, env.random());
+        }
+        for (int depot : ready.subList(0, Math.min(ready.size(), FILLED_AT_ONCE))) {
+            if (shares.step(depot)) {
                 decision.records.add(new RosterRecord.Filling(depot, false));
             }
         }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.core.cluster.Placement;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.ClusterMap.Group;
 import dev.hopmail.core.cluster.ClusterMap.Kind;
@@ -34,16 +35,17 @@ final class Shares {
     /** Starts the next move, unless one is under way or a member is down, when a group may have no vote to spare. */
     void moveOne(Set<String> up) {
         if (!up.containsAll(held.keySet())
-                || decision.state.owed.stream()
-                        .anyMatch(name -> up.contains(name) && !anyLeadsTwoDepots() && foundDepotOn(name, up))
+                || (!anyLeadsTwoDepots() && decision.state.owed.stream().anyMatch(name -> up.contains(name) && foundDepotOn(name, up)))
                 || map.groups().stream().anyMatch(Group::moving)) {
             return;
         }
-        for (String name : decision.state.owed) {
+        Placement rules = new Placement(map);
+for (String name : decision.state.owed) {
             if (map.revokedServers().contains(name)) {
                 decision.records.add(new RosterRecord.Owed(name, false));
             } else if (up.contains(name)) {
-                if (movesTo(servers.server(name)).stream().anyMatch(this::start) || foundDepotOn(name, up)) {
+                
+if (movesTo(servers.server(name)).stream().anyMatch(move -> start(move, rules)) || foundDepotOn(name, up)) {
                     return;
                 }
                 if (!awaitsHosts(name)) {
@@ -102,10 +104,12 @@ final class Shares {
                 .toList();
     }
 
-    private boolean start(Move move) {
+    private boolean start(Move move, Placement rules) {
         Group next = servers.moved(move.group(), move.from(), move.to());
         try {
-            decision.edit(new RosterRecord.Edited(List.of(), List.of(next), List.of(), List.of(), List.of()));
+// Most of a thousand moves may fail here, and the whole check reads every host.
+rules.checkSpread(next, move.group());
+decision.edit(new RosterRecord.Edited(List.of(), List.of(next), List.of(), List.of(), List.of()));
         } catch (IllegalArgumentException unsafe) {
             return false;
         }
