@@ -21,7 +21,7 @@ public sealed interface ServerRequest extends Request {
     @Tag(1)
     record GetMap(long have) implements ServerRequest {}
 
-    /** Of a supervisor, or of the roster's leader. Answered with {@link ServerAnswer.MapNews}. */
+    /** Of a supervisor. Answered with {@link ServerAnswer.MapNews}. */
     @Tag(230)
     record GetMapUpdate(MapStamp have) implements ServerRequest {}
 

@@ -1,5 +1,6 @@
 package dev.hopmail.core.client;
 
+import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
@@ -140,15 +141,19 @@ final class Calls {
         call.enter(new Attempt.BackingOff(false));
     }
 
-    /** Its answer brings this client's map up to date. */
-    ServerRequest mapRequest() {
+    MapStamp mapStamp() {
         Topology known = lines.topology();
-        return new ServerRequest.GetMapUpdate(known == null ? MapStamp.NONE : known.stamp());
+        return known == null ? MapStamp.NONE : known.stamp();
+    }
+
+    /** A call whose answer brings this client's map up to the roster's. */
+    Attempt toConfirmMap() {
+        return to(new Attempt.Leader(ClusterMap.ROSTER), new RosterRequest.ReadMapUpdate(mapStamp()));
     }
 
     /** Asks a supervisor for the map. */
     CompletableFuture<Topology> topology() {
-        return start(to(new Attempt.AnySteward(), mapRequest()))
+        return start(to(new Attempt.AnySteward(), new ServerRequest.GetMapUpdate(mapStamp())))
                 .thenApply(answer -> {
                     if (answer instanceof ServerAnswer.MapNews news && news.update() != null) {
                         repeatNow(call -> call.line() == null);

@@ -264,7 +264,7 @@ public final class ClientNode implements Node, Client {
 
     /** The roster's map, which unlike one server's is never behind. It needs the roster to have a majority. */
     public CompletableFuture<Topology> confirmedTopology() {
-        return submit(() -> calls.start(calls.to(new Attempt.Leader(ClusterMap.ROSTER), calls.mapRequest())).thenApply(_ -> calls.knownTopology()));
+        return submit(() -> calls.start(calls.toConfirmMap()).thenApply(_ -> calls.knownTopology()));
     }
 
     /** Calls a group's leader. */

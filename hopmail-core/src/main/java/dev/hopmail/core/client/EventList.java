@@ -18,7 +18,7 @@ final class EventList {
 
     /** On the client's thread only. */
     static CompletableFuture<List<Event>> take(Env env, Calls calls) {
-        Attempt read = calls.to(new Attempt.Leader(ClusterMap.ROSTER), calls.mapRequest());
+        Attempt read = calls.toConfirmMap();
         read.timeoutNanos = Math.min(read.timeoutNanos, 2 * ClientNode.STATUS_QUIET.toNanos());
         return calls.start(read)
                 .handle((_, thrown) -> thrown == null)

@@ -185,7 +185,7 @@ context.event("slow-server", label, context.server() + " gives up the lead, sinc
         if (!leader.equals(context.server())) {
             lastLeader = peers.peer(leader, context.group());
         }
-        // With nothing written and nobody stranded, every other report will do.
+        // With nothing written and nobody stranded, every other report goes only to the leader, in an acknowledgment's packet.
         skippedReport = !skippedReport && log.syncedIndex() == reportedIndex && service.hostsStranded() == 0;
         if (!skippedReport) {
             reportedIndex = log.syncedIndex();
@@ -193,6 +193,8 @@ context.event("slow-server", label, context.server() + " gives up the lead, sinc
             Stream.concat(Stream.of(leader), followers.stream())
                     .filter(member -> !member.equals(context.server()))
                     .forEach(member -> peers.send(peers.peer(member, context.group()), hearing));
+        } else if (lastLeader != null) {
+            peers.send(lastLeader, hearing(), Succession.INTERVAL_NANOS);
         }
         if (followers.indexOf(context.server()) == 0) {
             standbyLinks.goRound(now);

@@ -1,5 +1,6 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.core.cluster.MapStamp;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -222,6 +223,15 @@ public sealed interface RosterRequest extends Request {
     /** Answered with {@code CurrentMap}, which unlike a supervisor's is never behind. */
     @Tag(61)
     record ReadMap() implements RosterRequest {
+        @Override
+        public Identity.Role needs() {
+            return Identity.Role.READ;
+        }
+    }
+
+    /** Answered with what the holder of that map lacks. */
+    @Tag(233)
+    record ReadMapUpdate(MapStamp have) implements RosterRequest {
         @Override
         public Identity.Role needs() {
             return Identity.Role.READ;

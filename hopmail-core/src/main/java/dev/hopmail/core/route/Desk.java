@@ -128,8 +128,8 @@ return new Ticket(context.group(), session.number, id, caller.name());
         };
     }
 
-    public void tellClients(CallFrame frame) {
-        sessions.keySet().forEach(link -> link.send(frame));
+    public void askClientsAgain() {
+sessions.forEach((link, session) -> link.send(new CallFrame.AskAgain(session.lastCall)));
     }
 
     public void closed(Link link) {

@@ -1,5 +1,6 @@
 package dev.hopmail.sim.scenario;
 
+import dev.hopmail.core.cluster.MapUpdate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.client.AgentInfo;
@@ -75,7 +76,7 @@ class ListingTest {
     private int addDistrictBehindOldMaps() {
         rig.create("a", "host-1");
         RosterDesk roster = new RosterDesk(rig);
-        ServerAnswer old = new ServerAnswer.CurrentMap(roster.current().map());
+        ServerAnswer old = new ServerAnswer.MapNews(new MapUpdate(roster.current().map(), List.of()));
         roster.ask(new RosterRequest.AddHosts(List.of(new ClusterMap.Host("host-7", "far", "host-7", 0, false)), true));
         rig.runSeconds(3);
         rig.await(rig.client.create("b", Rig.TYPE, "host-7", null));
@@ -88,7 +89,7 @@ class ListingTest {
                 ofSupervisors.add(call.id());
             }
             return frame instanceof CallFrame.Return answer
-                            && answer.answer() instanceof ServerAnswer.CurrentMap
+                            && answer.answer() instanceof ServerAnswer.MapNews
                             && ofSupervisors.remove(answer.id())
                     ? CallFrame.Return.of(answer.id(), old)
                     : frame;
@@ -156,7 +157,7 @@ class ListingTest {
         List<Event> whole = rig.await(rig.newClient().events());
         assertThat(whole).map(Event::subject).contains(depot);
         assertThat(whole).map(Event::kind).doesNotContain("incomplete");
-        rig.drop(frame -> frame instanceof CallFrame.Call call && call.request() instanceof RosterRequest.ReadMap);
+        rig.drop(frame -> frame instanceof CallFrame.Call call && call.request() instanceof RosterRequest.ReadMapUpdate);
 
         List<Event> events = rig.await(rig.newClient().events());
 
