@@ -1,6 +1,5 @@
 package dev.hopmail.sim;
 
-import java.util.TreeMap;
 import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.log.LogTuning;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -52,10 +52,10 @@ public final class FleetRun {
             double serverFramesPerHost,
             double announcementsPerHost,
             int mostLinksOfAServer,
-Map<String, Double> framesPerHostByKind) {}
+            Map<String, Double> framesPerHostByKind) {}
 
     private final Map<String, Long> byKind = new TreeMap<>();
-private long hostFrames;
+    private long hostFrames;
     private long hostBytes;
     private long serverFrames;
     private long announcements;
@@ -96,8 +96,8 @@ private long hostFrames;
         world.runFor(MEASURED_NANOS);
         double hostSeconds = hosts.size() * (MEASURED_NANOS / 1e9);
         Map<String, Double> kinds = new TreeMap<>();
-byKind.forEach((kind, frames) -> kinds.put(kind, frames / hostSeconds));
-Figures figures = new Figures(
+        byKind.forEach((kind, frames) -> kinds.put(kind, frames / hostSeconds));
+        Figures figures = new Figures(
                 hosts.size(),
                 shape.servers(),
                 cluster.founding().map().groups().size(),
@@ -109,7 +109,7 @@ Figures figures = new Figures(
                 serverFrames / hostSeconds,
                 announcements / hostSeconds,
                 mostLinks(cluster.servers().stream().map(SimServer::machine)),
-kinds);
+                kinds);
         stage.windDown();
         new Progress(cluster, ledger).awaitWork();
         return figures;
@@ -117,7 +117,7 @@ kinds);
 
     private void count(boolean ofHost, Frame frame, int bytes) {
         byKind.merge((ofHost ? "host " : "server ") + frame.getClass().getSimpleName(), 1L, Long::sum);
-if (ofHost) {
+        if (ofHost) {
             hostFrames++;
             hostBytes += bytes;
         } else if (frame instanceof GroupFrame.Leading) {

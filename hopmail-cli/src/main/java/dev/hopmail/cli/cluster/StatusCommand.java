@@ -69,13 +69,19 @@ public final class StatusCommand extends OperatorCommand {
     }
 
     private void servers(ClusterStatus status) {
-        list(status.servers(), server -> !server.up() || server.retiring(), "servers",
+        list(
+                status.servers(),
+                server -> !server.up() || server.retiring(),
+                "servers",
                 new Table("SERVER", "STATE", "REGION", "ADDRESS", "GROUPS", "LEADS"),
-                server -> new Object[] {server.name(), state(server), server.region(), server.address(), server.groups(), server.leads()});
+                server -> new Object[] {
+                    server.name(), state(server), server.region(), server.address(), server.groups(), server.leads()
+                });
     }
 
     private static String state(ClusterStatus.Server server) {
-        return (server.up() ? "up" : "DOWN") + (server.retiring() ? ", leaving" : server.groups() == 0 ? ", spare" : "");
+        return (server.up() ? "up" : "DOWN")
+                + (server.retiring() ? ", leaving" : server.groups() == 0 ? ", spare" : "");
     }
 
     private void groups(ClusterStatus status) {

@@ -528,14 +528,16 @@ class ApiTest {
 
     @Test
     void hostsAreListedAndTheLayoutIsShownAndOrdered() {
-        assertThat(admin.get("/v1/hosts?text=host-&limit=2").expect(200).at("/next")).isEqualTo("host-1");
+        assertThat(admin.get("/v1/hosts?text=host-&limit=2").expect(200).at("/next"))
+                .isEqualTo("host-1");
         assertThat(admin.get("/v1/hosts?name=host-3").at("/matches")).isEqualTo("1");
         admin.get("/v1/hosts?state=asleep").expect(400);
         assertThat(admin.get("/v1/status?brief=true").at("/layout/groupSize")).isEqualTo("3");
 
         admin.order("/v1/group-size", "{'size':3}").expect(202);
         admin.order("/v1/group-size", "{'size':7}").expect(400);
-        assertThat(admin.order("/v1/quorum", "{'kind':'near'}").expect(400).at("/detail")).contains("one machine");
+        assertThat(admin.order("/v1/quorum", "{'kind':'near'}").expect(400).at("/detail"))
+                .contains("one machine");
     }
 
     @Test
@@ -548,7 +550,11 @@ class ApiTest {
         await(() -> admin.get("/v1/drain"), seen -> seen.at("/safe").equals("true"));
         admin.order("DELETE", "/v1/hosts/extra", "").expect(204);
         String address = Ports.free(1).getFirst();
-        admin.order("/v1/servers", "{'name':'spare','address':'" + address + "','region':'region-1','machine':'local','site':'annex'}").expect(204);
+        admin.order(
+                        "/v1/servers",
+                        "{'name':'spare','address':'" + address
+                                + "','region':'region-1','machine':'local','site':'annex'}")
+                .expect(204);
         await(() -> admin.get("/v1/status"), seen -> seen.at("/servers").contains("annex"));
         admin.order("DELETE", "/v1/servers/spare", "").expect(202);
         await(() -> admin.get("/v1/status"), seen -> !seen.text().matches(".*\"(extra|spare)\".*"));

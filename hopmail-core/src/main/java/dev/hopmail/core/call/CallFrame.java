@@ -44,7 +44,7 @@ public sealed interface CallFrame extends Frame {
     record NotLeader(long id, String leader, long term) implements CallFrame {}
 
     /** From a home: some depot has a new leader, so calls that were passed on to it before may have been lost.
- * It had read the link's calls up to the one with that id. */
+     * It had read the link's calls up to the one with that id. */
     @Tag(36)
     record AskAgain(long lastCall) implements CallFrame {}
 }

@@ -1,11 +1,11 @@
 package dev.hopmail.core.call;
 
-import java.util.List;
 import dev.hopmail.client.AgentFilter;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.cluster.MapStamp;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Identity;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package dev.hopmail.core.client;
 
-import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
@@ -20,6 +19,7 @@ import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.core.route.Hints;
 import dev.hopmail.core.route.Place;
 import java.util.LinkedHashMap;
@@ -424,8 +424,8 @@ final class Calls {
             // A newer call may only be on its way, and has little patience anyway.
             repeatNow(call -> call.group == link.peerGroup()
                     && call.target instanceof Attempt.Near
-&& (call.askedSerial <= readThrough || !Objects.equals(call.line(), asking))
-&& now - call.startedAt > RepeatPolicy.MIN_PATIENCE_NANOS);
+                    && (call.askedSerial <= readThrough || !Objects.equals(call.line(), asking))
+                    && now - call.startedAt > RepeatPolicy.MIN_PATIENCE_NANOS);
             return;
         }
         long id = frame instanceof CallFrame.Return answer

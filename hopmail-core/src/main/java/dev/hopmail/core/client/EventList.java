@@ -5,7 +5,6 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Env;
-import dev.hopmail.core.roster.RosterRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

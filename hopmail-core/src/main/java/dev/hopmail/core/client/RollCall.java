@@ -1,19 +1,19 @@
 package dev.hopmail.core.client;
 
-import dev.hopmail.core.call.ServerAnswer;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.function.Consumer;
-import dev.hopmail.core.node.Link;
 import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerAnswer.MemberStatus;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Link;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,16 +28,16 @@ final class RollCall<A> {
     private final Calls calls;
     private final Class<A> type;
     private final ServerRequest request;
-private final long startedAt;
+    private final long startedAt;
     private final List<Attempt> asked = new ArrayList<>();
     private final List<A> accounts = new ArrayList<>();
     private final CompletableFuture<List<A>> result = new CompletableFuture<>();
     private int expected;
-private int ended;
+    private int ended;
 
     private RollCall(Env env, Calls calls, ServerRequest request, Class<A> type) {
-this.request = request;
-this.type = type;
+        this.request = request;
+        this.type = type;
         this.env = env;
         this.calls = calls;
         this.startedAt = env.nanos();
@@ -55,7 +55,9 @@ this.type = type;
             Env env, Calls calls, ClusterMap map, ServerRequest request, Class<A> type) {
         RollCall<A> roll = new RollCall<>(env, calls, request, type);
         Map<String, List<Integer>> groups = new LinkedHashMap<>();
-        members(map).forEach(member -> groups.computeIfAbsent(member.server(), _ -> new ArrayList<>()).add(member.group()));
+        members(map)
+                .forEach(member -> groups.computeIfAbsent(member.server(), _ -> new ArrayList<>())
+                        .add(member.group()));
         roll.expected = groups.size();
         roll.finishIfQuiet(FIRST_ANSWER_NANOS);
         groups.forEach(roll::askServer);
@@ -66,8 +68,11 @@ this.type = type;
         var question = new ServerRequest.AskMembers(groups, request instanceof ServerRequest.GetEvents);
         ask(server, Link.SUPERVISOR, question, answer -> {
             if (answer instanceof ServerAnswer.Accounts given && !result.isDone()) {
-                Stream.concat(given.statuses().stream(), given.events().stream()).forEach(this::note);
-                List<Integer> slow = groups.stream().filter(group -> !given.groups().contains(group)).toList();
+                Stream.concat(given.statuses().stream(), given.events().stream())
+                        .forEach(this::note);
+                List<Integer> slow = groups.stream()
+                        .filter(group -> !given.groups().contains(group))
+                        .toList();
                 expected += slow.size();
                 slow.forEach(group -> ask(server, group, request, this::note));
             }
@@ -95,10 +100,10 @@ this.type = type;
         if (type.isInstance(answer)) {
             accounts.add(type.cast(answer));
         }
-        }
+    }
 
-private void callEnded() {
-if (++ended == expected) {
+    private void callEnded() {
+        if (++ended == expected) {
             finish();
         } else {
             // The slower the others have been, the longer the rest are given.

@@ -1,8 +1,8 @@
 package dev.hopmail.core.cluster;
 
 import dev.hopmail.core.node.FeedAddress;
-import java.util.ArrayList;
 import dev.hopmail.core.node.Identity;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +19,7 @@ public final class Topology {
     private final Map<String, ClusterMap.Server> servers = new HashMap<>();
     private final Map<Integer, ClusterMap.Group> groups = new HashMap<>();
     private final Map<String, List<Integer>> depotsByServer = new HashMap<>();
-private final HostIndex hosts;
+    private final HostIndex hosts;
     private final List<Integer> homes;
     private final List<Integer> depots;
     private final List<String> revokedServers;
@@ -40,8 +40,11 @@ private final HostIndex hosts;
         map.groups().forEach(group -> groups.put(group.id(), group));
         homes = ids(ClusterMap.Kind.HOME);
         depots = ids(ClusterMap.Kind.DEPOT);
-        depots.forEach(depot -> members(depot).forEach(server -> depotsByServer.computeIfAbsent(server, _ -> new ArrayList<>()).add(depot)));
-revokedServers = map.revokedServers();
+        depots.forEach(depot -> members(depot)
+                .forEach(server -> depotsByServer
+                        .computeIfAbsent(server, _ -> new ArrayList<>())
+                        .add(depot)));
+        revokedServers = map.revokedServers();
         revoked = Set.copyOf(map.revoked());
         stamp = new MapStamp(map.version(), Digests.ofAllButHosts(map) + hosts.digest());
     }
@@ -176,7 +179,6 @@ revokedServers = map.revokedServers();
         return depots;
     }
 
-    
     /** The depots of which that server is a member. */
     public List<Integer> depotsOn(String server) {
         return depotsByServer.getOrDefault(server, List.of());

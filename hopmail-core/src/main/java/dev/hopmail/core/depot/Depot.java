@@ -114,7 +114,7 @@ public final class Depot implements Service<DepotRecord> {
 
     @Override
     public void lead() {
-uplinks.endRests();
+        uplinks.endRests();
         leader = new DepotLeader(
                 context, machine.rules.state, machine.lookahead, uplinks, hints, distributions, mapCheck);
         machine.rules.events = leader;

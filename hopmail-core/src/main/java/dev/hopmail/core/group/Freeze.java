@@ -63,10 +63,10 @@ final class Freeze {
     }
 
     boolean holds() {
-return holder != null;
-}
+        return holder != null;
+    }
 
-/** Whether the member must not hear that frame. */
+    /** Whether the member must not hear that frame. */
     boolean drops(Link link, Frame frame) {
         if (holder == null
                 || (frame instanceof CallFrame.Call call

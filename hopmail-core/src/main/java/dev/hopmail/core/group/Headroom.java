@@ -128,7 +128,7 @@ public final class Headroom {
                 continue;
             }
             if (context.topology().members(depot).contains(context.server())) {
-here += budget.heldBy(depot);
+                here += budget.heldBy(depot);
             } else {
                 elsewhere += context.grantFrom(depot).held();
             }

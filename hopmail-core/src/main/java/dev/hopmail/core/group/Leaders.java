@@ -18,7 +18,7 @@ import org.agrona.collections.Int2ObjectHashMap;
  */
 final class Leaders {
     private static final long ANNOUNCE_NANOS = 1_000_000_000;
-    
+
     private static final long STALE_NANOS = 2_500_000_000L;
     private static final long SEARCH_NANOS = 150_000_000;
     // Longer than an election. It counts ticks, so that a pause of this process is not blamed on the others.
@@ -26,8 +26,8 @@ final class Leaders {
 
     private static final int FORWARDING_BACKLOG_BYTES = 4 << 20;
     // In a blackout a depot has news at every tick, and every other group to tell.
-private static final int CHANGES_TOLD_A_TICK = 40;
-static final int ALL = Integer.MAX_VALUE;
+    private static final int CHANGES_TOLD_A_TICK = 40;
+    static final int ALL = Integer.MAX_VALUE;
 
     private static final class Leader {
         final KeptFrames kept = new KeptFrames();
@@ -62,7 +62,7 @@ static final int ALL = Integer.MAX_VALUE;
     private Grant ownGrant = Grant.NONE;
     private long ledSince;
     private long changeAt;
-private int hostsReportedDown;
+    private int hostsReportedDown;
 
     Leaders(GroupContext<?> context, Service<?> service, Seen seen, Peers peers, CutNumber cut) {
         this.cut = cut;
@@ -91,7 +91,7 @@ private int hostsReportedDown;
 
     void lead() {
         ledSince = context.env().nanos();
-changeAt = ledSince;
+        changeAt = ledSince;
         for (Leader leader : leaders.values()) {
             leader.confirmed = false;
             leader.ticksApart = 0;
@@ -112,14 +112,17 @@ changeAt = ledSince;
     void send(int group, Frame frame) {
         Leader leader = leaders.get(group);
         if (leader != null) {
-            transmit(leader.peer, frame, frame.leisurely() ? Frame.LEISURE_NANOS : Math.max(leader.gatherNanos, context.gatherNanos()));
+            transmit(
+                    leader.peer,
+                    frame,
+                    frame.leisurely() ? Frame.LEISURE_NANOS : Math.max(leader.gatherNanos, context.gatherNanos()));
             if (!leader.confirmed) {
                 leader.kept.keep(frame, context.env().nanos());
             }
-            }
-}
+        }
+    }
 
-private void transmit(Peers.Peer peer, Frame frame, long waitNanos) {
+    private void transmit(Peers.Peer peer, Frame frame, long waitNanos) {
         Link link = peers.linkTo(peer);
         if (link != null) {
             peers.send(peer, cut.mark(link, frame), waitNanos);
@@ -162,10 +165,10 @@ private void transmit(Peers.Peer peer, Frame frame, long waitNanos) {
     }
 
     int reportedDown() {
-return hostsReportedDown;
-}
+        return hostsReportedDown;
+    }
 
-boolean reportedDown(int depot, String host) {
+    boolean reportedDown(int depot, String host) {
         Leader leader = leaders.get(depot);
         return leader != null && leader.hostsDown.contains(host);
     }
@@ -247,7 +250,8 @@ boolean reportedDown(int depot, String host) {
         Stream.concat(Stream.of(leader.peer.server), context.topology().members(group).stream())
                 .distinct()
                 .limit(members)
-                .forEach(server -> peers.send(peers.peer(server, group), frame, frame.leisurely() ? Frame.LEISURE_NANOS : 0));
+                .forEach(server ->
+                        peers.send(peers.peer(server, group), frame, frame.leisurely() ? Frame.LEISURE_NANOS : 0));
     }
 
     GroupFrame.Leading announcement(int to) {

@@ -9,11 +9,12 @@ import java.util.Set;
  * turns at seeming slow, so one that is on trial is read leniently, and the one that it is held against strictly.
  *
  * @param congested those toward which a queue stands in the network now
+ * @param unexcused as lenient, but with a queue that its load may have caused
  * @param gatherNanos how long a small frame should wait to share a packet
  */
-public record LineQuality(Set<String> congested, Reading lenient, Reading strict, long gatherNanos) {
+public record LineQuality(Set<String> congested, Reading lenient, Reading unexcused, Reading strict, long gatherNanos) {
     private static final Reading NONE = new Reading(Map.of(), 0);
-    static final LineQuality UNKNOWN = new LineQuality(Set.of(), NONE, NONE, 0);
+    static final LineQuality UNKNOWN = new LineQuality(Set.of(), NONE, NONE, NONE, 0);
 
     /**
      * Recent delays.

@@ -1,6 +1,5 @@
 package dev.hopmail.core.group;
 
-import java.util.function.Consumer;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
@@ -41,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -303,10 +303,12 @@ public final class Member<R> implements Node, GroupContext<R> {
             link.send(CallFrame.Return.of(
                     call.id(), new ServerAnswer.Refused(Problem.DENIED, caller.lacks(request.needs()))));
         } else if (request instanceof ServerRequest.GetStatus || request instanceof ServerRequest.GetEvents) {
-            account(request instanceof ServerRequest.GetEvents, answer -> link.send(CallFrame.Return.of(call.id(), answer)));
+            account(
+                    request instanceof ServerRequest.GetEvents,
+                    answer -> link.send(CallFrame.Return.of(call.id(), answer)));
         } else if (request instanceof BackupRequest backup && backups.canAnswer(backup)) {
             backups.answer(link, call.id(), backup);
-        
+
         } else if (request instanceof ServerRequest.TrustDisk(long boot, boolean acceptLoss)) {
             link.send(CallFrame.Return.of(call.id(), trustDisk(boot, acceptLoss)));
         } else if (leading) {

@@ -56,14 +56,14 @@ public final class Peers {
     // As of the last tick: reading the clock for every frame would cost more than the precision is worth.
     private long now;
     private long scanAt;
-private @Nullable Peer lastHeard;
+    private @Nullable Peer lastHeard;
 
     public Peers(Env env, String self, Function<String, @Nullable String> addressOf) {
         this.env = env;
         this.self = self;
         this.addressOf = addressOf;
         this.now = env.nanos();
-this.scanAt = now;
+        this.scanAt = now;
     }
 
     public Peer peer(String server, int group) {

@@ -94,6 +94,10 @@ final class SlownessGauge {
                 Math.max(0, hostTrips.quantile(0) - forgiven));
     }
 
+    long unexcusedLineNanos() {
+        return lineNanos(lines.unexcused());
+    }
+
     private long diskNanos(double quantile) {
         return Math.max(syncs.quantile(quantile), waitedNanos());
     }

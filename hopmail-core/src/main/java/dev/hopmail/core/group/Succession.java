@@ -160,7 +160,8 @@ final class Succession {
         int most = withMargin(ownHosts);
         for (String member : members) {
             GroupFrame.Hearing other = hearingOf(member);
-            // A follower hears its hosts seldom, so it counts more than the leader only by those that still call for one.
+            // A follower hears its hosts seldom, so it counts more than the leader only by those that still call for
+            // one.
             int heard = other == null ? 0 : Math.min(other.hosts(), ownHosts + other.stranded());
             if (heard > most) {
                 best = member;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries out what {@link Succession} chooses. A follower says how quick it is, and a leader hands over. */
 final class Tenure {
-private static final int TRIAL_REVIEWS = 50;
+    private static final int TRIAL_REVIEWS = 50;
 
     private final GroupContext<?> context;
     private final Service<?> service;
@@ -24,11 +24,11 @@ private static final int TRIAL_REVIEWS = 50;
     private String leaving = "";
 
     private boolean outclassed;
-private int trialReviews;
-private Peers.@Nullable Peer lastLeader;
-private long strandingsReported;
-private long reportedIndex;
-private boolean skippedReport;
+    private int trialReviews;
+    private Peers.@Nullable Peer lastLeader;
+    private long strandingsReported;
+    private long reportedIndex;
+    private boolean skippedReport;
 
     Tenure(GroupContext<?> context, Service<?> service, ReplicatedLog log, Peers peers, StandbyLinks standbyLinks) {
         this.context = context;
@@ -71,7 +71,7 @@ private boolean skippedReport;
         } else if (!leaving.isEmpty()) {
             succession.leftForSlowness(leaving, context.env().nanos());
             trialReviews = TRIAL_REVIEWS;
-context.event("slow-server", label, context.server() + " gives up the lead, since " + leaving);
+            context.event("slow-server", label, context.server() + " gives up the lead, since " + leaving);
         }
         handover = null;
         leaving = "";
@@ -114,7 +114,7 @@ context.event("slow-server", label, context.server() + " gives up the lead, sinc
         Slowness own = gauge.lenient();
         trialReviews = context.leading() ? Math.max(0, trialReviews - 1) : trialReviews;
         return context.leading() && trialReviews > 0
-                ? new Slowness(gauge.strict().lineNanos(), own.stallNanos(), own.diskNanos(), own.hostsNanos())
+                ? new Slowness(gauge.unexcusedLineNanos(), own.stallNanos(), own.diskNanos(), own.hostsNanos())
                 : own;
     }
 
@@ -174,7 +174,12 @@ context.event("slow-server", label, context.server() + " gives up the lead, sinc
     private GroupFrame.Hearing hearing() {
         strandingsReported = service.strandings();
         return new GroupFrame.Hearing(
-                service.hostsHeard(), service.hostsStranded(), succession.resting(context.env().nanos()), gauge.lenient(), gauge.strict(), log.syncedIndex());
+                service.hostsHeard(),
+                service.hostsStranded(),
+                succession.resting(context.env().nanos()),
+                gauge.lenient(),
+                gauge.strict(),
+                log.syncedIndex());
     }
 
     /** Reports to the other followers too, so that an election need not wait for a handshake. */
@@ -185,7 +190,8 @@ context.event("slow-server", label, context.server() + " gives up the lead, sinc
         if (!leader.equals(context.server())) {
             lastLeader = peers.peer(leader, context.group());
         }
-        // With nothing written and nobody stranded, every other report goes only to the leader, in an acknowledgment's packet.
+        // With nothing written and nobody stranded, every other report goes only to the leader, in an acknowledgment's
+        // packet.
         skippedReport = !skippedReport && log.syncedIndex() == reportedIndex && service.hostsStranded() == 0;
         if (!skippedReport) {
             reportedIndex = log.syncedIndex();

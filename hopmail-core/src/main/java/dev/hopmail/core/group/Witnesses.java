@@ -1,9 +1,9 @@
 package dev.hopmail.core.group;
 
-import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.log.Landmark;
 import dev.hopmail.core.log.ReplicatedLog;
 import dev.hopmail.core.log.Testimony;
+import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import java.util.LinkedHashMap;
@@ -16,7 +16,7 @@ import java.util.Map;
  * which settles the matter, since a deposed leader's entry never commits.
  */
 final class Witnesses {
-private static final int FRESH_WITNESSES = 24;
+    private static final int FRESH_WITNESSES = 24;
 
     private record Witness(Identity identity, int group) {}
 
@@ -49,7 +49,9 @@ private static final int FRESH_WITNESSES = 24;
     /** Every other group is a witness each second, and its server writes each landmark down. A few dozen fresh ones will do. */
     private boolean isDue(Witness witness) {
         int groups = context.topology().map().groups().size();
-        return !isServer(witness.identity()) || groups <= FRESH_WITNESSES || context.env().random().nextInt(groups) < FRESH_WITNESSES;
+        return !isServer(witness.identity())
+                || groups <= FRESH_WITNESSES
+                || context.env().random().nextInt(groups) < FRESH_WITNESSES;
     }
 
     /** Whether a new leader may serve. */

@@ -40,10 +40,10 @@ final class DepotLinks {
         Link link;
 
         int silentBeats;
-int failures;
+        int failures;
 
-/** How many more beats its member expects to be spared. */
-int restBeats;
+        /** How many more beats its member expects to be spared. */
+        int restBeats;
 
         Line(ClusterMap.Server server, int depot) {
             this.depot = depot;
@@ -234,8 +234,8 @@ int restBeats;
     private void dial(Line line) {
         if (line.link == null && district != null && lines.contains(line)) {
             line.silentBeats = 0;
-line.restBeats = 0;
-line.link = env.connect(line.server.name(), line.server.address(), line.depot);
+            line.restBeats = 0;
+            line.link = env.connect(line.server.name(), line.server.address(), line.depot);
             line.link.send(beatFor(district, line, 0, true));
         }
     }
@@ -252,7 +252,7 @@ line.link = env.connect(line.server.name(), line.server.address(), line.depot);
                 wantsTime ? env.nanos() : 0,
                 codePending ? (env.nanos() - codeWantedNanos) / 1_000_000_000 : 0,
                 seen.of(line.depot),
-line.restBeats > 0);
+                line.restBeats > 0);
     }
 
     /** Null also until the clock is checked, since every member must hear of that. */

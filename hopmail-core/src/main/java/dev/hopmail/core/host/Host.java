@@ -35,8 +35,8 @@ public final class Host implements Node {
     // A burst's wake-ups and packets cost as much as ten turns, so a host with many lets more of them gather.
     private static final long LONG_PACE_NANOS = 1_500_000;
     private static final int MANY_TURNS_A_BEAT = 2_000;
-// With fewer, a beat that waited for company would mostly cost a wake-up and save no packet.
-private static final int SOME_TURNS_A_BEAT = 10;
+    // With fewer, a beat that waited for company would mostly cost a wake-up and save no packet.
+    private static final int SOME_TURNS_A_BEAT = 10;
 
     private final Env env;
     private final DepotLinks depotLinks;
@@ -188,7 +188,7 @@ private static final int SOME_TURNS_A_BEAT = 10;
                     turnsThisBeat = 0;
                     depotLinks.beat(
                             window.holdsTimers(scheduler.timersLateMicros()) ? 1 + scheduler.timersLateMicros() : 0,
-turnsLastBeat > SOME_TURNS_A_BEAT);
+                            turnsLastBeat > SOME_TURNS_A_BEAT);
                     scheduler.checkHandlers();
                     mandates.beat();
                     lodging.beat();

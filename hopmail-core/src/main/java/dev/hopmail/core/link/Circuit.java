@@ -72,7 +72,8 @@ final class Circuit extends StreamLink {
     @Override
     public void send(Frame frame, long mayWaitNanos) {
         if (mayWaitNanos < Frame.LEISURE_NANOS) {
-            trunkWaitNanos = Math.min(Math.min(trunkWaitNanos, TRUNK_WAIT_NANOS), frame.patient() ? TRUNK_WAIT_NANOS : mayWaitNanos);
+            trunkWaitNanos = Math.min(
+                    Math.min(trunkWaitNanos, TRUNK_WAIT_NANOS), frame.patient() ? TRUNK_WAIT_NANOS : mayWaitNanos);
             super.send(frame, 0);
         } else if (queue.bytes() > 0 || due) {
             super.send(frame, mayWaitNanos);
@@ -111,7 +112,8 @@ final class Circuit extends StreamLink {
         Slice slice = new Slice(bytes, offset, length);
         circuits.consign(
                 key.server(),
-                new Carriage(ends(), lane, queue.taken(lane) - length, ordinaryReported, bulkReported, slice), trunkWaitNanos);
+                new Carriage(ends(), lane, queue.taken(lane) - length, ordinaryReported, bulkReported, slice),
+                trunkWaitNanos);
     }
 
     private TrunkFrame.Ends ends() {

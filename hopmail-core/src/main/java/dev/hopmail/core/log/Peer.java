@@ -56,8 +56,8 @@ final class Peer {
     private long round;
     private long sentAt = LONG_AGO;
     private long entriesSentAt = LONG_AGO;
-private boolean answered;
-private long sentRound;
+    private boolean answered;
+    private long sentRound;
     private long sentCommit;
     private long beatAt = LONG_AGO;
     private long beatRound;
@@ -119,8 +119,8 @@ private long sentRound;
 
     void heard(long itsBoot, boolean itIsVerified, long itsRound) {
         heardAt = replica.now();
-answered = true;
-if (itsBoot != boot) {
+        answered = true;
+        if (itsBoot != boot) {
             // It may have come back with less than it acknowledged.
             boot = itsBoot;
             verified = false;
@@ -261,7 +261,10 @@ if (itsBoot != boot) {
 
     /** An idle log beats less often, for as long as each beat is answered. Silence is judged as ever. */
     private int heartbeatMillis() {
-        boolean idle = verified && applied == log.lastIndex() && answered && replica.now() - entriesSentAt > replica.tuning.silenceMillis();
+        boolean idle = verified
+                && applied == log.lastIndex()
+                && answered
+                && replica.now() - entriesSentAt > replica.tuning.silenceMillis();
         return idle ? replica.tuning.idleHeartbeatMillis() : replica.tuning.heartbeatMillis();
     }
 
@@ -334,7 +337,7 @@ if (itsBoot != boot) {
 
     private void sendEntries(List<LogEntry> entries) {
         send(next - 1, entries);
-entriesSentAt = sentAt;
+        entriesSentAt = sentAt;
         long bytes = LogEntry.bytes(entries);
         next += entries.size();
         largeThrough = largeThrough == UNREAD ? next - 1 : largeThrough;
@@ -344,8 +347,8 @@ entriesSentAt = sentAt;
 
     private void send(long previous, List<LogEntry> entries) {
         sentAt = replica.now();
-answered = false;
-sentRound = round;
+        answered = false;
+        sentRound = round;
         sentCommit = commit();
         replica.network.send(
                 name, new Append(term, attempt, previous, log.termAt(previous), entries, sentCommit, round));

@@ -1,10 +1,10 @@
 package dev.hopmail.core.roster;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import dev.hopmail.core.cluster.ClusterMap.Host;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Env;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,8 +18,8 @@ final class Balancer {
     private static final long REST_NANOS = TimeUnit.MINUTES.toNanos(1);
     private static final long SHUNNED_NANOS = TimeUnit.MINUTES.toNanos(10);
     private static final int RETURNS_AT_ONCE = 4;
-// Each takes a pass over all hosts, and a hundred would keep the leader silent until it was deposed.
-private static final int FILLED_AT_ONCE = 12;
+    // Each takes a pass over all hosts, and a hundred would keep the leader silent until it was deposed.
+    private static final int FILLED_AT_ONCE = 12;
 
     private final Env env;
     private final DistrictLoads loads;

@@ -71,14 +71,13 @@ final class LineMonitor {
                         .sum()
                 >= LOSSY * Math.max(1, fellows.size() / 2);
         Map<String, Long> lenient = new HashMap<>();
+        Map<String, Long> unexcused = new HashMap<>();
         Map<String, Long> strict = new HashMap<>();
         fellows.forEach((name, trips) -> trips.latelyNanos().ifPresent(nanos -> {
             long repeat = lossy && trips.losses.lately(now) > 0 ? Losses.REPEAT_NANOS : 0;
-            lenient.put(
-                    name,
-                    surge.excuses()
-                            ? trips.usualNanos()
-                            : (trips.muchLonger(nanos) ? nanos : trips.usualNanos()) + repeat);
+            long evident = (trips.muchLonger(nanos) ? nanos : trips.usualNanos()) + repeat;
+            unexcused.put(name, evident);
+            lenient.put(name, surge.excuses() ? trips.usualNanos() : evident);
             strict.put(name, nanos + (trips.losses.any(now) ? Losses.REPEAT_NANOS : 0));
         }));
         members.linesMeasured(new LineQuality(
@@ -87,6 +86,7 @@ final class LineMonitor {
                         .map(Map.Entry::getKey)
                         .collect(Collectors.toUnmodifiableSet()),
                 new LineQuality.Reading(lenient, lateness.quantile(0.75)),
+                new LineQuality.Reading(unexcused, 0),
                 new LineQuality.Reading(strict, lateness.quantile(0.9)),
                 gathering.review(fellows.values(), surge.bytesPerSecond())));
         peers.tick(peers::closed);

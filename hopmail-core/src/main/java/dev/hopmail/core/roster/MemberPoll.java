@@ -1,14 +1,15 @@
 package dev.hopmail.core.roster;
 
-import java.util.List;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import dev.hopmail.core.node.Env;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.node.Env;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
 /** Puts one question to several of a server's members, so that a client needs one link to the server and not one to each. */
 final class MemberPoll {
     /** A member that is busy for longer must not hold up the others' answers. Its client asks it directly. */
@@ -16,7 +17,8 @@ final class MemberPoll {
 
     private final Set<Integer> awaited;
     private final Consumer<Answer> reply;
-    private final ServerAnswer.Accounts accounts = new ServerAnswer.Accounts(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    private final ServerAnswer.Accounts accounts =
+            new ServerAnswer.Accounts(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     private boolean finished;
 
     private MemberPoll(Set<Integer> awaited, Consumer<Answer> reply) {
@@ -24,11 +26,15 @@ final class MemberPoll {
         this.reply = reply;
     }
 
-    static void take(Env env, Members members, Set<Integer> running, ServerRequest.AskMembers request, Consumer<Answer> reply) {
-        List<Integer> groups = request.groups().stream().filter(running::contains).distinct().toList();
+    static void take(
+            Env env, Members members, Set<Integer> running, ServerRequest.AskMembers request, Consumer<Answer> reply) {
+        List<Integer> groups =
+                request.groups().stream().filter(running::contains).distinct().toList();
         MemberPoll poll = new MemberPoll(new HashSet<>(groups), reply);
         for (int group : groups) {
-            members.visit(group, member -> member.account(request.events(), answer -> env.execute(() -> poll.heard(group, answer))));
+            members.visit(
+                    group,
+                    member -> member.account(request.events(), answer -> env.execute(() -> poll.heard(group, answer))));
         }
         env.schedule(groups.isEmpty() ? 0 : PATIENCE_NANOS, poll::finish);
     }

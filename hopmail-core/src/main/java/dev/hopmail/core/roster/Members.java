@@ -1,9 +1,9 @@
 package dev.hopmail.core.roster;
 
-import dev.hopmail.core.group.Member;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.group.LineQuality;
+import dev.hopmail.core.group.Member;
 import dev.hopmail.core.log.LogStatus;
 import java.util.function.Consumer;
 

@@ -303,7 +303,8 @@ public final class Roster implements Service<RosterRecord> {
             case RosterRequest.ReadUpgrade _ -> () -> upgrades.summary(state);
             case RosterRequest.ListProcesses list -> () -> upgrades.list(state, list);
             case RosterRequest.ReadMap _ -> () -> new ServerAnswer.CurrentMap(state.map());
-            case RosterRequest.ReadMapUpdate get -> () -> new ServerAnswer.MapNews(state.maps().since(get.have()));
+            case RosterRequest.ReadMapUpdate get ->
+                () -> new ServerAnswer.MapNews(state.maps().since(get.have()));
             case ServerRequest.GetAudit _ -> () -> new ServerAnswer.Audit(state.audit.entries());
             case SupervisorRequest.FetchPiece fetch -> constant(BundleChanges.fetch(state.shelf, fetch));
 

@@ -1,10 +1,10 @@
 package dev.hopmail.core.roster;
 
-import dev.hopmail.core.cluster.MapStamp;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.CreationGrant;
+import dev.hopmail.core.cluster.MapStamp;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.lock.Target;
 import dev.hopmail.core.node.Identity;

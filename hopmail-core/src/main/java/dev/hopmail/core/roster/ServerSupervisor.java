@@ -259,7 +259,7 @@ public final class ServerSupervisor implements Node {
             case ServerRequest.GetMapVersion _
             when !isHost -> reply.accept(new RosterAnswer.Version(topology.map().version()));
             case ServerRequest.AskMembers ask when !isHost -> MemberPoll.take(env, members, running, ask, reply);
-case ServerRequest.FindDistrict _ when isHost -> reply.accept(districtOf(caller.name()));
+            case ServerRequest.FindDistrict _ when isHost -> reply.accept(districtOf(caller.name()));
             case SupervisorRequest.FetchPiece fetch
             when host != null || caller.may(Identity.Role.ADMIN) -> relays.fetch(caller, fetch, reply);
             // This map may lack a new host, which would not say it again.

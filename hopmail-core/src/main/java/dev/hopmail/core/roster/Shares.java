@@ -1,10 +1,10 @@
 package dev.hopmail.core.roster;
 
-import dev.hopmail.core.cluster.Placement;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.ClusterMap.Group;
 import dev.hopmail.core.cluster.ClusterMap.Kind;
 import dev.hopmail.core.cluster.ClusterMap.Server;
+import dev.hopmail.core.cluster.Placement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,17 +35,19 @@ final class Shares {
     /** Starts the next move, unless one is under way or a member is down, when a group may have no vote to spare. */
     void moveOne(Set<String> up) {
         if (!up.containsAll(held.keySet())
-                || (!anyLeadsTwoDepots() && decision.state.owed.stream().anyMatch(name -> up.contains(name) && foundDepotOn(name, up)))
+                || (!anyLeadsTwoDepots()
+                        && decision.state.owed.stream().anyMatch(name -> up.contains(name) && foundDepotOn(name, up)))
                 || map.groups().stream().anyMatch(Group::moving)) {
             return;
         }
         Placement rules = new Placement(map);
-for (String name : decision.state.owed) {
+        for (String name : decision.state.owed) {
             if (map.revokedServers().contains(name)) {
                 decision.records.add(new RosterRecord.Owed(name, false));
             } else if (up.contains(name)) {
-                
-if (movesTo(servers.server(name)).stream().anyMatch(move -> start(move, rules)) || foundDepotOn(name, up)) {
+
+                if (movesTo(servers.server(name)).stream().anyMatch(move -> start(move, rules))
+                        || foundDepotOn(name, up)) {
                     return;
                 }
                 if (!awaitsHosts(name)) {
@@ -107,9 +109,9 @@ if (movesTo(servers.server(name)).stream().anyMatch(move -> start(move, rules)) 
     private boolean start(Move move, Placement rules) {
         Group next = servers.moved(move.group(), move.from(), move.to());
         try {
-// Most of a thousand moves may fail here, and the whole check reads every host.
-rules.checkSpread(next, move.group());
-decision.edit(new RosterRecord.Edited(List.of(), List.of(next), List.of(), List.of(), List.of()));
+            // Most of a thousand moves may fail here, and the whole check reads every host.
+            rules.checkSpread(next, move.group());
+            decision.edit(new RosterRecord.Edited(List.of(), List.of(next), List.of(), List.of(), List.of()));
         } catch (IllegalArgumentException unsafe) {
             return false;
         }

@@ -82,9 +82,9 @@ public final class Desk {
             long drawn = context.env().random().nextLong();
             links.put(drawn, link);
             return new Session(drawn);
-});
-session.lastCall = id;
-return new Ticket(context.group(), session.number, id, caller.name());
+        });
+        session.lastCall = id;
+        return new Ticket(context.group(), session.number, id, caller.name());
     }
 
     public void answer(Ticket ticket, Answer answer, Place place) {
@@ -129,7 +129,7 @@ return new Ticket(context.group(), session.number, id, caller.name());
     }
 
     public void askClientsAgain() {
-sessions.forEach((link, session) -> link.send(new CallFrame.AskAgain(session.lastCall)));
+        sessions.forEach((link, session) -> link.send(new CallFrame.AskAgain(session.lastCall)));
     }
 
     public void closed(Link link) {

@@ -51,11 +51,11 @@ public sealed interface HostFrame extends Frame {
             Check check,
             long askedNanos,
             long codeLateSeconds,
-Landmark seen,
-boolean resting)
+            Landmark seen,
+            boolean resting)
             implements HostFrame, Control, Testimony {
         public static final long INTERVAL_NANOS = 400_000_000;
-public static final int RESTING_BEATS = 9;
+        public static final int RESTING_BEATS = 9;
 
         /** What its correction rests on. */
         public enum Check {

@@ -1,14 +1,14 @@
 package dev.hopmail.gateway.api;
 
-import dev.hopmail.gateway.status.HostQuery;
-import dev.hopmail.core.roster.RosterRequest;
-import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.gateway.api.EntityTags.Subject;
 import dev.hopmail.gateway.http.Fields;
 import dev.hopmail.gateway.http.HttpProblem;
+import dev.hopmail.gateway.status.HostQuery;
 import dev.hopmail.gateway.status.StatusFeed;
 import dev.hopmail.runtime.net.Addresses;
 import dev.hopmail.runtime.operate.DrainProgress;
@@ -46,7 +46,16 @@ final class ClusterRoutes {
                         call -> call.answer(
                                 new Who(call.caller().name(), call.caller().role(), authority))),
                 Route.get("/v1/status", call -> status(call, status), "brief"),
-Route.get("/v1/hosts", call -> listHosts(call, status), "name", "text", "region", "depot", "state", "after", "limit"),
+                Route.get(
+                        "/v1/hosts",
+                        call -> listHosts(call, status),
+                        "name",
+                        "text",
+                        "region",
+                        "depot",
+                        "state",
+                        "after",
+                        "limit"),
                 Route.get("/v1/audit", ClusterRoutes::audit, "limit"),
                 Route.get("/v1/events", ClusterRoutes::events, "limit"),
                 Route.order("/v1/drain", call -> drain(call, true)),
@@ -55,8 +64,8 @@ Route.get("/v1/hosts", call -> listHosts(call, status), "name", "text", "region"
                 Route.order("/v1/hosts", ClusterRoutes::addHosts),
                 Route.order("/v1/host-moves", ClusterRoutes::moveHosts),
                 Route.order("/v1/group-size", ClusterRoutes::setGroupSize),
-Route.order("/v1/quorum", ClusterRoutes::setQuorum),
-Route.order("/v1/balancing", ClusterRoutes::balanceHosts),
+                Route.order("/v1/quorum", ClusterRoutes::setQuorum),
+                Route.order("/v1/balancing", ClusterRoutes::balanceHosts),
                 Route.delete("/v1/hosts/{host}", ClusterRoutes::removeHost).needingTag(),
                 Route.order("/v1/servers", ClusterRoutes::addServer),
                 Route.get("/v1/servers/{server}", ClusterRoutes::inspectServer),
@@ -72,15 +81,20 @@ Route.order("/v1/balancing", ClusterRoutes::balanceHosts),
 
     private static void status(Call call, StatusFeed feed) {
         boolean brief = call.queryFlag("brief", false);
-StatusFeed.Poll poll = feed.latest();
+        StatusFeed.Poll poll = feed.latest();
         feed.orders(poll).ifPresent(count -> call.offerTag(Subject.CLUSTER, count));
         poll.document(brief).respond(call.context());
     }
 
     private static void listHosts(Call call, StatusFeed feed) {
-        HostQuery query = new HostQuery(call.query("name"), call.query("text"), call.query("region"),
-                call.queryNumber("depot", 0, Integer.MAX_VALUE), call.queryChoice("state", HostQuery.State.values()),
-                call.query("after"), call.queryNumber("limit", 100, 1_000));
+        HostQuery query = new HostQuery(
+                call.query("name"),
+                call.query("text"),
+                call.query("region"),
+                call.queryNumber("depot", 0, Integer.MAX_VALUE),
+                call.queryChoice("state", HostQuery.State.values()),
+                call.query("after"),
+                call.queryNumber("limit", 100, 1_000));
         feed.latest().hosts(query).respond(call.context());
     }
 
@@ -188,7 +202,12 @@ StatusFeed.Poll poll = feed.latest();
         Fields body = call.body("name", "address", "region", "machine", "site", "spare");
         String address = body.text("address").strip();
         Addresses.parse(address);
-        var server = new ClusterMap.Server(body.text("name"), address, body.text("region"), body.text("machine"), body.has("site") ? body.text("site") : "");
+        var server = new ClusterMap.Server(
+                body.text("name"),
+                address,
+                body.text("region"),
+                body.text("machine"),
+                body.has("site") ? body.text("site") : "");
         boolean spare = body.has("spare") && body.bool("spare");
         call.operator(server, spare).addServer(server, spare);
         call.context().status(204);

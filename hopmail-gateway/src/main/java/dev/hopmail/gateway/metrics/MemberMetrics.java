@@ -85,8 +85,7 @@ final class MemberMetrics {
     /** Other servers name a group too, so that one whose members are all silent still has a series to alert on. */
     private void addGroups(OwnMembers own) {
         Map<Labels, Boolean> serving = new LinkedHashMap<>();
-        for (ClusterMap.Group group :
-                own.watched()) {
+        for (ClusterMap.Group group : own.watched()) {
             MemberStatus member = members.get(labels(group));
             serving.put(
                     labels(group),

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param map null while the server has none
  */
 public record OwnMembers(String server, @Nullable ClusterMap map, List<Member> members, Instant certificateExpiry) {
-private static final int WATCHERS_OF_A_GROUP = 12;
+    private static final int WATCHERS_OF_A_GROUP = 12;
 
     /** Its status is null if it did not answer. */
     public record Member(ClusterMap.Group group, @Nullable MemberStatus status) {}
@@ -36,7 +36,8 @@ private static final int WATCHERS_OF_A_GROUP = 12;
                         .handle((answer, _) ->
                                 new Member(group, answer instanceof MemberStatus status ? status : null)))
                 .toList();
-        return new OwnMembers(server, map, members.stream().map(CompletableFuture::join).toList(), certificateExpiry);
+        return new OwnMembers(
+                server, map, members.stream().map(CompletableFuture::join).toList(), certificateExpiry);
     }
 
     /** Its own groups and its share of the others, which among a dozen servers or fewer is all. */
@@ -46,7 +47,9 @@ private static final int WATCHERS_OF_A_GROUP = 12;
         }
         int stride = Math.ceilDiv(map.servers().size(), WATCHERS_OF_A_GROUP);
         int place = map.servers().stream().map(ClusterMap.Server::name).toList().indexOf(server);
-        return map.groups().stream().filter(group -> group.runsOn(server) || (group.id() + place) % stride == 0).toList();
+        return map.groups().stream()
+                .filter(group -> group.runsOn(server) || (group.id() + place) % stride == 0)
+                .toList();
     }
 
     /** Why the server cannot yet be counted on; empty once every member can help its group to commit. */

@@ -1,8 +1,9 @@
 package dev.hopmail.gateway.status;
 
+import dev.hopmail.runtime.operate.ClusterStatus.Host;
 import java.util.List;
 import java.util.function.Predicate;
-import dev.hopmail.runtime.operate.ClusterStatus.Host;
+
 /**
  * Counts of some hosts. Agents are counted only on hosts that are not {@code unknown}.
  *
@@ -10,13 +11,26 @@ import dev.hopmail.runtime.operate.ClusterStatus.Host;
  * @param agentsToDrain still on draining hosts, without the parked
  * @param parked on draining hosts
  */
-record HostTally(int hosts, int up, int down, int unknown, int moving, int draining, int drainKnown, long agents, long agentsToDrain, long parked) {
+record HostTally(
+        int hosts,
+        int up,
+        int down,
+        int unknown,
+        int moving,
+        int draining,
+        int drainKnown,
+        long agents,
+        long agentsToDrain,
+        long parked) {
     static HostTally of(List<Host> hosts) {
         List<Host> known = hosts.stream().filter(Host::known).toList();
         List<Host> draining = known.stream().filter(Host::draining).toList();
         int up = count(known, Host::up);
         return new HostTally(
-                hosts.size(), up, known.size() - up, hosts.size() - known.size(),
+                hosts.size(),
+                up,
+                known.size() - up,
+                hosts.size() - known.size(),
                 count(hosts, host -> host.movingFrom() != 0),
                 count(hosts, Host::draining),
                 count(draining, Host::drainKnown),

@@ -1,15 +1,15 @@
 package dev.hopmail.gateway.status;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.gateway.http.Document;
 import dev.hopmail.gateway.http.Json;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +66,8 @@ public final class StatusFeed {
         }
 
         private boolean rosterServes() {
-            return sample.summary().groups().stream().anyMatch(group -> group.id() == ClusterMap.ROSTER && !group.stalled());
+            return sample.summary().groups().stream()
+                    .anyMatch(group -> group.id() == ClusterMap.ROSTER && !group.stalled());
         }
     }
 
@@ -95,5 +96,5 @@ public final class StatusFeed {
                 last == null || sample.nanos() - last.nanos() > RATE_WINDOW_NANOS ? null : Rates.between(last, sample);
         last = sample;
         return new Poll(sample, rates);
-}
+    }
 }

@@ -1,8 +1,5 @@
 package dev.hopmail.gateway.status;
 
-import java.util.HashMap;
-import java.util.TreeMap;
-import java.util.function.Function;
 import dev.hopmail.core.call.BacklogStatus;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.DepotStatus.Alert;
@@ -11,9 +8,12 @@ import dev.hopmail.runtime.operate.ClusterStatus;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -25,12 +25,12 @@ record StatusView(
         long bundle,
         List<String> agentTypes,
         boolean balancingOff,
-Layout layout,
-Totals totals,
+        Layout layout,
+        Totals totals,
         @Nullable Rates rates,
         int alertCount,
-List<Alert> alerts,
-List<BacklogStatus> backlogs,
+        List<Alert> alerts,
+        List<BacklogStatus> backlogs,
         List<Server> servers,
         List<Group> groups,
         List<Region> regions,
@@ -55,7 +55,8 @@ List<BacklogStatus> backlogs,
         static final Totals UNKNOWN = new Totals(null, null, null, null, null, null);
     }
 
-    record Server(String name, String address, String region, String machine, String site, boolean up, boolean retiring) {}
+    record Server(
+            String name, String address, String region, String machine, String site, boolean up, boolean retiring) {}
 
     record Layout(boolean trial, int groupSize, List<String> near, int groupsMoving, List<String> cannotSurvive) {}
 
@@ -99,7 +100,7 @@ List<BacklogStatus> backlogs,
             @Nullable Integer movingFrom) {}
 
     static StatusView of(Sample sample, Instant time, @Nullable Rates rates, boolean brief) {
-ClusterStatus status = sample.summary();
+        ClusterStatus status = sample.summary();
         ClusterMap map = sample.topology().map();
         Map<Integer, ClusterMap.Kind> kinds =
                 map.groups().stream().collect(Collectors.toMap(ClusterMap.Group::id, ClusterMap.Group::kind));
@@ -107,21 +108,38 @@ ClusterStatus status = sample.summary();
                 .map(group -> group(group, Objects.requireNonNull(kinds.get(group.id()))))
                 .toList();
         List<Server> servers = status.servers().stream()
-                .map(s -> new Server(s.name(), s.address(), s.region(), s.machine(), Objects.requireNonNull(sample.topology().server(s.name())).site(), s.up(), s.retiring()))
+                .map(s -> new Server(
+                        s.name(),
+                        s.address(),
+                        s.region(),
+                        s.machine(),
+                        Objects.requireNonNull(sample.topology().server(s.name()))
+                                .site(),
+                        s.up(),
+                        s.retiring()))
                 .toList();
         List<Alert> alerts = alerts(status);
-List<Host> hosts = brief && status.hosts().size() > BRIEF_HOSTS ? List.of() : status.hosts().stream().map(StatusView::host).toList();
+        List<Host> hosts = brief && status.hosts().size() > BRIEF_HOSTS
+                ? List.of()
+                : status.hosts().stream().map(StatusView::host).toList();
         return new StatusView(
                 status.cluster(),
                 time,
                 status.bundle(),
                 map.agentTypes(),
                 status.balancingOff(),
-new Layout(status.trial(), map.groupSize(), map.quorums().near(), (int) map.groups().stream().filter(ClusterMap.Group::moving).count(), status.cannotSurvive()),
+                new Layout(
+                        status.trial(),
+                        map.groupSize(),
+                        map.quorums().near(),
+                        (int) map.groups().stream()
+                                .filter(ClusterMap.Group::moving)
+                                .count(),
+                        status.cannotSurvive()),
                 totals(sample, groups),
                 rates,
-alerts.size(),
-brief ? firstOfEachKind(alerts) : alerts,
+                alerts.size(),
+                brief ? firstOfEachKind(alerts) : alerts,
                 status.backlogs(),
                 servers,
                 groups,
@@ -131,14 +149,18 @@ brief ? firstOfEachKind(alerts) : alerts,
 
     private static List<Region> regions(List<ClusterStatus.Host> hosts) {
         List<Region> regions = new ArrayList<>();
-        by(hosts, ClusterStatus.Host::region).forEach((name, ofRegion) -> regions.add(new Region(
-                name,
-                HostTally.of(ofRegion),
-                by(ofRegion, ClusterStatus.Host::depot).entrySet().stream().map(part -> new District(part.getKey(), HostTally.of(part.getValue()))).toList())));
+        by(hosts, ClusterStatus.Host::region)
+                .forEach((name, ofRegion) -> regions.add(new Region(
+                        name,
+                        HostTally.of(ofRegion),
+                        by(ofRegion, ClusterStatus.Host::depot).entrySet().stream()
+                                .map(part -> new District(part.getKey(), HostTally.of(part.getValue())))
+                                .toList())));
         return regions;
     }
 
-    private static <K> Map<K, List<ClusterStatus.Host>> by(List<ClusterStatus.Host> hosts, Function<ClusterStatus.Host, K> key) {
+    private static <K> Map<K, List<ClusterStatus.Host>> by(
+            List<ClusterStatus.Host> hosts, Function<ClusterStatus.Host, K> key) {
         return hosts.stream().collect(Collectors.groupingBy(key, TreeMap::new, Collectors.toList()));
     }
 

@@ -1,13 +1,14 @@
 package dev.hopmail.gateway.status;
 
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.gateway.http.Document;
+import dev.hopmail.gateway.http.Json;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
-import dev.hopmail.gateway.http.Json;
-import dev.hopmail.gateway.http.Document;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class LargeFleetTest {
     private final StatusFeed.Poll poll = new StatusFeed(() -> new SyntheticFleet().at(1)).latest();
@@ -26,7 +27,11 @@ class LargeFleetTest {
 
         assertThat(brief.get("hosts")).isEmpty();
         assertThat(Stream.of("hosts", "up", "down", "draining")
-                        .map(figure -> brief.get("regions").valueStream().mapToInt(region -> region.at("/tally/" + figure).intValue()).sum()))
+                        .map(figure -> brief.get("regions")
+                                .valueStream()
+                                .mapToInt(
+                                        region -> region.at("/tally/" + figure).intValue())
+                                .sum()))
                 .containsExactly(5_000, 4_990, 10, 250);
         assertThat(poll.document(true).plain().length).isLessThan(30_000);
         assertThat(json(poll.document(false)).get("hosts")).hasSize(5_000);
@@ -48,7 +53,8 @@ class LargeFleetTest {
 
     @Test
     void aTextFindsNamesRegionsStatesAndDistricts() {
-        assertThat(Stream.of("host-499", "region-2", "down", "depot 1").map(text -> page(text, null, "", 1).get("matches").intValue()))
+        assertThat(Stream.of("host-499", "region-2", "down", "depot 1")
+                        .map(text -> page(text, null, "", 1).get("matches").intValue()))
                 .containsExactly(11, 1_000, 10, 250);
     }
 }

@@ -106,7 +106,9 @@ public final class Operator {
         if (status.groups().stream().anyMatch(group -> group.id() == ClusterMap.ROSTER && group.stalled())) {
             return false;
         }
-        return await(client.confirmedTopology().thenApply(current -> current.map().version() > status.version()).exceptionally(_ -> false));
+        return await(client.confirmedTopology()
+                .thenApply(current -> current.map().version() > status.version())
+                .exceptionally(_ -> false));
     }
 
     /** Only the roster can say that a host does not exist. */

@@ -6,7 +6,6 @@ import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.group.LineQuality;
 import dev.hopmail.core.group.Member;
 import dev.hopmail.core.home.Home;
-import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.core.log.Raft;
 import dev.hopmail.core.log.ReplicatedLog;
 import dev.hopmail.core.log.Seen;

@@ -10,7 +10,6 @@ import dev.hopmail.core.group.LineQuality;
 import dev.hopmail.core.group.Member;
 import dev.hopmail.core.group.Service;
 import dev.hopmail.core.home.Home;
-import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.core.log.MemoryStorage;
 import dev.hopmail.core.log.Raft;
 import dev.hopmail.core.log.Seen;

@@ -1,6 +1,5 @@
 package dev.hopmail.sim.scenario;
 
-import dev.hopmail.core.cluster.MapUpdate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.client.AgentInfo;
@@ -10,6 +9,7 @@ import dev.hopmail.core.call.Event;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.MapUpdate;
 import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.sim.world.Network;
@@ -76,7 +76,8 @@ class ListingTest {
     private int addDistrictBehindOldMaps() {
         rig.create("a", "host-1");
         RosterDesk roster = new RosterDesk(rig);
-        ServerAnswer old = new ServerAnswer.MapNews(new MapUpdate(roster.current().map(), List.of()));
+        ServerAnswer old =
+                new ServerAnswer.MapNews(new MapUpdate(roster.current().map(), List.of()));
         roster.ask(new RosterRequest.AddHosts(List.of(new ClusterMap.Host("host-7", "far", "host-7", 0, false)), true));
         rig.runSeconds(3);
         rig.await(rig.client.create("b", Rig.TYPE, "host-7", null));
@@ -157,7 +158,8 @@ class ListingTest {
         List<Event> whole = rig.await(rig.newClient().events());
         assertThat(whole).map(Event::subject).contains(depot);
         assertThat(whole).map(Event::kind).doesNotContain("incomplete");
-        rig.drop(frame -> frame instanceof CallFrame.Call call && call.request() instanceof RosterRequest.ReadMapUpdate);
+        rig.drop(
+                frame -> frame instanceof CallFrame.Call call && call.request() instanceof RosterRequest.ReadMapUpdate);
 
         List<Event> events = rig.await(rig.newClient().events());
 

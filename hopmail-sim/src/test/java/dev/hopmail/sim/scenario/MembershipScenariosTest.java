@@ -152,7 +152,9 @@ class MembershipScenariosTest {
                         0,
                         HostFrame.Beat.Check.NONE,
                         0,
-                        0, Landmark.NONE, false));
+                        0,
+                        Landmark.NONE,
+                        false));
                 link.send(frame);
             }
 

@@ -1,18 +1,19 @@
 package dev.hopmail.sim.scenario;
 
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Tuning;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.SimMachine;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import dev.hopmail.core.node.Tuning;
-import dev.hopmail.core.node.Frame;
-import dev.hopmail.sim.world.SimMachine;
-import dev.hopmail.sim.cluster.SimServer;
-import dev.hopmail.core.call.Counter;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A host beats seldom to its depot's followers, and no failure is found later for that. */
 class QuietHostTest {
@@ -20,7 +21,9 @@ class QuietHostTest {
 
     private final Rig rig = new Rig(4, 4, HOSTS, HOSTS, Tuning.DEFAULT);
     private final int depot = rig.depotOf("host-1");
-    private final List<SimMachine> aThird = IntStream.rangeClosed(1, HOSTS / 3).mapToObj(i -> rig.machine("host-" + i)).toList();
+    private final List<SimMachine> aThird = IntStream.rangeClosed(1, HOSTS / 3)
+            .mapToObj(i -> rig.machine("host-" + i))
+            .toList();
 
     @BeforeEach
     void settle() {
@@ -30,7 +33,8 @@ class QuietHostTest {
     @Test
     void anIdleHostsLinksCarryFewFrames() {
         List<Frame> frames = new ArrayList<>();
-        rig.network.tap((from, to, frame, _) -> !(from.name().startsWith("host") || to.name().startsWith("host")) || frames.add(frame));
+        rig.network.tap((from, to, frame, _) ->
+                !(from.name().startsWith("host") || to.name().startsWith("host")) || frames.add(frame));
         rig.runSeconds(20);
 
         assertThat(frames.size() / 20.0 / HOSTS).isBetween(5.0, 9.0);

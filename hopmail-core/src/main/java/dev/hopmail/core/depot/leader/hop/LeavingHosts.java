@@ -70,8 +70,8 @@ public final class LeavingHosts {
     private final Evacuation followers;
     private final Map<HostSession, Leaver> leavers = new LinkedHashMap<>();
     private long ticks;
-private long reviewedVersion;
-private int reviewedSessions;
+    private long reviewedVersion;
+    private int reviewedSessions;
 
     public LeavingHosts(
             GroupContext<DepotRecord> context,
@@ -117,7 +117,9 @@ private int reviewedSessions;
         List<HostSession> emptying = new ArrayList<>();
         long version = context.topology().map().version();
         // Only a new map or a new session can bring a first leaver.
-        boolean quiet = leavers.isEmpty() && version == reviewedVersion && hosts.sessions().size() == reviewedSessions;
+        boolean quiet = leavers.isEmpty()
+                && version == reviewedVersion
+                && hosts.sessions().size() == reviewedSessions;
         reviewedVersion = version;
         reviewedSessions = hosts.sessions().size();
         for (HostSession session : quiet ? List.<HostSession>of() : hosts.sessions()) {

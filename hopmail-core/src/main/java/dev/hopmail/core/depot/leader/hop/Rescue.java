@@ -159,8 +159,10 @@ public final class Rescue {
             outage.over();
         } else {
             int downHere = (int) district.stream().filter(departures::isDown).count();
-            outage.observe(downHere + context.reportedDown(), context.topology().map().hosts().size());
-}
+            outage.observe(
+                    downHere + context.reportedDown(),
+                    context.topology().map().hosts().size());
+        }
         List<String> down = new ArrayList<>();
         List<HostSession> dead = new ArrayList<>();
         List<HostSession> draining = new ArrayList<>();

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Uplinks {
     private static final int HEARD_TICKS = (int) (2 * HostFrame.Beat.INTERVAL_NANOS / GroupContext.TICK_NANOS);
-    private static final int RESTING_TICKS = (int) ((HostFrame.Beat.RESTING_BEATS - 1) * HostFrame.Beat.INTERVAL_NANOS / GroupContext.TICK_NANOS);
+    private static final int RESTING_TICKS =
+            (int) ((HostFrame.Beat.RESTING_BEATS - 1) * HostFrame.Beat.INTERVAL_NANOS / GroupContext.TICK_NANOS);
     // Each answer wakes the host. It gives a link up after seven unanswered beats, so one answer may still be lost.
     private static final int BEATS_PER_ANSWER = 3;
     // Several times the longest wait of a host that dials again.
@@ -52,7 +53,7 @@ public final class Uplinks {
 
         final long boot;
         private long beats;
-private boolean resting;
+        private boolean resting;
         /** The tick of its last beat, or of the last answer that stood in for one. */
         private long beatAt;
         /** When another process was last refused under its name. */
@@ -77,7 +78,7 @@ private boolean resting;
 
         private void heard() {
             longestSilence = Math.max(longestSilence, silentTicks);
-silentTicks = resting ? -RESTING_TICKS : 0;
+            silentTicks = resting ? -RESTING_TICKS : 0;
         }
     }
 
@@ -88,7 +89,7 @@ silentTicks = resting ? -RESTING_TICKS : 0;
 
     private long ticks;
     private long wakings;
-private long bundle;
+    private long bundle;
 
     public Uplinks(GroupContext<DepotRecord> context) {
         this.context = context;
@@ -123,14 +124,15 @@ private long bundle;
         }
         if (frame instanceof HostFrame.Beat beat) {
             wakings += uplink.resting && !beat.resting() ? 1 : 0;
-uplink.resting = beat.resting() && !context.leading();
+            uplink.resting = beat.resting() && !context.leading();
         }
         uplink.heard();
         if (frame instanceof HostFrame.Beat beat) {
             uplink.beats++;
             uplink.beatAt = ticks;
             uplink.outlivedRival = ticks - uplink.rivalTick < RIVAL_TICKS;
-            uplink.longestSilence = Math.max(0, uplink.longestSilence - (uplink.resting ? HostFrame.Beat.RESTING_BEATS : 1));
+            uplink.longestSilence =
+                    Math.max(0, uplink.longestSilence - (uplink.resting ? HostFrame.Beat.RESTING_BEATS : 1));
             uplink.certificateExpiry = beat.certificateExpiry();
             uplink.timersHeldMicros = beat.timersHeldMicros();
             uplink.codeLateSeconds = beat.codeLateSeconds();

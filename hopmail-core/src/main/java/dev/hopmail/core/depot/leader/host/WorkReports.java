@@ -1,12 +1,12 @@
 package dev.hopmail.core.depot.leader.host;
 
-import java.util.List;
-import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.roster.DistrictFrame;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +25,8 @@ public final class WorkReports {
     private long readNanos;
     private long busyNanos;
     private int depots;
-private int districtSize;
-private List<ClusterMap.Host> moving = List.of();
+    private int districtSize;
+    private List<ClusterMap.Host> moving = List.of();
     private int eager;
     private int skipped;
 
@@ -50,7 +50,9 @@ private List<ClusterMap.Host> moving = List.of();
         DistrictFrame.Work work =
                 new DistrictFrame.Work(Math.clamp(100 * worked / elapsed, 0, most), behind, readHosts(elapsed));
         Topology topology = context.topology();
-        if (depots != topology.depots().size() || !moving.equals(topology.movingHosts()) || districtSize != topology.district(context.group()).size()) {
+        if (depots != topology.depots().size()
+                || !moving.equals(topology.movingHosts())
+                || districtSize != topology.district(context.group()).size()) {
             depots = topology.depots().size();
             moving = topology.movingHosts();
             districtSize = topology.district(context.group()).size();
