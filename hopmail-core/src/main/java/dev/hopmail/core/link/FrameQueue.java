@@ -2,7 +2,9 @@ package dev.hopmail.core.link;
 
 import static dev.hopmail.core.link.Wire.HEADER_BYTES;
 
+import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.Labelled;
 import dev.hopmail.core.codec.Out;
@@ -110,10 +112,23 @@ public final class FrameQueue {
     }
 
     private static void write(Out out, Frame frame, int level) {
+        int start = out.size();
         int needed = Labelled.write(Wire.FRAMES, out, frame, level);
-        if (needed > level && (out.spoiled() || !(frame instanceof CallFrame.Return))) {
+        if (needed > level) {
+            makeDo(out, start, frame, needed, level);
+        }
+    }
+
+    /** An answer that has no older form says only that, with the one problem which leaves open whether the call acted. */
+    private static void makeDo(Out out, int start, Frame frame, int needed, int level) {
+        if (!(frame instanceof CallFrame.Return answer)) {
             throw new IllegalStateException("broken invariant: "
                     + frame.getClass().getSimpleName() + " of level " + needed + " is sent at " + level);
+        } else if (out.spoiled()) {
+            out.resize(start);
+            String why =
+                    "the answer needs a client and a cluster of level " + needed + ", and one of them has " + level;
+            write(out, CallFrame.Return.of(answer.id(), new ServerAnswer.Refused(Problem.TIMEOUT, why)), level);
         }
     }
 
