@@ -146,11 +146,11 @@ public final class Depot implements Service<DepotRecord> {
         if (frame instanceof FrameBytes bytes) {
             Intake intake = Objects.requireNonNull(leader).intake();
             if (fromServer && bytes.tag() == Envelope.TAG) {
-                intake.addEnvelope(bytes);
+                intake.addEnvelopes(bytes);
             } else if (!fromServer && bytes.tag() == HostFrame.TURNED) {
                 Uplinks.Uplink uplink = uplinks.heard(link, frame);
                 if (uplink != null) {
-                    intake.addTurn(uplink, bytes);
+                    intake.addTurns(uplink, bytes);
                 }
             }
         } else if (fromServer && frame instanceof RouteFrame.Bulletin bulletin) {

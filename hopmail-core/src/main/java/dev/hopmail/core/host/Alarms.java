@@ -2,6 +2,7 @@ package dev.hopmail.core.host;
 
 import dev.hopmail.core.node.Env;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +18,12 @@ final class Alarms {
     // A wake that is due so soon may be the one that has just come.
     private static final long IMMINENT_NANOS = 10_000;
 
+    private static final int RUNG_AT_ONCE = 64;
+
     private final Env env;
     private final Long2ObjectHashMap<Guest> guests;
+    private final long[] rungTimes = new long[RUNG_AT_ONCE];
+    private final long[] rungAttachments = new long[RUNG_AT_ONCE];
     private long[] times = new long[64];
     private long[] attachments = new long[64];
     private int size;
@@ -86,18 +91,28 @@ final class Alarms {
         attachments[to] = attachments[from];
     }
 
-    /** The next guest whose alarm has come, if any. */
-    @Nullable
-    Guest ring(long micros) {
+    /** Gives each guest whose alarm has come, earliest first. */
+    void ring(long micros, Consumer<Guest> due) {
         while (size > 0 && times[0] <= micros) {
-            Guest guest = current(0);
-            pop();
-            if (guest != null) {
-                guest.alarmMicros = Long.MAX_VALUE;
-                return guest;
+            int count = 0;
+            for (; count < RUNG_AT_ONCE && size > 0 && times[0] <= micros; count++) {
+                rungTimes[count] = times[0];
+                rungAttachments[count] = attachments[0];
+                pop();
+            }
+            // In a loop of its own, so that the waits for memory overlap.
+            @Nullable Guest[] rung = new Guest[count];
+            for (int i = 0; i < count; i++) {
+                rung[i] = guests.get(rungAttachments[i]);
+            }
+            for (int i = 0; i < count; i++) {
+                Guest guest = rung[i];
+                if (guest != null && guest.alarmMicros == rungTimes[i]) {
+                    guest.alarmMicros = Long.MAX_VALUE;
+                    due.accept(guest);
+                }
             }
         }
-        return null;
     }
 
     /** Makes sure that the host flushes again in time for the next alarm, or soon if timers are {@code waiting}. */

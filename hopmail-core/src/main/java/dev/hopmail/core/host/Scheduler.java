@@ -112,9 +112,7 @@ final class Scheduler implements Job.Listener {
     /** Starts a job for each guest that has work. {@code codePending} holds back those that have not run here yet. */
     void dispatch(boolean codePending) {
         micros = workshop.clock().micros();
-        for (Guest guest = alarms.ring(micros); guest != null; guest = alarms.ring(micros)) {
-            timerDue(guest);
-        }
+        alarms.ring(micros, this::timerDue);
         serveLine();
         if (!due.isEmpty() && window.open()) {
             admitTimers();

@@ -25,7 +25,7 @@ public final class FrameReader {
     private final ByteQueue fragments = new ByteQueue();
     private final In lent = new In(NO_BYTES);
     private final In in = new In(NO_BYTES);
-    private final FrameBytes undecoded = new FrameBytes();
+    private final FrameBytes undecoded = new FrameBytes(this::continueBlock);
     private final IntPredicate inPlace;
     private final IntSupplier level;
     private int lastBytes;
@@ -87,11 +87,8 @@ public final class FrameReader {
             int length = header & ~Wire.FRAGMENT_FLAG;
             if (available < length) {
                 return null;
-            } else if (borrowed) {
-                lent.seek(from + length);
-            } else {
-                records.skip(HEADER_BYTES + length);
             }
+            passRecord(borrowed, length);
             if (header == Wire.FRAGMENT_FLAG) {
                 sawReceipt = true;
             } else if (header != length) {
@@ -106,6 +103,28 @@ public final class FrameReader {
             } else if (length > 0) {
                 return frame(bytes, from, length);
             }
+        }
+    }
+
+    private boolean continueBlock(int tag) {
+        boolean borrowed = lent.hasMore();
+        byte[] bytes = borrowed ? lent.array() : records.array();
+        int from = HEADER_BYTES + (borrowed ? lent.position() : records.start());
+        int available = (borrowed ? lent.remaining() : records.size()) - HEADER_BYTES;
+        int length = available <= 0 ? 0 : Wire.header(bytes, from - HEADER_BYTES);
+        if (length == 0 || length >= Wire.FRAGMENT_FLAG || length > available || (bytes[from] & 0xFF) != tag) {
+            return false;
+        }
+        passRecord(borrowed, length);
+        undecoded.at(bytes, from, length);
+        return true;
+    }
+
+    private void passRecord(boolean borrowed, int length) {
+        if (borrowed) {
+            lent.seek(lent.position() + HEADER_BYTES + length);
+        } else {
+            records.skip(HEADER_BYTES + length);
         }
     }
 

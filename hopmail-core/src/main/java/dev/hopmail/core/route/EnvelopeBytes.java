@@ -196,9 +196,14 @@ public class EnvelopeBytes extends FrameCopy {
         write(out, 1, length());
     }
 
-    /** Brings its parts and its peer's name into the cache. The result means nothing. */
-    public final long peek() {
-        return seq + round + peer.array()[peer.from()] + peer.array()[peer.end()];
+    /** Brings its peer's name into the cache. The result means nothing. */
+    public final long peekPeer() {
+        return peer.length() + peekBytes(bodyFrom + 2);
+    }
+
+    /** The same for all that the next frame's names will be written to. */
+    public final long peekRoom() {
+        return to.length() + peekBytes(0) + peer.length();
     }
 
     /** For rare paths. */

@@ -62,6 +62,11 @@ public abstract class FrameCopy {
         out.writeRaw(bytes, from, end - from);
     }
 
+    /** Brings that byte into the cache. The result means nothing. */
+    protected final long peekBytes(int at) {
+        return at < bytes.length ? bytes[at] : 0;
+    }
+
     protected final int length() {
         return length;
     }

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns and envelopes wait here for the end of their burst, so that their agents can be read ahead together. */
 public final class Intake {
+    private static final int SPARES_AHEAD = 16;
+
     private final DepotState state;
     private final Lookahead lookahead;
     private final EnvelopePool pool;
@@ -51,23 +53,30 @@ public final class Intake {
         Arrays.setAll(turns, _ -> new TurnBytes(reader));
     }
 
-    public void addTurn(Uplinks.Uplink source, FrameBytes frame) {
-        turns[turnCount].copy(frame);
-        // Storing a reference into a long-lived array costs a memory fence.
-        if (sources[turnCount] != source) {
-            sources[turnCount] = source;
-        }
-        if (++turnCount + envelopeCount == Lookahead.WIDTH) {
-            drain();
-        }
+    public void addTurns(Uplinks.Uplink source, FrameBytes block) {
+        do {
+            turns[turnCount].copy(block);
+            // Storing a reference into a long-lived array costs a memory fence.
+            if (sources[turnCount] != source) {
+                sources[turnCount] = source;
+            }
+            if (++turnCount + envelopeCount == Lookahead.WIDTH) {
+                drain();
+            }
+        } while (block.next());
     }
 
-    public void addEnvelope(FrameBytes frame) {
-        pool.spare().copy(frame);
-        envelopes[envelopeCount] = pool.take().slot;
-        if (++envelopeCount + turnCount == Lookahead.WIDTH) {
-            drain();
-        }
+    public void addEnvelopes(FrameBytes block) {
+        do {
+            if (envelopeCount % SPARES_AHEAD == 1) {
+                sink += pool.peekSpares(SPARES_AHEAD);
+            }
+            pool.spare().copy(block);
+            envelopes[envelopeCount] = pool.take().slot;
+            if (++envelopeCount + turnCount == Lookahead.WIDTH) {
+                drain();
+            }
+        } while (block.next());
     }
 
     public void drain() {
@@ -116,13 +125,18 @@ public final class Intake {
         for (Object found : sessions) {
             sum += found instanceof AgentSession session ? session.peekQueues() : 0;
         }
+        for (Object found : sessions) {
+            sum += found instanceof AgentSession session ? session.peekSender() : 0;
+        }
         sink += sum;
     }
 
     private void plan(EnvelopeBytes envelope) {
         switch (envelope.kind()) {
             case MAIL -> {
-                visit(envelope, Lookahead.SESSION | (Mailroom.isFirstCopy(envelope) ? 0 : Lookahead.LANE));
+                visit(
+                        envelope,
+                        Lookahead.SESSION | Lookahead.HANDED | (Mailroom.isFirstCopy(envelope) ? 0 : Lookahead.LANE));
                 lookahead.hint(envelope.peer().hash());
             }
             case SAVED -> {

@@ -2,7 +2,6 @@ package dev.hopmail.core.depot.state;
 
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.store.Arena;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
 
@@ -15,12 +14,12 @@ final class Compaction {
     private static final int LETTERS_PER_STEP = 16_384;
 
     private final Arena arena;
-    private final Collection<Resident> agents;
+    private final Totals totals;
     private Iterator<Resident> left = Collections.emptyIterator();
 
-    Compaction(Arena arena, Collection<Resident> agents) {
-        this.arena = arena;
-        this.agents = agents;
+    Compaction(Totals totals) {
+        this.arena = totals.mail.arena;
+        this.totals = totals;
     }
 
     void step() {
@@ -29,7 +28,7 @@ final class Compaction {
                 return;
             }
             arena.beginCompacting();
-            left = agents.iterator();
+            left = new Walk(totals, AGENTS_PER_STEP);
         }
         for (int visits = 0, letters = 0;
                 visits < AGENTS_PER_STEP && letters < LETTERS_PER_STEP && left.hasNext();

@@ -85,7 +85,7 @@ public final class DepotState {
     public DepotState(SpillDisk disk) {
         totals = new Totals(disk);
         inbound = new Inbound(totals.mail);
-        compaction = new Compaction(totals.mail.arena, totals.directory);
+        compaction = new Compaction(totals);
     }
 
     public @Nullable Resident agent(Name name) {
@@ -193,6 +193,7 @@ public final class DepotState {
                         && totals.mail.inOutboxes()
                                 == sum(agent -> agent.outbox().size())
                         && totals.effects() == sum(agent -> agent.effects.size())
+                        && totals.effectsFootprint() == sum(agent -> agent.effects.footprint())
                         && totals.mail.lanes() == sum(agent -> agent.lanes().size())
                         && totals.mail.footprint() == sum(agent -> agent.footprint() - agent.footprintOutsideArena()),
                 "every change to an agent is counted");

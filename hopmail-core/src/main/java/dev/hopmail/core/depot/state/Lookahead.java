@@ -33,6 +33,9 @@ public final class Lookahead {
 
     public static final int SESSION = 16;
 
+    /** The unsaved mail that its session has handed to its host. */
+    public static final int HANDED = 32;
+
     private static final int MOST_VISITS = 2 * WIDTH;
 
     /** Some of the visits, by their numbers. */
@@ -66,13 +69,14 @@ public final class Lookahead {
     private final Visits toOutbox = new Visits();
     private final Visits toLane = new Visits();
     private final Visits toSession = new Visits();
+    private final Visits toHanded = new Visits();
     private final Visits toTimer = new Visits();
     private final Visits toValues = new Visits();
     /** Each follows the visit of the turn that sends to it. */
     private final Visits toReceiver = new Visits();
 
     private final Visits[] lists = {
-        byAttachment, byName, toMailbox, toOutbox, toLane, toSession, toTimer, toValues, toReceiver
+        byAttachment, byName, toMailbox, toOutbox, toLane, toSession, toHanded, toTimer, toValues, toReceiver
     };
 
     // The names whose hints a leader will use.
@@ -97,6 +101,7 @@ public final class Lookahead {
         toOutbox.addIf((parts & OUTBOX) != 0, visits);
         toLane.addIf((parts & LANE) != 0, visits);
         toSession.addIf((parts & SESSION) != 0, visits);
+        toHanded.addIf((parts & HANDED) != 0, visits);
         visits++;
     }
 
@@ -160,7 +165,8 @@ public final class Lookahead {
         boolean timer = turn.inputKind() == Input.Kind.TIMER;
         toTimer.addIf(timer, visits);
         toValues.addIf(turn.write >= 0, visits);
-        visit(turn.attachment, session | OUTBOX | (turn.unsaved ? LANE : MAILBOX), turn.keyHash);
+        int handed = session == 0 ? 0 : HANDED;
+        visit(turn.attachment, session | OUTBOX | (turn.unsaved ? LANE | handed : MAILBOX), turn.keyHash);
         if (turn.send >= 0) {
             int receiverHash = turn.action(turn.send).nameHash;
             toReceiver.addIf(true, visits);
@@ -202,7 +208,7 @@ public final class Lookahead {
             if (window != null) {
                 foreseePatches(agents, window);
             }
-            sink += arena.readAhead() + readSessionsMail(agents);
+            sink += readSessionsMail(agents) + arena.readAhead() + readSenders(agents);
         }
         forget();
     }
@@ -336,10 +342,20 @@ public final class Lookahead {
         return sum;
     }
 
+    private long readSenders(@Nullable Object[] agents) {
+        long sum = 0;
+        for (int i = 0; i < toHanded.size; i++) {
+            if (agents[toHanded.numbers[i]] instanceof Resident agent && agent.session != null) {
+                sum += agent.session.peekSender();
+            }
+        }
+        return sum;
+    }
+
     private long readSessionsMail(@Nullable Object[] agents) {
         long sum = 0;
-        for (int i = 0; i < toSession.size; i++) {
-            if (agents[toSession.numbers[i]] instanceof Resident agent && agent.session != null) {
+        for (int i = 0; i < toHanded.size; i++) {
+            if (agents[toHanded.numbers[i]] instanceof Resident agent && agent.session != null) {
                 sum += agent.session.peekQueues();
             }
         }

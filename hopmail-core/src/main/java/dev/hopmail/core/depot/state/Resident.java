@@ -41,6 +41,9 @@ public final class Resident extends AgentHeader {
 
         /** The same for the mail that it holds. */
         long peekQueues();
+
+        /** The same for that mail's sender, once the mail is in the cache. */
+        long peekSender();
     }
 
     static final int ORDERS = AgentRequest.Command.REMEMBERED;
@@ -109,6 +112,7 @@ public final class Resident extends AgentHeader {
     long countedFootprint;
 
     int countedEffects;
+    long countedEffectsFootprint;
     long traits;
 
     // Its place in the Directory, and its number among those admitted to that. Not replicated.

@@ -14,6 +14,7 @@ public final class Totals {
 
     private long footprint;
     private long effects;
+    private long effectsFootprint;
     private int unusual;
 
     Totals(SpillDisk disk) {
@@ -25,7 +26,7 @@ public final class Totals {
         if (agent.admitted == 0) {
             directory.admit(agent);
         }
-        replace(agent, agent.footprintOutsideArena(), agent.effects.size());
+        replace(agent, agent.footprintOutsideArena(), agent.effects.size(), agent.effects.footprint());
         replaceTraits(agent, traits.of(agent, isUnusual(agent)));
     }
 
@@ -58,15 +59,17 @@ public final class Totals {
     }
 
     void remove(Resident agent) {
-        replace(agent, 0, 0);
+        replace(agent, 0, 0, 0);
         replaceTraits(agent, 0);
         directory.dismiss(agent);
     }
 
-    private void replace(Resident agent, long bytes, int unfinishedEffects) {
+    private void replace(Resident agent, long bytes, int unfinishedEffects, long effectsBytes) {
         footprint += bytes - agent.countedFootprint;
         effects += unfinishedEffects - agent.countedEffects;
+        effectsFootprint += effectsBytes - agent.countedEffectsFootprint;
         agent.countedFootprint = bytes;
+        agent.countedEffectsFootprint = effectsBytes;
         agent.countedEffects = unfinishedEffects;
     }
 
@@ -87,6 +90,11 @@ public final class Totals {
                 + Math.max(mail.heapFootprint(), mail.arena.usedBytes())
                 + mail.arena.wastedBytes()
                 + mail.footprintBeyondArena();
+    }
+
+    /** That of all unfinished effects. */
+    public long effectsFootprint() {
+        return effectsFootprint;
     }
 
     public long effects() {

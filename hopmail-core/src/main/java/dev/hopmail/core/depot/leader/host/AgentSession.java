@@ -98,8 +98,12 @@ public final class AgentSession implements Resident.LeaderData {
 
     @Override
     public long peekQueues() {
-        PooledEnvelope first = pool.find(firstHanded);
-        return first == null ? 0 : first.slot + first.peek();
+        return pool.get(firstHanded).peek();
+    }
+
+    @Override
+    public long peekSender() {
+        return pool.get(firstHanded).peekPeer();
     }
 
     Holds holds() {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * long-lived object costs a memory fence.
  */
 public final class EnvelopePool {
-    /** The slot of no envelope. */
+    /** The slot of no envelope. A blank one stands there, so that reading ahead needs no test. */
     public static final int NONE = 0;
 
     private @Nullable PooledEnvelope[] envelopes = new PooledEnvelope[64];
@@ -19,6 +19,25 @@ public final class EnvelopePool {
     private final IntArrayList free = new IntArrayList();
     /** The stack's least height since it was last trimmed. */
     private int unused;
+
+    public EnvelopePool() {
+        envelopes[NONE] = new PooledEnvelope(NONE);
+    }
+
+    /** Brings as many spares into the cache. The result means nothing. */
+    public long peekSpares(int count) {
+        long sum = 0;
+        int lowest = Math.max(0, free.size() - count);
+        for (int i = lowest; i < free.size(); i++) {
+            PooledEnvelope spare = envelopes[free.getInt(i)];
+            sum += spare == null ? 0 : spare.peek();
+        }
+        for (int i = lowest; i < free.size(); i++) {
+            PooledEnvelope spare = envelopes[free.getInt(i)];
+            sum += spare == null ? 0 : spare.peekRoom();
+        }
+        return sum;
+    }
 
     /** One that stays in the pool until it is {@linkplain #take taken}, so that filling it may fail. */
     public PooledEnvelope spare() {
@@ -69,6 +88,6 @@ public final class EnvelopePool {
 
     /** Null for {@link #NONE}. */
     public @Nullable PooledEnvelope find(int slot) {
-        return envelopes[slot];
+        return slot == NONE ? null : get(slot);
     }
 }

@@ -75,7 +75,7 @@ public final class HeldTurns {
         if (turn.actions() <= FEW_ACTIONS
                 && turn.weight() <= context.headroom().spare() - pace.withheld()
                 && turn.weight() <= context.headroom().disk().roomAbove(MemoryGuard.NEW_WORK_RESERVE)
-                && !outgrows(agent, 2 * turn.weight() + UNCOMMITTED_BYTES)) {
+                && !mayOutgrow(agent, 2 * turn.weight() + UNCOMMITTED_BYTES)) {
             return true;
         }
         Input input = turn.decode().input();
@@ -111,6 +111,11 @@ public final class HeldTurns {
             }
         });
         return false;
+    }
+
+    /** As {@link #outgrows}, but the whole depot's count nearly always spares it a wait for the agent's own. */
+    private boolean mayOutgrow(Resident agent, long growth) {
+        return state.totals.effectsFootprint() + growth > Limits.AGENT_BYTES && outgrows(agent, growth);
     }
 
     /** @param uncovered whether the count of the bytes proposed does not do for it */

@@ -17,4 +17,9 @@ public final class PooledEnvelope extends EnvelopeBytes {
     PooledEnvelope(int slot) {
         this.slot = slot;
     }
+
+    /** Brings its fields into the cache. The result means nothing. */
+    long peek() {
+        return length() + round() + vouched() + attachment + next;
+    }
 }

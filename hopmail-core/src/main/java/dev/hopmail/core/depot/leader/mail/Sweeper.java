@@ -3,6 +3,7 @@ package dev.hopmail.core.depot.leader.mail;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.depot.state.Walk;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.store.Name;
 import java.util.ArrayDeque;
@@ -68,9 +69,9 @@ public final class Sweeper {
             long roundNanos = context.tuning().laneIdleMillis() * 500_000L;
             nextRound = now + roundNanos;
             seenEnded.keySet().removeIf(name -> state.agent(name) == null);
-            round = state.totals.directory.iterator();
             unvisited = state.agents().size();
             visitsPerTick = (int) (unvisited * GroupContext.TICK_NANOS / roundNanos) + 1;
+            round = new Walk(state.totals, visitsPerTick);
             nanosPerVisit = roundNanos / Math.max(1, unvisited);
         }
         budget = QUESTIONS_PER_TICK;
