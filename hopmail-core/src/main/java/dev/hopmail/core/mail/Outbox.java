@@ -86,7 +86,7 @@ public final class Outbox {
     }
 
     private List<Recall> recalls() {
-        return isEmpty() || agent.recalls == null ? List.of() : List.copyOf(agent.recalls.values());
+        return agent.recalls == null ? List.of() : List.copyOf(agent.recalls.values());
     }
 
     private Outgoing copy(StoredEntry letter) {

@@ -1,8 +1,8 @@
 package dev.hopmail.core.link;
 
-import dev.hopmail.core.codec.Codec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.node.Frame;

@@ -237,6 +237,18 @@ class QueuesTest {
     }
 
     @Test
+    void aParcelThatIsPackedAgainFromASnapshotKeepsItsRecalls() {
+        agent.outbox().add(Name.of("other"), agent.outbox().issue(5), 5, EncodedContent.of(content()), null);
+        agent.outbox().orderRecall("other", true);
+        Outbox.Image packed = agent.outbox().imageWithoutLetters();
+        MailHeader fromSnapshot = new MailHeader("agent", store) {};
+        fromSnapshot.outbox().restore(packed);
+
+        assertThat(fromSnapshot.outbox().imageWithoutLetters()).isEqualTo(packed);
+        assertThat(packed.recalls()).hasSize(1);
+    }
+
+    @Test
     void aRecallOfAnEmptyOutboxLeavesNothingThatASnapshotWouldLose() {
         agent.outbox().orderRecall("", false);
         MailHeader fromSnapshot = new MailHeader("agent", store) {};
