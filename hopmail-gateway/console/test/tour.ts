@@ -409,6 +409,25 @@ async function drainsARegion(): Promise<void> {
   await see("skip", "table");
 }
 
+async function showsHistory(): Promise<void> {
+  const before = page.url();
+  await tab("history");
+  await see("Nothing has happened since");
+  assert.equal(await elsewhere("/v1/agents", { name: "watched", type: "Meter" }), 201);
+  await page.getByRole("link", { name: "watched" }).click();
+  await see("History of watched");
+  await see("created", "table");
+  await shoot("history");
+  assert.equal(await elsewhere("/v1/agents/watched/retire"), 204);
+  await page.getByLabel("Device").fill("b-1");
+  await page.getByLabel("Agent", { exact: true }).fill("");
+  await button("Look up").click();
+  await see("gave this command while it handled Trip");
+  await see("withdrawn by");
+  await shoot("why");
+  await page.goto(before);
+}
+
 async function saysWhenItIsOutOfDate(): Promise<void> {
   await page.context().setOffline(true);
   await see(/out of date.*“hopmail console” does not answer/, ".banner");
@@ -470,6 +489,7 @@ try {
     searchesAndPages,
     operatesAnAgent,
     showsWhatAnAgentWaitsFor,
+    showsHistory,
     neverOffersToCancelWhatWasSent,
     neverDoublesASendInDoubt,
     neverDoublesASendWhoseLaneIsSlowToOpen,

@@ -1,5 +1,6 @@
 package dev.hopmail.core.home;
 
+import dev.hopmail.api.Limits;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.CallFrame;
@@ -13,7 +14,9 @@ import dev.hopmail.core.node.FeedAddress;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.route.Body;
+import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.route.Place;
+import dev.hopmail.core.route.RouteFrame;
 import java.util.function.Consumer;
 
 /** What a home's leader does for feeds: it takes agents' history as a mailbox takes mail, and answers readers. */
@@ -28,7 +31,8 @@ final class FeedDesk {
         this.feeds = feeds;
     }
 
-    void receive(Body body) {
+    void receive(Envelope envelope) {
+        Body body = envelope.body();
         if (body instanceof Body.Awaited any && !chronicle.knows(any.sender())) {
             // Only a home that has lost commits forgets a name. A gap would bring the same letter again at once.
             return;
@@ -37,6 +41,16 @@ final class FeedDesk {
             context.propose(new HomeRecord.Append(mail));
         } else if (body instanceof Body.Awaited repeatOrProbe) {
             context.afterCommit(() -> answer(repeatOrProbe));
+        } else if (body instanceof Body.RoomRequest request) {
+            // A depot that a false hint led to has turned a letter back.
+            context.send(
+                    request.group(),
+                    new RouteFrame.Room(
+                            envelope.to(),
+                            request.sender(),
+                            Place.UNKNOWN,
+                            Limits.MAILBOX_MESSAGES,
+                            Limits.QUEUE_BYTES));
         }
     }
 

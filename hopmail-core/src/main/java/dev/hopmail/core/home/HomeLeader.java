@@ -113,7 +113,7 @@ final class HomeLeader {
 
     void receive(int from, Frame frame) {
         switch (frame) {
-            case Envelope envelope when FeedAddress.is(envelope.to()) -> feeds.receive(envelope.body());
+            case Envelope envelope when FeedAddress.is(envelope.to()) -> feeds.receive(envelope);
             case Envelope envelope -> route(envelope);
             case RouteFrame.Relay relay -> desk.relay(relay);
             case RouteFrame.Report report -> {

@@ -7,6 +7,7 @@ import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.depot.state.DepotRewrite;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.group.Chunks;
+import dev.hopmail.core.group.Service;
 import dev.hopmail.core.home.HomeItem;
 import dev.hopmail.core.parcel.Outbound;
 import dev.hopmail.core.parcel.Parcel;
@@ -16,7 +17,11 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 
 /** Makes the snapshots with which depots and homes start a new era. At most two groups' states are in memory at a time. */
 final class Rewrite {
@@ -84,13 +89,11 @@ final class Rewrite {
     Iterator<byte[]> home(int group) {
         Map<String, HomeItem.Name> names = new TreeMap<>();
         List<HomeItem> items = new ArrayList<>();
-        Census.forEachItem(remains.replay(ClusterMap.Kind.HOME, group).service(), item -> {
+        Service<?> home = remains.replay(ClusterMap.Kind.HOME, group).service();
+        Census.forEachItem(home, item -> {
             if (item instanceof HomeItem.Name name) {
                 names.put(name.agent(), name);
-            } else if (item instanceof HomeItem.Denied
-                    || item instanceof HomeItem.Floor
-                    || item instanceof HomeItem.FeedHead
-                    || item instanceof HomeItem.FeedRecords) {
+            } else if (item instanceof HomeItem.Denied || item instanceof HomeItem.Floor) {
                 items.add(item);
             }
         });
@@ -102,7 +105,18 @@ final class Rewrite {
             }
         }
         items.addAll(names.values());
-        items.add(new HomeItem.FeedsFork(era));
-        return new Chunks<>(HomeItem.class, CHUNK_BYTES, items.iterator());
+        Stream<HomeItem> history = Stream.concat(feedsOf(home), Stream.of(new HomeItem.FeedsFork(era)));
+        return new Chunks<>(
+                HomeItem.class,
+                CHUNK_BYTES,
+                Stream.concat(items.stream(), history).iterator());
+    }
+
+    /** A chunk at a time, since they need not fit the heap. */
+    private static Stream<HomeItem> feedsOf(Service<?> home) {
+        return StreamSupport.stream(
+                        Spliterators.spliteratorUnknownSize(home.snapshot(CHUNK_BYTES), Spliterator.ORDERED), false)
+                .<HomeItem>mapMulti((chunk, sink) -> Chunks.unpack(HomeItem.class, chunk, sink))
+                .filter(item -> item instanceof HomeItem.FeedHead || item instanceof HomeItem.FeedRecords);
     }
 }

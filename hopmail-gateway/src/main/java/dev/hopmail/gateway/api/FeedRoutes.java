@@ -4,7 +4,6 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.client.FeedBreak;
 import dev.hopmail.client.FeedPage;
 import dev.hopmail.client.FeedQuery;
-import dev.hopmail.core.store.Footprint;
 import dev.hopmail.gateway.http.HttpProblem;
 import dev.hopmail.runtime.operate.History;
 import java.time.Duration;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 
 /** History, and live feeds. */
 final class FeedRoutes {
@@ -33,6 +33,7 @@ final class FeedRoutes {
             Route.get("/v1/why", FeedRoutes::why, "device", "agent", "limit"));
 
     private static final int MOST_WAIT_SECONDS = 60;
+    private static final int PAGE_ROOM = 12 << 20;
     private static final int USUAL_FOUND = 50;
     private static final int MOST_FOUND = 200;
 
@@ -51,17 +52,36 @@ final class FeedRoutes {
         // An empty one is refused, since a script that has lost its cursor would read all again.
         String cursor = Objects.requireNonNullElse(call.context().queryParam("after"), FeedPage.START);
         try {
-            call.answer(FeedViews.page(call.await(
-                    call.client().feed(query, cursor),
-                    page -> page.records().stream()
-                            .mapToLong(record -> 3L * Footprint.ENTRY + 2 * Payloads.bytes(record.value()))
-                            .sum())));
+            // A reader that waits holds no room for a page.
+            FeedPage first = call.client().feed(query.limit(1), cursor).join();
+            call.answer(FeedViews.page(filled(call, query, first)));
         } catch (CompletionException e) {
             HttpProblem problem = HttpProblem.from(e);
             if (e.getCause() instanceof FeedBreak broken) {
                 FeedViews.broken(broken).forEach(problem::with);
             }
             throw problem;
+        }
+    }
+
+    /** Adds what else the feed has. Short of room or of an answer, the first record alone is a true page too. */
+    private static FeedPage filled(Call call, FeedQuery query, FeedPage first) {
+        int left = query.limit() - first.records().size();
+        if (!first.more() || left == 0) {
+            return first;
+        }
+        try {
+            call.share().cover(PAGE_ROOM);
+            FeedPage rest = call.client()
+                    .feed(query.limit(left).waiting(Duration.ZERO), first.cursor())
+                    .join();
+            return new FeedPage(
+                    Stream.concat(first.records().stream(), rest.records().stream())
+                            .toList(),
+                    rest.cursor(),
+                    rest.more());
+        } catch (HttpProblem | CompletionException _) {
+            return first;
         }
     }
 
@@ -76,7 +96,7 @@ final class FeedRoutes {
 
     private static int coveredLimit(Call call) {
         int limit = call.queryNumber("limit", USUAL_FOUND, MOST_FOUND);
-        call.share().cover((long) Math.max(limit, USUAL_FOUND) * Limits.EMIT_BYTES);
+        call.share().cover(Math.max(PAGE_ROOM, 2L * limit * Limits.EMIT_BYTES));
         return limit;
     }
 }

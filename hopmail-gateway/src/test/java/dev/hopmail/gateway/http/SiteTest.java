@@ -91,7 +91,7 @@ class SiteTest {
     @Test
     void malformedHttpGetsAProblemToo() throws IOException {
         assertThat(exchange("GET /%zz", "\r\n")).startsWith("HTTP/1.1 400").contains(HttpProblem.CONTENT_TYPE);
-        assertThat(exchange("GET /", "Padding: " + "x".repeat(9000) + "\r\n\r\n"))
+        assertThat(exchange("GET /", "Padding: " + "x".repeat(33_000) + "\r\n\r\n"))
                 .contains("too-large");
     }
 

@@ -11,11 +11,14 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.core.feed.Feed;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -51,21 +54,27 @@ public final class History {
 
     /** The commands to a device, or of an agent. Either may be empty. */
     public static Found<Command> why(Client client, String device, String agent, int limit) {
-        LinkedHashMap<String, Command> latest = new LinkedHashMap<>();
+        Map<String, Command> byId = new HashMap<>();
+        // By time, since one partition may be searched far ahead of another.
+        TreeSet<Command> latest = new TreeSet<>(Comparator.comparing(
+                Command::recorded,
+                Comparator.comparing(FeedRecord::time)
+                        .thenComparingInt(FeedRecord::partition)
+                        .thenComparingLong(FeedRecord::offset)));
         String feed = Feed.COMMANDS.word();
         scan(client, FeedQuery.of(feed).device(device).agent(agent), record -> {
-            Command known = latest.get(record.detail("id"));
+            Command known = byId.get(record.detail("id"));
             if (known != null) {
                 known.outcomes().add(record);
             } else if (record.topic().equals("recorded")) {
-                latest.put(record.detail("id"), new Command(record, new ArrayList<>()));
+                latest.add(byId.computeIfAbsent(record.detail("id"), _ -> new Command(record, new ArrayList<>())));
             }
             if (latest.size() - 1 > limit) {
-                latest.pollFirstEntry();
+                byId.remove(latest.removeFirst().recorded().detail("id"));
             }
         });
         return found(
-                List.copyOf(latest.values()),
+                List.copyOf(latest),
                 limit,
                 client.feeds().join().stream().filter(info -> info.name().equals(feed)));
     }
