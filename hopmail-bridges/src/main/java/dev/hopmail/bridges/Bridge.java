@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * its broker hear. For one thread, apart from {@link #execute}.
  */
 public final class Bridge implements Executor, AutoCloseable {
-    /** The memory that unsettled records may take. */
-    static final long MOST_WAITING_BYTES = 64 << 20;
-
     /** The position of a record that has none, and so gets a new one each time that it is read. */
     static final long UNNUMBERED = Long.MIN_VALUE;
 

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One stay in a consumer group. It ends when a topic is made anew, since offsets then mean other records. */
 final class KafkaSession implements ConsumerRebalanceListener {
+    private static final long MOST_WAITING_BYTES = 64 << 20;
     private static final long COMMIT_NANOS = 200_000_000;
     private static final int DESCRIBE_MILLIS = 15_000;
 
@@ -208,7 +209,7 @@ final class KafkaSession implements ConsumerRebalanceListener {
     /** Each partition has its own share, so that an agent which takes no mail stops no other partition. */
     private void holdBack() {
         for (TopicPartition partition : assigned.keySet()) {
-            if (waitingBytes.getOrDefault(partition, 0L) > Bridge.MOST_WAITING_BYTES / assigned.size()) {
+            if (waitingBytes.getOrDefault(partition, 0L) > MOST_WAITING_BYTES / assigned.size()) {
                 consumer.pause(List.of(partition));
             } else {
                 consumer.resume(List.of(partition));

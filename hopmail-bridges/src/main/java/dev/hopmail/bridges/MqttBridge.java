@@ -1,5 +1,6 @@
 package dev.hopmail.bridges;
 
+import java.util.concurrent.Semaphore;
 import com.hivemq.client.mqtt.MqttGlobalPublishFilter;
 import com.hivemq.client.mqtt.datatypes.MqttQos;
 import com.hivemq.client.mqtt.datatypes.MqttTopicFilter;
@@ -26,7 +27,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a lasting MQTT 5 session, and acknowledges each message once it is settled. The broker sends the rest again, in order. */
 public final class MqttBridge {
-    private static final int MOST_UNACKNOWLEDGED = 8_192;
+    private static final int MOST_UNACKNOWLEDGED = 60_000;
+    /** At most a quarter as many messages, since Mosquitto 2.0.11 sends a backlog whatever is unacknowledged. */
+    private static final int ROOM_BYTES = 15 << 20;
+
     private static final int MOST_REMEMBERED_SOURCES = 200_000;
     private static final Duration PAUSE = Duration.ofSeconds(1);
 
@@ -60,7 +64,7 @@ public final class MqttBridge {
     private final @Nullable Template position;
     private final @Nullable Template time;
     private boolean subscribedBefore;
-    private long waitingBytes;
+    private Semaphore room = new Semaphore(ROOM_BYTES);
 
     public MqttBridge(Bridge bridge, MqttBroker broker, Settings settings) {
         this.bridge = bridge;
@@ -89,7 +93,7 @@ public final class MqttBridge {
                         broker.toString(),
                         "the cluster was restored, and a broker cannot send again what was acknowledged since the backup");
                 bridge.enterEra();
-                waitingBytes = 0;
+                room = new Semaphore(ROOM_BYTES);
             }
             Thread.sleep(PAUSE);
         }
@@ -99,11 +103,12 @@ public final class MqttBridge {
     private final class Connection {
         private final CompletableFuture<Throwable> lost = new CompletableFuture<>();
         private final Mqtt5AsyncClient client = broker.newClient(lost::complete);
+        private final Semaphore roomOfEra = room;
         /** A broker repeats nothing within one connection. */
         private final SequencedMap<String, Long> highest = new LinkedHashMap<>();
 
         void serve(Runnable onReady) throws IOException, InterruptedException {
-            client.publishes(MqttGlobalPublishFilter.ALL, publish -> bridge.execute(() -> take(publish)), true);
+            client.publishes(MqttGlobalPublishFilter.ALL, this::arrived, Runnable::run, true);
             try {
                 subscribe();
                 if (!subscribedBefore) {
@@ -121,7 +126,7 @@ public final class MqttBridge {
             }
         }
 
-        private void subscribe() throws IOException {
+        private void subscribe() throws IOException, InterruptedException {
             try {
                 Mqtt5ConnAck accepted = client.connectWith()
                         .cleanStart(false)
@@ -142,7 +147,7 @@ public final class MqttBridge {
                 }
                 for (String topic : topics) {
                     // A retained message is the newest, and would pass all that waits in the session.
-                    Mqtt5SubAck granted = unlessLost(client.subscribeWith()
+                    Mqtt5SubAck granted = await(client.subscribeWith()
                             .topicFilter(topic)
                             .qos(MqttQos.AT_LEAST_ONCE)
                             .retainHandling(Mqtt5RetainHandling.DO_NOT_SEND)
@@ -154,40 +159,47 @@ public final class MqttBridge {
             } catch (CompletionException e) {
                 throw new IOException(
                         "cannot subscribe at " + broker + ": "
-                                + Objects.requireNonNull(e.getCause()).getMessage(),
+                                + rootOf(e).getMessage(),
                         e);
             }
         }
 
-        /** The client would keep the request for a next connection, which it never makes. */
-        private <T> T unlessLost(CompletableFuture<T> answer) {
+        /** A backlog may come ahead of the answer. After a loss the client would wait for a next connection. */
+        private <T> T await(CompletableFuture<T> answer) throws InterruptedException {
             var _ = lost.thenAccept(answer::completeExceptionally);
+            while (!answer.isDone()) {
+                bridge.settle(Duration.ofMillis(10));
+            }
             return answer.join();
         }
 
-        private void take(Mqtt5Publish publish) {
-            boolean kept = publish.getQos() != MqttQos.AT_MOST_ONCE;
-            if (kept && lost.isDone()) {
-                // After a restore it would pass earlier ones, which were refused.
+        /** On the thread that reads the socket, so that waiting for room holds the broker back. */
+        private void arrived(Mqtt5Publish publish) {
+            Inbound inbound = new Inbound(() -> publish.getTopic().toString(), publish.getPayloadAsBytes(), name -> part(publish, name));
+            int weight = (int) Math.min(Bridge.weight(inbound), ROOM_BYTES);
+            try {
+                while (!roomOfEra.tryAcquire(weight, 100, TimeUnit.MILLISECONDS)) {
+                    if (lost.isDone()) {
+                        return;
+                    }
+                }
+            } catch (InterruptedException e) {
+                lost.complete(e);
                 return;
             }
-            Inbound inbound = new Inbound(
-                    () -> publish.getTopic().toString(), publish.getPayloadAsBytes(), name -> part(publish, name));
-            if (!kept) {
-                bridge.warnings.add(
-                        "qos",
-                        inbound.origin()
-                                + " is published with QoS 0, so a message is lost whenever the bridge is away");
-                if (waitingBytes > Bridge.MOST_WAITING_BYTES) {
-                    bridge.deadLetters.add(
-                            "overloaded", inbound, "too many records wait, and one with QoS 0 cannot be held back");
-                    publish.acknowledge();
-                    return;
-                }
+            bridge.execute(() -> take(publish, inbound, () -> roomOfEra.release(weight)));
+        }
+
+        private void take(Mqtt5Publish publish, Inbound inbound, Runnable freeRoom) {
+            if (publish.getQos() == MqttQos.AT_MOST_ONCE) {
+                bridge.warnings.add("qos", inbound.origin() + " is published with QoS 0, so a message is lost whenever the bridge is away");
+            } else if (lost.isDone()) {
+                // The broker sends it again. After a restore it would pass earlier ones, which were refused.
+                freeRoom.run();
+                return;
             }
-            waitingBytes += Bridge.weight(inbound);
             bridge.deliver(inbound, () -> placeOf(inbound), () -> {
-                waitingBytes -= Bridge.weight(inbound);
+                freeRoom.run();
                 publish.acknowledge();
             });
         }
@@ -206,6 +218,10 @@ public final class MqttBridge {
             }
             return new Bridge.Place(name, number, made, number <= before);
         }
+    }
+
+    private static Throwable rootOf(Throwable failure) {
+        return failure.getCause() == null ? failure : rootOf(failure.getCause());
     }
 
     private static @Nullable String part(Mqtt5Publish publish, String name) {

@@ -1,5 +1,7 @@
 package dev.hopmail.cli.bridge;
 
+import java.util.concurrent.CompletableFuture;
+import com.hivemq.client.mqtt.mqtt5.Mqtt5AsyncClient;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hivemq.client.mqtt.datatypes.MqttQos;
@@ -99,6 +101,20 @@ class MqttBridgeTest {
         publish("kill/a", events(published.get(), published.get() + 100, ""));
         yard.awaitExactly("kill", "f-kill-a", published.get() + 100);
         assertThat(yard.deadCodes("kill")).isEmpty();
+        Yard.kill(bridge);
+    }
+
+    @Test
+    void aBacklogOfMoreThanAllPacketIdsNeedsOneConnection() throws Exception {
+        String options = "--position {seq} --create Sequence";
+        Yard.kill(subscribed("long", options));
+        Mqtt5AsyncClient device = Mqtt5Client.builder().serverHost("127.0.0.1").serverPort(port).buildAsync();
+        device.connect().join();
+        events(0, 80_000, "").map(text -> device.publishWith().topic("long/a").qos(MqttQos.AT_LEAST_ONCE).payload(text.getBytes(StandardCharsets.UTF_8)).send()).toList().forEach(CompletableFuture::join);
+        device.disconnect().join();
+        Process bridge = bridge("long", options);
+        yard.awaitExactly("long", "f-long-a", 80_000);
+        assertThat(yard.text("long")).doesNotContain("trying again");
         Yard.kill(bridge);
     }
 
