@@ -57,12 +57,12 @@ final class Inbound {
         if (kind.isEmpty()) {
             return new Payload("", bytes());
         }
-        if (json().isMissingNode()) {
-            throw new IllegalArgumentException("the record is empty");
-        }
         try (JsonParser parser = JsonMapper.shared().createParser(bytes())) {
-            parser.nextToken();
-            return new Payload(kind, CanonicalJson.read(parser));
+            byte[] value = parser.nextToken() == null ? null : CanonicalJson.read(parser);
+            if (value == null || parser.nextToken() != null) {
+                throw new IllegalArgumentException("the record is not one JSON value");
+            }
+            return new Payload(kind, value);
         } catch (JacksonException e) {
             throw notJson(e);
         }

@@ -1,6 +1,5 @@
 package dev.hopmail.bridges;
 
-import java.util.concurrent.Semaphore;
 import com.hivemq.client.mqtt.MqttGlobalPublishFilter;
 import com.hivemq.client.mqtt.datatypes.MqttQos;
 import com.hivemq.client.mqtt.datatypes.MqttTopicFilter;
@@ -18,10 +17,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -158,9 +157,7 @@ public final class MqttBridge {
                 }
             } catch (CompletionException e) {
                 throw new IOException(
-                        "cannot subscribe at " + broker + ": "
-                                + rootOf(e).getMessage(),
-                        e);
+                        "cannot subscribe at " + broker + ": " + rootOf(e).getMessage(), e);
             }
         }
 
@@ -175,7 +172,8 @@ public final class MqttBridge {
 
         /** On the thread that reads the socket, so that waiting for room holds the broker back. */
         private void arrived(Mqtt5Publish publish) {
-            Inbound inbound = new Inbound(() -> publish.getTopic().toString(), publish.getPayloadAsBytes(), name -> part(publish, name));
+            Inbound inbound = new Inbound(
+                    () -> publish.getTopic().toString(), publish.getPayloadAsBytes(), name -> part(publish, name));
             int weight = (int) Math.min(Bridge.weight(inbound), ROOM_BYTES);
             try {
                 while (!roomOfEra.tryAcquire(weight, 100, TimeUnit.MILLISECONDS)) {
@@ -192,7 +190,10 @@ public final class MqttBridge {
 
         private void take(Mqtt5Publish publish, Inbound inbound, Runnable freeRoom) {
             if (publish.getQos() == MqttQos.AT_MOST_ONCE) {
-                bridge.warnings.add("qos", inbound.origin() + " is published with QoS 0, so a message is lost whenever the bridge is away");
+                bridge.warnings.add(
+                        "qos",
+                        inbound.origin()
+                                + " is published with QoS 0, so a message is lost whenever the bridge is away");
             } else if (lost.isDone()) {
                 // The broker sends it again. After a restore it would pass earlier ones, which were refused.
                 freeRoom.run();

@@ -1,10 +1,9 @@
 package dev.hopmail.cli.bridge;
 
-import java.util.concurrent.CompletableFuture;
-import com.hivemq.client.mqtt.mqtt5.Mqtt5AsyncClient;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hivemq.client.mqtt.datatypes.MqttQos;
+import com.hivemq.client.mqtt.mqtt5.Mqtt5AsyncClient;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5BlockingClient;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5Client;
 import dev.hopmail.client.Client;
@@ -13,6 +12,7 @@ import dev.hopmail.runtime.cluster.Ports;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -108,9 +108,17 @@ class MqttBridgeTest {
     void aBacklogOfMoreThanAllPacketIdsNeedsOneConnection() throws Exception {
         String options = "--position {seq} --create Sequence";
         Yard.kill(subscribed("long", options));
-        Mqtt5AsyncClient device = Mqtt5Client.builder().serverHost("127.0.0.1").serverPort(port).buildAsync();
+        Mqtt5AsyncClient device =
+                Mqtt5Client.builder().serverHost("127.0.0.1").serverPort(port).buildAsync();
         device.connect().join();
-        events(0, 80_000, "").map(text -> device.publishWith().topic("long/a").qos(MqttQos.AT_LEAST_ONCE).payload(text.getBytes(StandardCharsets.UTF_8)).send()).toList().forEach(CompletableFuture::join);
+        events(0, 80_000, "")
+                .map(text -> device.publishWith()
+                        .topic("long/a")
+                        .qos(MqttQos.AT_LEAST_ONCE)
+                        .payload(text.getBytes(StandardCharsets.UTF_8))
+                        .send())
+                .toList()
+                .forEach(CompletableFuture::join);
         device.disconnect().join();
         Process bridge = bridge("long", options);
         yard.awaitExactly("long", "f-long-a", 80_000);
