@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A host's links to the members of its depot. Whichever leads sends a welcome, which makes its link the uplink. A host that
- * changes district dials its new depot at once, and keeps its old uplink until its farewell.
+ * changes district dials its new depot at once, and keeps its links to the old one until its farewell or the new one's welcome.
  *
  * <p>While the leader answers, the other links rest between rare beats. One unanswered beat wakes them all, so followers
  * know who has lost the leader before the leader can give those hosts up. See journal/idle-cost.md.
@@ -63,6 +63,9 @@ final class DepotLinks {
     private @Nullable District district;
     private @Nullable Link seed;
     private @Nullable Link uplink;
+    /** The depot that last welcomed it, or 0 after its farewell. */
+    private int servedBy;
+
     private long boot;
     private int nextSeed;
     private int seedBeats;
@@ -126,6 +129,9 @@ final class DepotLinks {
         } else if (frame instanceof DepotFrame.Redistricted update) {
             adopt(update.district());
         } else if (frame instanceof DepotFrame.Farewell) {
+            if (depotAt(link) == servedBy) {
+                servedBy = 0;
+            }
             closed(link);
         } else if (frame instanceof DepotFrame.Time time) {
             clock.heard(link.peer().name(), time);
@@ -134,10 +140,20 @@ final class DepotLinks {
         }
     }
 
-    /** The depot whose welcome on that link counts, or 0 if the link is not to the host's present one. */
-    int depotAt(Link link) {
+    /** The depot whose welcome that is, or 0 if it does not count. */
+    int depotOf(DepotFrame.Welcome welcome, Link link) {
+        int depot = depotAt(link);
+        if (welcome.untilMoved() && depot != servedBy) {
+            // Its leader would send no other welcome on this link.
+            closed(link);
+            return 0;
+        }
+        return depot;
+    }
+
+    private int depotAt(Link link) {
         return lines.stream()
-                .filter(line -> link.equals(line.link) && isWanted(line))
+                .filter(line -> link.equals(line.link) && (isWanted(line) || isParting(line)))
                 .mapToInt(line -> line.depot)
                 .findAny()
                 .orElse(0);
@@ -145,7 +161,12 @@ final class DepotLinks {
 
     void uplinkIs(Link link) {
         uplink = link;
+        servedBy = depotAt(link);
         dropUnwanted();
+    }
+
+    private boolean isParting(Line line) {
+        return district != null && line.depot != district.depot() && line.depot == servedBy;
     }
 
     private boolean isWanted(Line line) {
@@ -156,9 +177,7 @@ final class DepotLinks {
 
     private void dropUnwanted() {
         for (Line line : List.copyOf(lines)) {
-            boolean parting =
-                    district != null && line.depot != district.depot() && uplink != null && uplink.equals(line.link);
-            if (!isWanted(line) && !parting) {
+            if (!isWanted(line) && !isParting(line)) {
                 lines.remove(line);
                 hangUp(line);
             }

@@ -204,7 +204,7 @@ public final class Host implements Node {
         }
         depotLinks.heard(link, frame);
         if (frame instanceof DepotFrame.Welcome welcome) {
-            welcomed(link, welcome.term());
+            welcomed(link, welcome);
         } else if (frame instanceof DepotFrame fromLeader && link.equals(uplink)) {
             obey(fromLeader);
         } else if (frame instanceof GroupFrame.Probe(long sentAt)) {
@@ -222,8 +222,9 @@ public final class Host implements Node {
         }
     }
 
-    private void welcomed(Link link, long newTerm) {
-        int by = depotLinks.depotAt(link);
+    private void welcomed(Link link, DepotFrame.Welcome welcome) {
+        long newTerm = welcome.term();
+        int by = depotLinks.depotOf(welcome, link);
         if (by == 0 || (by == depot && newTerm < term)) {
             return;
         }

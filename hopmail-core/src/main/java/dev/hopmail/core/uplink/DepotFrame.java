@@ -65,9 +65,13 @@ public sealed interface DepotFrame extends Frame {
     @Tag(81)
     record Redistricted(District district) implements DepotFrame {}
 
-    /** This member leads, so this link is the uplink. The host stops its agents and makes an offer. */
+    /**
+     * This member leads, so this link is the uplink. The host stops its agents and makes an offer.
+     *
+     * @param untilMoved the host is to move away, so this counts only from the depot that served it last
+     */
     @Tag(82)
-    record Welcome(long term) implements DepotFrame, Barrier {}
+    record Welcome(long term, boolean untilMoved) implements DepotFrame, Barrier {}
 
     /** The host has changed district, and nothing follows. It hangs up, which shows that it has had every order. */
     @Tag(195)

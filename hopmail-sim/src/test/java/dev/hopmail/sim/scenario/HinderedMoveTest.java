@@ -124,7 +124,7 @@ class HinderedMoveTest {
                 .isEqualTo(rig.cluster.founding().map().hosts());
     }
 
-    @KnownIssue
+    @Test
     void anElectionDoesNotSendAHostToALeaderThatItCannotReach() {
         rig.create("a", HOST);
         List<String> arrivals = new ArrayList<>();
@@ -139,7 +139,8 @@ class HinderedMoveTest {
         rig.cluster.restart(leader);
         rig.runSeconds(20);
 
-        ExpectedFailure.rightBehaviour(() -> assertThat(arrivals).isEmpty());
+        assertThat(arrivals).isEmpty();
+        assertAnswers("a");
     }
 
     /** They land in the order of their sizes, so each gets the attachment number that the other had. */

@@ -20,7 +20,7 @@ import java.util.Objects;
 public final class JoiningHosts {
     private static final int REPEAT_TICKS = 20;
     // The longest that a host waits before it dials again, and a little.
-    private static final int DIAL_TICKS = 150;
+    static final int DIAL_TICKS = 150;
     private static final int STUCK_TICKS = 400;
     private static final int OVERDUE_TICKS = 500;
     private static final int ALERT_TICKS = 1_000;

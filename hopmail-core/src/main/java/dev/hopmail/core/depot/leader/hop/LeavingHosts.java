@@ -181,14 +181,20 @@ public final class LeavingHosts {
             return "";
         } else if (claim == null) {
             return "its new depot has not asked for it";
+        } else if (!claim.heard() && hosts.isYetToLeave(session, host) && mayCall(host)) {
+            return "it has no link to its new depot's leader";
         } else if (!session.inSession() || !isHeard(session)) {
             return "";
-        } else if (!claim.heard()) {
-            return "it has no link to its new depot's leader";
         } else if (standingStill(host.depot()) >= AGENTS_AT_ONCE) {
             return QUEUED;
         }
         return shortage(session.agents, host.depot());
+    }
+
+    /** Whether this member hears the host, or it has not had time to dial again. */
+    private boolean mayCall(ClusterMap.Host host) {
+        Uplinks.Uplink uplink = uplinks.of(host.name());
+        return (uplink == null ? uplinks.ticks() : uplink.silentTicks) < JoiningHosts.DIAL_TICKS;
     }
 
     private static boolean isHeard(HostSession session) {

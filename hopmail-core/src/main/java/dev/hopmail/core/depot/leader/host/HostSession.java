@@ -27,6 +27,8 @@ public final class HostSession {
     public boolean welcomed;
     /** The version of its last move to this district for which its old depot has let it go. */
     public long cededAt;
+    /** The map's version when this leader last sent it a farewell. */
+    long dismissedAt;
     /** Whether its offer on that link has been answered, so that agents, mail and effects may be sent. */
     public boolean ready;
     /** Whether this leader has ever answered an offer of it. Until then none of its agents is loaded. */

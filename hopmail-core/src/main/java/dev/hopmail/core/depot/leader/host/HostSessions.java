@@ -114,10 +114,17 @@ public final class HostSessions {
             return;
         }
         ClusterMap.Host host = context.topology().host(session.host);
-        if (host == null || (host.depot() == context.group() && host.moveVersion() <= session.cededAt)) {
+        boolean leaving = host != null && isYetToLeave(session, host);
+        if (host == null || leaving || (host.depot() == context.group() && host.moveVersion() <= session.cededAt)) {
             session.welcomed = true;
-            uplink.link.sendNow(new DepotFrame.Welcome(context.term()));
+            uplink.link.sendNow(new DepotFrame.Welcome(context.term(), leaving));
         }
+    }
+
+    /** Whether the host is to move to another district, and no leader has sent it there. */
+    public boolean isYetToLeave(HostSession session, ClusterMap.Host host) {
+        return host.movingFrom() == context.group()
+                && Math.max(session.dismissedAt, state.cededHosts.getOrDefault(session.host, 0L)) < host.moveVersion();
     }
 
     /** Whether an earlier leader has let the host go, and this member's map is too old to say where it belongs. */
@@ -130,6 +137,7 @@ public final class HostSessions {
         if (session.uplink != null && session.uplink.open) {
             session.uplink.link.send(new DepotFrame.Farewell());
         }
+        session.dismissedAt = context.topology().map().version();
         session.welcomed = false;
         session.ready = false;
         session.reloads.clear();

@@ -95,13 +95,13 @@ public final class Uplinks {
         this.context = context;
     }
 
-    /** Notes a frame. Null if its link is not a current one from a host of this district. */
+    /** Notes a frame. Null if its link is not a current one from a host that is of this district or is leaving it. */
     public @Nullable Uplink heard(Link link, Frame frame) {
         String name = link.peer().name();
         Uplink uplink = byHost.get(name);
         if (uplink == null || !uplink.link.equals(link)) {
             ClusterMap.Host host = context.topology().host(name);
-            if (host == null || host.depot() != context.group() || !(frame instanceof HostFrame.Beat first)) {
+            if (host == null || (host.depot() != context.group() && host.movingFrom() != context.group()) || !(frame instanceof HostFrame.Beat first)) {
                 if (frame instanceof HostFrame.Beat beat
                         && beat.version() < context.topology().map().version()) {
                     // It may have changed district while it was cut off.
