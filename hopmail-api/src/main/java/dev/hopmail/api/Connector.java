@@ -72,7 +72,7 @@ public interface Connector {
 
     /** Room in a host's heap for the value of one read. */
     interface Room {
-        /** Completes when a value of that size fits, on a thread that must not be blocked. The room is kept until the read has ended, and a later call only widens it. */
+        /** Completes when a value of that size fits, on a thread that must not be blocked. The room is kept until the read has ended or for a minute, and a later call only widens it. */
         CompletableFuture<Void> reserve(int bytes);
     }
 

@@ -96,7 +96,7 @@ public final class Host implements Node {
         this.env = env;
         BytePool pool = Lodging.poolOf(handlers);
         this.large = new LargeFrames(this::transmit, pool);
-        this.readings = new Readings(env, pool);
+        this.readings = new Readings(env, env::nanos, pool);
         this.window = new TurnWindow(env, large::turnBytes);
         this.fleet = new FleetView(env, seeds);
         this.depotLinks = new DepotLinks(env, seeds, seen, code, this::lost, this::codeReady);

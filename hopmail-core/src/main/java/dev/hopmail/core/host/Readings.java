@@ -1,5 +1,8 @@
 package dev.hopmail.core.host;
 
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.function.LongSupplier;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Limits;
 import dev.hopmail.core.node.BytePool;
@@ -12,12 +15,20 @@ final class Readings {
     /** With those that wait for their depot. */
     static final long MOST_BYTES = 32 << 20;
 
+    // Far longer than making a value takes. A read that never ends must not keep all others waiting.
+    private static final long LEASE_NANOS = 60_000_000_000L;
+
     private final Executor hostThread;
+    private final LongSupplier nanos;
+    /** In the order in which they got their room. */
+    private final SequencedSet<Lease> holders = new LinkedHashSet<>();
+
     private final BytePool pool;
     private final BytePool.Account account;
     private final ArrayDeque<Lease> line = new ArrayDeque<>();
 
-    Readings(Executor hostThread, BytePool pool) {
+    Readings(Executor hostThread, LongSupplier nanos, BytePool pool) {
+        this.nanos = nanos;
         this.hostThread = hostThread;
         this.pool = pool;
         this.account = account(pool);
@@ -29,6 +40,9 @@ final class Readings {
 
     /** Called in each burst. */
     void proceed() {
+        while (!holders.isEmpty() && nanos.getAsLong() - holders.getFirst().grantedNanos > LEASE_NANOS) {
+            holders.getFirst().release();
+        }
         while (!line.isEmpty() && line.element().take()) {
             line.remove().granted.complete(null);
         }
@@ -39,6 +53,7 @@ final class Readings {
         private final CompletableFuture<Void> granted = new CompletableFuture<>();
         private long wanted;
         private long held;
+        private long grantedNanos;
         private boolean ended;
 
         @Override
@@ -59,6 +74,8 @@ final class Readings {
         private boolean take() {
             if (!ended && account.tryTake(wanted, Math.min(MOST_BYTES, pool.capacity() / 16))) {
                 held = wanted;
+                grantedNanos = nanos.getAsLong();
+                holders.add(this);
             }
             return ended || held > 0;
         }
@@ -70,9 +87,14 @@ final class Readings {
 
         /** On the host's thread, once the reading has been passed on. */
         void end() {
+            release();
+            proceed();
+        }
+
+        private void release() {
             ended = true;
             hold(0);
-            proceed();
+            holders.remove(this);
         }
     }
 }

@@ -12,7 +12,8 @@ class ReadingsTest {
     /** Readings get a sixteenth. */
     private final BytePool pool = new BytePool(() -> 16 * MIB);
 
-    private final Readings readings = new Readings(Runnable::run, pool);
+    private long nanos;
+    private final Readings readings = new Readings(Runnable::run, () -> nanos, pool);
 
     @Test
     void aReadThatReservesAgainWaitsNeitherForItselfNorForThoseBehindIt() {
@@ -43,5 +44,21 @@ class ReadingsTest {
         assertThat(waiting).isCompleted();
         assertThat(first.reserve(MIB)).isCompleted();
         assertThat(pool.free()).isEqualTo(pool.capacity());
+    }
+
+    @Test
+    void aReadThatNeverEndsLosesItsRoomAfterAMinute() {
+        Readings.Lease hung = readings.new Lease();
+        assertThat(hung.reserve(MIB)).isCompleted();
+        CompletableFuture<Void> waiting = readings.new Lease().reserve(MIB);
+        nanos = 59_000_000_000L;
+        readings.proceed();
+        assertThat(waiting).isNotDone();
+
+        nanos = 61_000_000_000L;
+        readings.proceed();
+        assertThat(waiting).isCompleted();
+        hung.end();
+        assertThat(pool.free()).isEqualTo(15 * MIB);
     }
 }

@@ -247,7 +247,8 @@ public final class BundleCode implements Code {
     }
 
     private synchronized void fetched(Loaded loaded, int era) {
-        if (era == erasLeft) {
+        // A switch deletes every jar that it does not know of, and this one is then fetched again if it is wanted.
+        if (era == erasLeft && Files.exists(Objects.requireNonNull(loaded.jar()))) {
             delete(next.jar());
             next = loaded;
         }

@@ -201,6 +201,35 @@ class BundleCodeTest {
     }
 
     @Test
+    void aRollbackAsAFetchEndsLeavesNoBundleWithoutItsJar() throws IOException {
+        CompletableFuture<Void> fetching = new CompletableFuture<>();
+        CompletableFuture<Void> answer = new CompletableFuture<>();
+        BundleCode code = new BundleCode(new BuiltInCode(), kept, (version, _) -> {
+            if (version == 3 && fetching.complete(null)) {
+                answer.join();
+            }
+            return piece(version, bytes);
+        });
+        require(code, 1).join();
+        require(code, 2).join();
+        assertThat(code.prefetch(3)).isFalse();
+        fetching.join();
+
+        // The lock stops the fetch between naming its jar and handing it over.
+        synchronized (code) {
+            answer.complete(null);
+            while (Thread.getAllStackTraces().keySet().stream()
+                    .noneMatch(each -> each.getName().equals("bundle-fetch") && each.getState() == Thread.State.BLOCKED)) {
+                Download.pause(1);
+            }
+            assertThat(require(code, 1)).isDone();
+        }
+        require(code, 3).join();
+
+        assertThat(code.instantiate("Relay").getClass().getResource("Sample.class").openStream()).isNotEmpty();
+    }
+
+    @Test
     void aRestartedHostFetchesNeitherItsJarNorTheOneBefore() {
         BundleCode first = restart();
         require(first, 1).join();
