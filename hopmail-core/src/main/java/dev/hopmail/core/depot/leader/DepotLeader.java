@@ -529,6 +529,7 @@ public final class DepotLeader implements DepotEvents {
         shipper.leaderChanged(group);
         outboxes.channelEnded(group);
         reports.leaderChanged(group);
+        joiningHosts.leaderChanged(group);
     }
 
     public void tick() {

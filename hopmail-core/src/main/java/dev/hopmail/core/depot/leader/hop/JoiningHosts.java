@@ -82,6 +82,16 @@ public final class JoiningHosts {
         }
     }
 
+    /** That group's last leader has taken this depot's claims with it. */
+    public void leaderChanged(int group) {
+        for (ClusterMap.Host host : context.topology().movingHosts()) {
+            Joiner joiner = joiners.get(host.name());
+            if (joiner != null && host.movingFrom() == group) {
+                joiner.repeatAt = ticks;
+            }
+        }
+    }
+
     public void notYet(DistrictFrame.NotYet answer) {
         Joiner joiner = joiners.get(answer.host());
         if (joiner != null && joiner.version == answer.version()) {
