@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a host's {@link CommandHistory} on its disk. One write is under way at a time, and all that comes meanwhile shares
- * the next. A disk that fails or hangs holds no command back: the record then has a gap, and begins again after it.
+ * the next. No command waits long for a disk that fails or hangs: the record then has a gap, and begins again after it.
  */
 final class CommandLog {
     private static final Logger LOG = LoggerFactory.getLogger(CommandLog.class);

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * each command first, and holds back those for devices that were commanded in a future that the cluster has forgotten.
  *
  * <p>The roster has the locks, but is asked only about a command that its last word does not allow. So a cluster that was
- * never restored never waits for it, and an unlocking takes effect with the next command.
+ * never restored waits for it only once a disk fails, and an unlocking takes effect with the next command.
  */
 final class Interlock {
     // An attempt that is under way holds up its agent's hops, so it waits no longer for a roster that may be down.
@@ -50,6 +50,8 @@ final class Interlock {
     private final List<String> shared;
     private final CommandLog log;
     private final List<Waiting> waiting = new ArrayList<>();
+    private final List<Runnable> untraceable = new ArrayList<>();
+    private long rostersGap;
     private Era era;
     private boolean neverWentBack;
     private long serials;
@@ -121,8 +123,26 @@ final class Interlock {
             log.note(line);
             go.run();
         } else {
-            log.record(line, go);
+            log.record(line, () -> onceTraceable(go, entry.then()));
         }
+    }
+
+    /** A command that the disk lacks waits until the roster knows of the gap. After a power cut, nothing else would. */
+    private void onceTraceable(Runnable go, Consumer<Verdict> then) {
+        if (!hidesGap()) {
+            go.run();
+            return;
+        }
+        untraceable.add(go);
+        env.schedule(PATIENCE_NANOS, () -> {
+            if (untraceable.remove(go)) {
+                then.accept(new Wait());
+            }
+        });
+    }
+
+    private boolean hidesGap() {
+        return log.gapOpen() && rostersGap != log.gap();
     }
 
     private void tellRoster() {
@@ -171,6 +191,10 @@ final class Interlock {
     private void answered(RosterAnswer.Cleared answer, List<Waiting> asked) {
         if (answer.gap() != 0 && answer.gap() != log.gap()) {
             log.inheritGap(answer.gap());
+        }
+        rostersGap = answer.gap();
+        while (!hidesGap() && !untraceable.isEmpty()) {
+            untraceable.removeFirst().run();
         }
         Clearance clearance = answer.clearance();
         unjudged = neverWentBack || bare || clearance.judged() ? null : clearance;

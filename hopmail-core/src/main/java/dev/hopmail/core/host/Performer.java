@@ -214,7 +214,8 @@ final class Performer {
                         new Ending(
                                 Result.PUT_OFF,
                                 Reach.NOT_SENT,
-                                host + " had yet to hear which devices a restore has locked",
+                                host
+                                        + " had yet to hear which devices a restore has locked, or to report its failed disk",
                                 0,
                                 Payload.EMPTY));
             case Interlock.Send _ ->

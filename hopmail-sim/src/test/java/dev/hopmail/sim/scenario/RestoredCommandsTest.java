@@ -382,6 +382,22 @@ class RestoredCommandsTest {
     }
 
     @Test
+    void aCommandThatNeitherItsDiskNorTheRosterKnowsOfWaitsForOneOfThem() {
+        disk().readOnly(true);
+        Runnable pass = grid.cluster
+                .network()
+                .hold(frame ->
+                        frame instanceof CallFrame.Call call && call.request() instanceof SupervisorRequest.CheckLocks);
+        tripAgain();
+        grid.runSeconds(3);
+        assertThat(grid.operated).isEmpty();
+
+        pass.run();
+        grid.runSeconds(5);
+        assertThat(grid.operated).hasSize(1);
+    }
+
+    @Test
     void aDiskThatHangsHoldsNoCommandForLongAndCatchesUp() {
         Backup backup = new Backup(grid.cluster);
         disk().syncWithin(100 * World.SECOND);

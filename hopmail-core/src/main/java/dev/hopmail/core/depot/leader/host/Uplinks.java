@@ -101,7 +101,9 @@ public final class Uplinks {
         Uplink uplink = byHost.get(name);
         if (uplink == null || !uplink.link.equals(link)) {
             ClusterMap.Host host = context.topology().host(name);
-            if (host == null || (host.depot() != context.group() && host.movingFrom() != context.group()) || !(frame instanceof HostFrame.Beat first)) {
+            if (host == null
+                    || (host.depot() != context.group() && host.movingFrom() != context.group())
+                    || !(frame instanceof HostFrame.Beat first)) {
                 if (frame instanceof HostFrame.Beat beat
                         && beat.version() < context.topology().map().version()) {
                     // It may have changed district while it was cut off.
