@@ -151,7 +151,8 @@ final class DepotLinks {
         return depot;
     }
 
-    private int depotAt(Link link) {
+    /** The depot that the link leads to, or 0 if that neither serves the host nor is to. */
+    int depotAt(Link link) {
         return lines.stream()
                 .filter(line -> link.equals(line.link) && (isWanted(line) || isParting(line)))
                 .mapToInt(line -> line.depot)
