@@ -117,3 +117,24 @@ The first run also called seven expiries early. Of the five that it printed, fou
 The last two broke only "Faults cost only time". The third's backup ran in a JVM without the second compiler, which ciphers and checksums need. `verify` now has it, but the depots' copies still kept starting again. In a fifth, shorter run, each got about 20 MB a second, with one read of 5 MiB under way, and stayed about 2,000 entries behind until its member dropped them. Reads that overlap were not tried.
 
 In the first and third, under the floods, an added server that was killed meanwhile had its share in about 36 s, and was removed in under 11 s.
+
+## A hop waits for a backlog
+
+Each hop copies the mailbox through two logs, so an agent that hops for every few messages gets slower the further behind it is.
+
+| Option | Verdict |
+|---|---|
+| Leave the mail behind, and forward it | It needs a second mailbox for each agent, and an order between the two |
+| Refuse mail sooner | The agent would still hop as fast as it can, with a full mailbox |
+| **Hold its hop until it has worked off what it brought** | A later request has always replaced a hop that waits, so it needs no new rule for agents. It applies from 128 messages, for at most 5 s |
+
+In `RestlessAgentsTest`, 3,001 messages each ask for a hop. In three simulated seconds the agent handled 467 before, and 842 with the hold alone, since its host still waited a commit's time behind each request.
+With the host told how far it may run, it handles all, in under ten hops. A command for the destination still ends the hold, since it must act there.
+
+A backup now also [takes its cut when a copy is outrun](backup-cuts.md#smaller-decisions). These are single runs of `hopmail verify --seed 11` with both changes, in the default layout, on three cores of a busy machine. The old code was not run beside them.
+
+| Flags | Faults | Backup | At rest after | Result |
+|---|---|---|---|---|
+| `--group-size 4` | All | Not reached | Not reached | Stopped after 15 minutes, with no verdict. The episode of the old disk alone took 257 s |
+| `--group-size 4` | Eight kinds, none of disks, power cuts of servers or membership | 30 s | About 100 s | **Failed**, since no listing was answered, which leaves that line unchecked. The other 23 held |
+| `--overload` | Isolation, clocks and pauses | About 23 s | About 40 s | Every promise held |

@@ -1,14 +1,14 @@
 package dev.hopmail.core.host;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
-import java.util.function.LongSupplier;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Limits;
 import dev.hopmail.core.node.BytePool;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 
 /** Leases a host's pool to the connectors that are about to make a large value, in the order of asking. */
 final class Readings {

@@ -219,14 +219,19 @@ class BundleCodeTest {
         synchronized (code) {
             answer.complete(null);
             while (Thread.getAllStackTraces().keySet().stream()
-                    .noneMatch(each -> each.getName().equals("bundle-fetch") && each.getState() == Thread.State.BLOCKED)) {
+                    .noneMatch(
+                            each -> each.getName().equals("bundle-fetch") && each.getState() == Thread.State.BLOCKED)) {
                 Download.pause(1);
             }
             assertThat(require(code, 1)).isDone();
         }
         require(code, 3).join();
 
-        assertThat(code.instantiate("Relay").getClass().getResource("Sample.class").openStream()).isNotEmpty();
+        assertThat(code.instantiate("Relay")
+                        .getClass()
+                        .getResource("Sample.class")
+                        .openStream())
+                .isNotEmpty();
     }
 
     @Test
