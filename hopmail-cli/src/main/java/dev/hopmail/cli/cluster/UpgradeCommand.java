@@ -8,8 +8,12 @@ import dev.hopmail.runtime.operate.Operator;
 import dev.hopmail.runtime.operate.Upgrades;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
         name = "upgrade",
@@ -59,8 +63,22 @@ public final class UpgradeCommand extends OperatorCommand {
         return (release.oldest() == release.newest() ? "" : release.oldest() + ", ") + release.newest();
     }
 
+    abstract static class Step extends OperatorCommand {
+        @Spec
+        private @Nullable CommandSpec spec;
+
+        /** Or {@code upgrade --dir DRILL finalize} would finalise the usual cluster. */
+        @Override
+        final void prepare() {
+            CommandSpec own = Objects.requireNonNull(spec);
+            if (!own.parent().commandLine().getParseResult().matchedOptions().isEmpty()) {
+                throw new IllegalArgumentException("put the options after \"upgrade " + own.name() + "\"");
+            }
+        }
+    }
+
     @Command(name = "list", description = "List each server and host with the release that it last reported.")
-    static final class Listing extends OperatorCommand {
+    static final class Listing extends Step {
         @Option(names = "--behind", description = "Only those that have yet to be upgraded.")
         private boolean behind;
 
@@ -89,7 +107,7 @@ public final class UpgradeCommand extends OperatorCommand {
     @Command(
             name = "finalize",
             description = "Raise the cluster to its new release's level. Nothing can go back afterwards.")
-    static final class Finalize extends OperatorCommand {
+    static final class Finalize extends Step {
         @Option(
                 names = "--without",
                 paramLabel = "NAME",
