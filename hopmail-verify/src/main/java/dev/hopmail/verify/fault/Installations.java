@@ -33,10 +33,6 @@ public final class Installations {
         return previous != null;
     }
 
-    boolean isBehind(String process) {
-        return behind.contains(process);
-    }
-
     void install(String process, boolean old) {
         var _ = old ? behind.add(process) : behind.remove(process);
     }

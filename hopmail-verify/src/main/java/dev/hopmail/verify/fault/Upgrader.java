@@ -55,18 +55,25 @@ final class Upgrader {
                 .toList();
     }
 
+    /** One server at a time, each with its share of the hosts. */
     private void install(List<Puppet> processes, boolean old) {
-        for (Puppet process : processes) {
-            if (installations.isBehind(process.name()) != old) {
+        List<Puppet> servers =
+                processes.stream().filter(cluster.servers()::contains).toList();
+        List<Puppet> hosts =
+                processes.stream().filter(cluster.hosts()::contains).toList();
+        for (Puppet server : servers) {
+            Stream<Puppet> share =
+                    hosts.stream().filter(host -> hosts.indexOf(host) % servers.size() == servers.indexOf(server));
+            for (Puppet process : Stream.concat(share, Stream.of(server)).toList()) {
                 recorder.fault((old ? "take back " : "upgrade ") + process.name());
                 installations.install(process.name(), old);
                 process.kill();
                 process.start();
-                Nemesis.await(
-                        process.name() + " does not start on the other release",
-                        () -> process.ready().isDone());
-                operator.awaitGroupsHealthy(PATIENCE);
             }
+            Nemesis.await(
+                    server.name() + " does not start on the other release",
+                    () -> server.ready().isDone());
+            operator.awaitGroupsHealthy(PATIENCE);
         }
     }
 
