@@ -40,3 +40,11 @@ took their waits for a core for slow handlers, and moved them to worker threads.
 **The 4.5 s that a depot needed to leave the starved server.** Stalls took about 1.3 s to show, the ten reviews that followed 2.3 s, and the hurried briefing 1 s, since it counted
 ticks and a starved server misses most of them. Now stalls that are 20 ms over four times a follower's need three reviews, and a briefing ends by the clock.
 Without the comparison, three servers that were all starved held 8 elections in the simulator.
+
+## Second question: does the whole fleet shrug off slow machines?
+
+Among 150 machines the slowest is far slower than among 29, and each server has five times as many peers. With 0.4.0 two starved servers of 40 took p99.9 to 17 s.
+Is p99.9 now within its bound, or within seven times the bare round trip's p99? Does it at most double when two servers are starved, a backup is taken and ten servers are added?
+
+Only the full size can say, since the tail is set by the worst machine and by packets that grow with the number of servers. This is `fleet.toml` and then
+`fleet-upkeep.toml`, on 80 servers of 4 cores, 10 spares and 60 hosts' machines of 8.

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One participant's way to all of them. It reaches itself directly, and the others over mutual TLS. */
 public final class Participants implements AutoCloseable {
-    private static final int DIAL_MILLIS = 3_000;
+    private static final int DIAL_MILLIS = 20_000;
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     private final Deployment deployment;
@@ -59,7 +59,7 @@ public final class Participants implements AutoCloseable {
     }
 
     private static void admit(Socket socket) throws IOException {
-        socket.setSoTimeout(10 * DIAL_MILLIS);
+        socket.setSoTimeout(DIAL_MILLIS);
         var certificate = (X509Certificate) ((SSLSocket) socket).getSession().getPeerCertificates()[0];
         if (!Credentials.identityOf(certificate).equals(Deployment.PARTICIPANT)) {
             throw new SSLException("the other end is no participant of this run");
