@@ -285,6 +285,9 @@ final class Coordinator {
             throw new IllegalStateException("cannot wake the agents: " + woken.detail());
         }
         jobs.start("measuring", this::tick);
+        if (deployment.sites().size() > 1) {
+            jobs.repeat("tracing late mail", Duration.ofSeconds(10), () -> census.lateMail().take().ifPresent(progress));
+        }
         jobs.repeat("asking for status", Duration.ofSeconds(1), () -> {
             stage.groups().refresh();
             stage.groups().counts();

@@ -15,17 +15,21 @@ public final class TurnRecorder implements Note.Reader {
      * What has happened since the last news. A turn that two leaders applied counts twice.
      *
      * @param latency a histogram with one value for each message applied
+     * @param lateOn the host of each message that took over {@link #LATE_MICROS}
      * @param ready agents that have all their state
      * @param done agents to which nothing more falls due
      */
-    public record News(long turns, byte[] latency, List<Landing> landings, List<Integer> ready, List<Integer> done) {}
+    public record News(long turns, byte[] latency, List<Integer> lateOn, List<Landing> landings, List<Integer> ready, List<Integer> done) {}
 
     /** An agent's first turn on a host. */
     public record Landing(int agent, long incarnation, int host, long time) {}
 
+    public static final long LATE_MICROS = 250_000;
+
     private final Rows rows;
     private final int streams;
     private final Histogram latency = new Histogram(2);
+    private final List<Integer> lateOn = new ArrayList<>();
     private final List<Landing> landings = new ArrayList<>();
     private final List<Integer> ready = new ArrayList<>();
     private final List<Integer> done = new ArrayList<>();
@@ -55,6 +59,9 @@ public final class TurnRecorder implements Note.Reader {
     public void applied(int stream, int sender, int seq, long due, boolean breaker, boolean intact) {
         if (stream < streams) {
             latency.recordValue(Math.max(0, time - due));
+ if (due >= 0 && time - due > LATE_MICROS) {
+ lateOn.add(host);
+}
         }
     }
 
@@ -80,9 +87,10 @@ public final class TurnRecorder implements Note.Reader {
 
     public News takeNews() {
         News news = new News(
-                turns, Histograms.encode(latency), List.copyOf(landings), List.copyOf(ready), List.copyOf(done));
+                turns, Histograms.encode(latency), List.copyOf(lateOn), List.copyOf(landings), List.copyOf(ready), List.copyOf(done));
         turns = 0;
         latency.reset();
+        lateOn.clear();
         landings.clear();
         ready.clear();
         done.clear();

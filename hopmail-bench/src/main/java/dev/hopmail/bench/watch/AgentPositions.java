@@ -20,6 +20,7 @@ public final class AgentPositions {
 
     private final Deployment deployment;
     private final Participants crew;
+    private final LateMail lateMail;
     private final int[] hosts;
     private final long[] incarnations;
     private final BitSet ready = new BitSet();
@@ -34,6 +35,7 @@ public final class AgentPositions {
     public AgentPositions(Deployment deployment, Participants crew) {
         this.deployment = deployment;
         this.crew = crew;
+        lateMail = new LateMail(deployment);
         hosts = new int[deployment.workload().agents()];
         incarnations = new long[hosts.length];
     }
@@ -44,11 +46,18 @@ public final class AgentPositions {
 
     /** Reads every trace up to now. */
     public void refresh() throws InterruptedException {
-        for (Reply.Traced traced :
-                crew.ask(deployment.tracers(), new Task.ReadTrace(), Reply.Traced.class, Duration.ofSeconds(30))) {
-            take(traced.news());
-            listeners.forEach(traced.news().landings()::forEach);
+        List<Integer> tracers = deployment.tracers();
+        List<Reply.Traced> replies = crew.ask(tracers, new Task.ReadTrace(), Reply.Traced.class, Duration.ofSeconds(30));
+        for (int i = 0; i < replies.size(); i++) {
+            TurnRecorder.News news = replies.get(i).news();
+            take(news);
+            lateMail.add(tracers.get(i), news.lateOn());
+            listeners.forEach(news.landings()::forEach);
         }
+    }
+
+    public LateMail lateMail() {
+        return lateMail;
     }
 
     private synchronized void take(TurnRecorder.News news) {

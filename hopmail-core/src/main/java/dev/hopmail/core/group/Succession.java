@@ -26,7 +26,7 @@ final class Succession {
     // Stalls this long have taken a second to show, and each further interval puts all its mail into the tail.
     private static final long GROSS_STALL_NANOS = 20_000_000;
     private static final int GROSS_WEIGHT = 4 * SLOW_WEIGHT;
-    private static final long FIRST_REST_NANOS = 20_000_000_000L;
+    private static final long FIRST_REST_NANOS = 100_000_000_000L;
     private static final long LONGEST_REST_NANOS = 600_000_000_000L;
     private static final long REPORT_LIFE_NANOS = 3 * INTERVAL_NANOS;
 
@@ -117,10 +117,10 @@ final class Succession {
         return other == null ? "" : own.explain(other.strict(), better);
     }
 
-    /** A server may bear a follower's load and not a leader's, so each relapse doubles the time until the next try. */
+    /** A server may bear a follower's load and not a leader's, so each relapse triples the time until the next try. */
     void leftForSlowness(String why, long now) {
         boolean relapse = hasLeft && now - leftAt < restNanos + LONGEST_REST_NANOS;
-        restNanos = relapse ? Math.clamp(2 * restNanos, FIRST_REST_NANOS, LONGEST_REST_NANOS) : 0;
+        restNanos = relapse ? Math.clamp(3 * restNanos, FIRST_REST_NANOS, LONGEST_REST_NANOS) : 0;
         hasLeft = true;
         leftAt = now;
         whyLeft = why;

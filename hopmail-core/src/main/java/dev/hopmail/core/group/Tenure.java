@@ -68,6 +68,10 @@ final class Tenure {
     void officeChanged(boolean leads, String label) {
         if (leads) {
             succession.tookOffice();
+        } else if (leaving.isEmpty() && handover == null && trialReviews > 0) {
+            // It may have collapsed before it could judge itself.
+            succession.leftForSlowness("it lost the lead within seconds", context.env().nanos());
+            trialReviews = TRIAL_REVIEWS;
         } else if (!leaving.isEmpty()) {
             succession.leftForSlowness(leaving, context.env().nanos());
             trialReviews = TRIAL_REVIEWS;

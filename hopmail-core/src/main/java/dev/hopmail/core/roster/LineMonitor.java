@@ -63,7 +63,7 @@ final class LineMonitor {
 
     void beat(Set<Integer> groups) {
         long now = env.nanos();
-        groups.forEach(group -> members.status(group, status -> env.execute(() -> surge.heard(group, status))));
+        groups.forEach(group -> members.status(group, status -> env.execute(() -> surge.heard(group, status, status.leader().equals(server)))));
         surge.beat(groups, fellows.values());
         // Any line loses a packet now and then.
         boolean lossy = fellows.values().stream()
@@ -105,7 +105,7 @@ final class LineMonitor {
     void pinged(Link link, RosterFrame.Ping ping) {
         RoundTrips trips = fellows.get(link.peer().name());
         int losses = trips == null ? 0 : trips.losses.ownLately(env.nanos());
-        link.send(new RosterFrame.Pong(ping.sentAt(), surge.bytesPerSecond(), lateness.quantile(1), losses));
+        link.send(new RosterFrame.Pong(ping.sentAt(), surge.trafficPerSecond(), lateness.quantile(1), losses));
     }
 
     void answered(Link link, RosterFrame.Pong pong) {

@@ -64,10 +64,10 @@ public sealed interface RosterFrame extends Frame {
     /**
      * The answer, with what its server has lately seen.
      *
-     * @param logBytes what its logs take in a second
+     * @param trafficBytes about what its line carries in a second
      * @param stallNanos its worst stall
      * @param losses how many of its own pings on this line were lost
      */
     @Tag(116)
-    record Pong(long sentAt, long logBytes, long stallNanos, int losses) implements RosterFrame, Control {}
+    record Pong(long sentAt, long trafficBytes, long stallNanos, int losses) implements RosterFrame, Control {}
 }

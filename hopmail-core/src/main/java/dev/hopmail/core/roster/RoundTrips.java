@@ -52,7 +52,7 @@ final class RoundTrips {
     /** {@code stallNanos} is this server's worst of late. */
     void answered(RosterFrame.Pong pong, long stallNanos, long now) {
         long nanos = now - pong.sentAt();
-        fellowsBytes = pong.logBytes();
+        fellowsBytes = pong.trafficBytes();
         recent.add(new Sample(now, nanos));
         waiting = false;
         usualNanos = Math.min(usualNanos, nanos);
@@ -61,7 +61,7 @@ final class RoundTrips {
         delayed = muchLonger(nanos);
     }
 
-    /** As {@link RosterFrame.Pong#logBytes}. */
+    /** As {@link RosterFrame.Pong#trafficBytes}. */
     long fellowsBytes() {
         return fellowsBytes;
     }

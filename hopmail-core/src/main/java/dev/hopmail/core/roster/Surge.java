@@ -1,6 +1,7 @@
 package dev.hopmail.core.roster;
 
 import dev.hopmail.core.log.LogStatus;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -10,7 +11,7 @@ import java.util.Set;
 
 /**
  * Whether a queue on a server's lines is its load's doing, and so would follow a leader wherever it went. It is if it came
- * with more load than the lines carried before, and no other server shows that it can carry much more.
+ * with more load than the lines carried before, and most other servers carry clearly less.
  */
 final class Surge {
     // In beats: how long the logs' growth is summed, and how long its effect on the lines may take to show or to pass.
@@ -27,15 +28,20 @@ final class Surge {
     // appended.
     private final Map<Integer, Long> burstEnds = new HashMap<>();
     private final List<Long> appendedByBeat = new ArrayList<>(List.of(0L));
+    // A leader's line carries each entry once for each member, and a follower's once.
+    private final ArrayDeque<Long> trafficByBeat = new ArrayDeque<>(List.of(0L));
     private long appendedBytes;
+    private long trafficBytes;
     private long carriedBytes;
     private long peakBytes;
     private int quickBeats;
     private int excusedBeats;
     private boolean outdone;
 
-    void heard(int group, LogStatus status) {
-        appendedBytes += Math.max(0, status.appendedBytes() - appendedByGroup.getOrDefault(group, 0L));
+    void heard(int group, LogStatus status, boolean leads) {
+        long grown = Math.max(0, status.appendedBytes() - appendedByGroup.getOrDefault(group, 0L));
+        appendedBytes += grown;
+        trafficBytes += leads ? grown * status.voters().size() : grown;
         appendedByGroup.put(group, status.appendedBytes());
         lastIndexes.put(group, status.lastIndex());
         if (status.appliedIndex() >= burstEnds.getOrDefault(group, 0L)) {
@@ -47,6 +53,10 @@ final class Surge {
         appendedByBeat.addFirst(appendedBytes);
         if (appendedByBeat.size() > WINDOW + ONSET + 1) {
             appendedByBeat.removeLast();
+        }
+        trafficByBeat.addFirst(trafficBytes);
+        if (trafficByBeat.size() > WINDOW + 1) {
+            trafficByBeat.removeLast();
         }
         lastIndexes.keySet().retainAll(groups);
         burstEnds.keySet().retainAll(groups);
@@ -63,11 +73,11 @@ final class Surge {
             // lapses.
             excusedBeats = Math.max(excusedBeats, ONSET);
         }
-        peakBytes = Math.max(excusedBeats == 0 ? 0 : peakBytes, appendedInWindow(0));
+        peakBytes = Math.max(excusedBeats == 0 ? 0 : peakBytes, trafficPerSecond() * WINDOW_SECONDS);
         outdone = 2
                         * lines.stream()
                                 .filter(line ->
-                                        line.fellowsBytes() * WINDOW_SECONDS > peakBytes * 3 / 2 + LARGE_RISE_BYTES)
+                                        line.fellowsBytes() * WINDOW_SECONDS > peakBytes * 3 / 4 + LARGE_RISE_BYTES)
                                 .count()
                 > lines.size();
     }
@@ -79,6 +89,11 @@ final class Surge {
     /** What this server's logs have lately taken in a second. */
     long bytesPerSecond() {
         return appendedInWindow(0) / WINDOW_SECONDS;
+    }
+
+    /** About what its line has lately carried in a second. */
+    long trafficPerSecond() {
+        return (trafficByBeat.getFirst() - trafficByBeat.getLast()) / WINDOW_SECONDS;
     }
 
     /** A line that is full at the rate that it always carried has not become worse. */

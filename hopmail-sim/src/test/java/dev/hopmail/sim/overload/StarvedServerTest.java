@@ -92,7 +92,42 @@ class StarvedServerTest {
         assertThat(ledBy(server(0))).isEmpty();
     }
 
-    /** Each return waits twice as long as the last, so spells that outlast one return cost few elections too. */
+    @ParameterizedTest
+    @ValueSource(ints = {14, 17, 20})
+    void aLeaderLeavesALineThatCannotCarryWhatTheOthersDo(int mbit) {
+        fleet.cluster.network().bandwidth(List.of(server(0).machine()), mbit * 1_000_000L);
+        load(500).payloadBytes = 4_000;
+        fleet.start();
+
+        fleet.runTo(7);
+        assertThat(ledBy(server(0))).doesNotContainAnyElementsOf(fleet.cluster.founding().depots());
+    }
+
+    @Test
+    void aServerThatCollapsesWhenItLeadsAgainIsNotSoonTriedOnceMore() {
+        load(100);
+        fleet.start();
+        Runnable mend = starve(server(0), 0.9);
+        fleet.runTo(5);
+        mend.run();
+        int depot = fleet.depotOf("host-1");
+        int second = 5;
+        while (!ledBy(server(0)).contains(depot) && second < 30) {
+            fleet.runTo(++second);
+        }
+        assertThat(ledBy(server(0))).contains(depot);
+
+        Runnable heal = fleet.cluster.network().partition(
+                List.of(server(0).machine()), List.of(server(1).machine(), server(2).machine()), true);
+        fleet.runTo(second + 3);
+        heal.run();
+        fleet.runTo(second + 60);
+        assertThat(ledBy(server(0))).doesNotContain(depot);
+        fleet.runTo(second + 130);
+        assertThat(ledBy(server(0))).contains(depot);
+    }
+
+    /** Each return waits longer than the last, so spells that outlast one return cost few elections too. */
     @ParameterizedTest
     @CsvSource({"1, 1, 1", "2, 4, 1", "5, 5, 1", "5, 15, 9"})
     void aServerThatIsStarvedOnAndOffMakesNoLeaderFlap(int slowSeconds, int wellSeconds, int mostElections) {

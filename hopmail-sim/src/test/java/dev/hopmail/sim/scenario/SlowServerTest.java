@@ -146,8 +146,8 @@ final class SlowServerTest {
                 itsTerms.add(member.term());
             }
         }
-        // The first, and a try after each of 10, 30 and 50 s. The next is not due for 90 s.
-        assertThat(itsTerms).hasSize(4);
+        // The first, and a try after each of 10 and 110 s. The next is not due for 310 s.
+        assertThat(itsTerms).hasSize(3);
     }
 
     @Test
