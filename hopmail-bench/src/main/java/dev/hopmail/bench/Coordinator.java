@@ -56,7 +56,7 @@ import java.util.stream.Stream;
 /** Leads a run through its phases: start, create, load, settle, read, check. */
 final class Coordinator {
     /** How long participants wait for each other. */
-    static final Duration GATHERING = Duration.ofMinutes(2);
+    static final Duration GATHERING = Duration.ofMinutes(5);
 
     private static final Duration LONG_TASK = Duration.ofMinutes(10);
     private static final long SECOND = 1_000_000;
@@ -286,7 +286,10 @@ final class Coordinator {
         }
         jobs.start("measuring", this::tick);
         if (deployment.sites().size() > 1) {
-            jobs.repeat("tracing late mail", Duration.ofSeconds(10), () -> census.lateMail().take().ifPresent(progress));
+            jobs.repeat(
+                    "tracing late mail",
+                    Duration.ofSeconds(10),
+                    () -> census.lateMail().take().ifPresent(progress));
         }
         jobs.repeat("asking for status", Duration.ofSeconds(1), () -> {
             stage.groups().refresh();

@@ -19,7 +19,13 @@ public final class TurnRecorder implements Note.Reader {
      * @param ready agents that have all their state
      * @param done agents to which nothing more falls due
      */
-    public record News(long turns, byte[] latency, List<Integer> lateOn, List<Landing> landings, List<Integer> ready, List<Integer> done) {}
+    public record News(
+            long turns,
+            byte[] latency,
+            List<Integer> lateOn,
+            List<Landing> landings,
+            List<Integer> ready,
+            List<Integer> done) {}
 
     /** An agent's first turn on a host. */
     public record Landing(int agent, long incarnation, int host, long time) {}
@@ -59,9 +65,9 @@ public final class TurnRecorder implements Note.Reader {
     public void applied(int stream, int sender, int seq, long due, boolean breaker, boolean intact) {
         if (stream < streams) {
             latency.recordValue(Math.max(0, time - due));
- if (due >= 0 && time - due > LATE_MICROS) {
- lateOn.add(host);
-}
+            if (due >= 0 && time - due > LATE_MICROS) {
+                lateOn.add(host);
+            }
         }
     }
 
@@ -87,7 +93,12 @@ public final class TurnRecorder implements Note.Reader {
 
     public News takeNews() {
         News news = new News(
-                turns, Histograms.encode(latency), List.copyOf(lateOn), List.copyOf(landings), List.copyOf(ready), List.copyOf(done));
+                turns,
+                Histograms.encode(latency),
+                List.copyOf(lateOn),
+                List.copyOf(landings),
+                List.copyOf(ready),
+                List.copyOf(done));
         turns = 0;
         latency.reset();
         lateOn.clear();

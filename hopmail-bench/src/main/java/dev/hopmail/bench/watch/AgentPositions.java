@@ -47,7 +47,8 @@ public final class AgentPositions {
     /** Reads every trace up to now. */
     public void refresh() throws InterruptedException {
         List<Integer> tracers = deployment.tracers();
-        List<Reply.Traced> replies = crew.ask(tracers, new Task.ReadTrace(), Reply.Traced.class, Duration.ofSeconds(30));
+        List<Reply.Traced> replies =
+                crew.ask(tracers, new Task.ReadTrace(), Reply.Traced.class, Duration.ofSeconds(30));
         for (int i = 0; i < replies.size(); i++) {
             TurnRecorder.News news = replies.get(i).news();
             take(news);

@@ -70,7 +70,8 @@ final class Tenure {
             succession.tookOffice();
         } else if (leaving.isEmpty() && handover == null && trialReviews > 0) {
             // It may have collapsed before it could judge itself.
-            succession.leftForSlowness("it lost the lead within seconds", context.env().nanos());
+            succession.leftForSlowness(
+                    "it lost the lead within seconds", context.env().nanos());
             trialReviews = TRIAL_REVIEWS;
         } else if (!leaving.isEmpty()) {
             succession.leftForSlowness(leaving, context.env().nanos());

@@ -63,7 +63,10 @@ final class LineMonitor {
 
     void beat(Set<Integer> groups) {
         long now = env.nanos();
-        groups.forEach(group -> members.status(group, status -> env.execute(() -> surge.heard(group, status, status.leader().equals(server)))));
+        groups.forEach(group -> members.status(
+                group,
+                status -> env.execute(
+                        () -> surge.heard(group, status, status.leader().equals(server)))));
         surge.beat(groups, fellows.values());
         // Any line loses a packet now and then.
         boolean lossy = fellows.values().stream()

@@ -100,7 +100,8 @@ class StarvedServerTest {
         fleet.start();
 
         fleet.runTo(7);
-        assertThat(ledBy(server(0))).doesNotContainAnyElementsOf(fleet.cluster.founding().depots());
+        assertThat(ledBy(server(0)))
+                .doesNotContainAnyElementsOf(fleet.cluster.founding().depots());
     }
 
     @Test
@@ -117,8 +118,12 @@ class StarvedServerTest {
         }
         assertThat(ledBy(server(0))).contains(depot);
 
-        Runnable heal = fleet.cluster.network().partition(
-                List.of(server(0).machine()), List.of(server(1).machine(), server(2).machine()), true);
+        Runnable heal = fleet.cluster
+                .network()
+                .partition(
+                        List.of(server(0).machine()),
+                        List.of(server(1).machine(), server(2).machine()),
+                        true);
         fleet.runTo(second + 3);
         heal.run();
         fleet.runTo(second + 60);
