@@ -21,6 +21,8 @@ import dev.hopmail.core.route.Envelope;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -180,6 +182,39 @@ class FeedsTest {
         later.restore();
 
         assertThat(values(breakAt(cursor, Problem.WENT_BACK).cursor())).containsExactly("second", "third");
+    }
+
+    @Test
+    void aSalvageKeepsTheRecordsAndIsToldToo() {
+        emit("before");
+        String cursor = read(FeedPage.END).cursor();
+
+        Backup.salvage(rig.cluster);
+        emit("after");
+
+        assertThat(values(breakAt(cursor, Problem.WENT_BACK).cursor())).containsExactly("after");
+        assertThat(values(FeedPage.START)).containsExactly("before", "after");
+    }
+
+    @Test
+    void aLongBacklogOfARestlessAgentDrainsInOrder() {
+        Runnable heal = cutOffHistory();
+        List<String> all = Rig.numbered("r", 25_000);
+        emit(all.toArray(String[]::new));
+        rig.on("arrival", (turn, _) -> turn.hop(turn.host().equals("host-1") ? "host-5" : "host-1"));
+        var _ = rig.client.move("a", "host-3");
+        rig.runSeconds(1);
+
+        heal.run();
+
+        List<String> seen = new ArrayList<>();
+        for (String cursor = FeedPage.START; seen.size() < all.size(); ) {
+            FeedPage page = rig.await(rig.client.feed(EMITS.waiting(Duration.ofSeconds(10)), cursor));
+            assertThat(page.records()).as("after %d records", seen.size()).isNotEmpty();
+            page.records().forEach(record -> seen.add(record.as(String.class)));
+            cursor = page.cursor();
+        }
+        assertThat(seen).isEqualTo(all);
     }
 
     @Test
