@@ -25,10 +25,10 @@ public final class Backlog extends Spillable {
             Map<String, List<Outbox.Outgoing>> outbox,
             Map<String, List<OutsideLane.Slot>> outside) {
         public int size() {
-            return mailbox.size()
-                    + Stream.concat(outbox.values().stream(), outside.values().stream())
-                            .mapToInt(List::size)
-                            .sum();
+            int size = mailbox.size();
+for (List<Outbox.Outgoing> letters : outbox.values()) { size += letters.size(); }
+for (List<OutsideLane.Slot> slots : outside.values()) { size += slots.size(); }
+return size;
         }
 
         /** The agent must have these outside lanes. */

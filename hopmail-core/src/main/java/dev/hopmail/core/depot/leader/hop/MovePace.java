@@ -15,7 +15,7 @@ enum MovePace {
     /** A draining host still runs its agents. */
     DRAIN(1.25, 2_000_000, 24, 50_000_000),
     /** A drain that is behind its schedule. Ordinary jitter keeps the gentler window too small for tens of thousands. */
-    LATE_DRAIN(1.5, 20_000_000, 24, 10_000_000),
+    LATE_DRAIN(1.5, 30_000_000, 24, 10_000_000),
     /** Nobody waits for it. */
     RETURN(1.1, 1_000_000, 16, 50_000_000);
 

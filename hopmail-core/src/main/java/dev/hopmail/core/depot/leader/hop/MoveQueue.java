@@ -24,7 +24,10 @@ final class MoveQueue {
     /** All moves should have begun within this time, at an even rate. */
     private static final long SCHEDULE_NANOS = 3_000_000_000L;
 
-    private static final int MISSES_AT_ONCE = 32;
+    /** No move through two logs takes less, so a smaller window than this asks for could never keep the schedule. */
+private static final long QUICKEST_MOVE_NANOS = 10_000_000;
+
+private static final int MISSES_AT_ONCE = 32;
     private static final int BYTES_PER_MOVE = 32 << 10;
     private static final int LARGE_BYTES = 4 << 20;
 
@@ -150,7 +153,8 @@ final class MoveQueue {
     }
 
     private boolean hasRoom() {
-        return used < window.size() || (overdue >= 1 && used < lateWindow.size());
+        long leastForSchedule = mostWaiting * QUICKEST_MOVE_NANOS / SCHEDULE_NANOS;
+return used < window.size() || (overdue >= 1 && used < Math.max(leastForSchedule, lateWindow.size()));
     }
 
     private boolean ends(UnderWay each, long now) {
