@@ -6,6 +6,8 @@ package dev.hopmail.core.log;
  */
 final class Patience {
     private static final long HALF_LIFE_MILLIS = 10_000;
+/** A member that stood still for longer was suspended, not starved, which says nothing of its leader. */
+private static final long OUTAGE_SILENCES = 8;
 
     private final LogTuning tuning;
     private long extraMillis;
@@ -17,6 +19,7 @@ final class Patience {
 
     /** This member, or its leader, did nothing for that long. Up to two heartbeats is no pause. */
     void paused(long millis, long now) {
+
         // Capped, so that a leader that has really gone silent is still replaced within the promised time.
         long extra = Math.min(4 * (millis - 2L * tuning.heartbeatMillis()), 3L * tuning.silenceMillis() / 2);
         if (extra > extraMillis(now)) {
@@ -25,7 +28,12 @@ final class Patience {
         }
     }
 
-    long extraMillis(long now) {
+    /** As {@link #paused}, for this member itself. */
+void stoodStill(long millis, long now) {
+if (millis <= OUTAGE_SILENCES * tuning.silenceMillis()) { paused(millis, now); }
+}
+
+long extraMillis(long now) {
         return extraMillis >> Math.min((now - halvedAt) / HALF_LIFE_MILLIS, Long.SIZE - 1);
     }
 }

@@ -165,7 +165,7 @@ final class Replica {
         long passed = TimeUnit.NANOSECONDS.toMillis(env.nanos() - lastTickNanos);
         lastTickNanos += TimeUnit.MILLISECONDS.toNanos(passed);
         now += Math.min(passed, tuning.heartbeatMillis());
-        patience.paused(passed, now);
+        patience.stoodStill(passed, now);
         lineage.checkRoll();
         resumption.tick();
         role.tick();

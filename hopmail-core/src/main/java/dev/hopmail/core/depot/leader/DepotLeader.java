@@ -669,7 +669,7 @@ public final class DepotLeader implements DepotEvents {
             sweeper.landed(landed);
             revokedLanes.review(landed);
             admission.landed(landed);
-            rush.moved(landed.lastCause());
+            rush.moved(landed);
         }
     }
 
@@ -710,7 +710,7 @@ public final class DepotLeader implements DepotEvents {
             context.count(Counter.AGENTS_RECOVERED);
         }
         context.count(Counter.HOPS);
-        rush.moved(depart.cause());
+        rush.moved(agent);
         ClusterMap.Host host = context.topology().host(agent.host);
         distributions.hopped(host == null ? "" : host.region());
         if (parcel != null) {

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader;
 
+import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.api.Arrival;
 
 /**
@@ -19,9 +20,8 @@ final class Rush {
         ticksLeft = agents >= MANY_AGENTS ? TAKEOVER_TICKS : 0;
     }
 
-    /** An agent has left or landed. */
-    void moved(Arrival.Cause cause) {
-        moves += cause == Arrival.Cause.RECOVERED || cause == Arrival.Cause.DRAINED ? 1 : 0;
+    /** It has left or landed. That counts only if it is bound for a host that it did not choose. */
+void moved(Resident agent) { moves += agent.chosenHost.isEmpty() || agent.chosenHost.equals(agent.host) ? 0 : 1;
     }
 
     /** Says whether this tick is part of one. */

@@ -114,7 +114,7 @@ private static final int MISSES_AT_ONCE = 32;
 
     /** Beyond what the other depots grant, the rest would all go to this district's hosts. */
     private int mostMoves() {
-        return Grant.FORCED_PARCELS / 2 * Math.clamp(context.topology().depots().size() - 1L, 1, 8);
+        return Grant.FORCED_PARCELS * 3 / 4 * Math.clamp(context.topology().depots().size() - 1L, 1, 5);
     }
 
     void stop() {

@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 /** The leader's sessions with hosts: which copies they keep, loading agents, and feeding them their mail. */
 public final class HostSessions {
 
-    private static final int RECONCILED_AT_ONCE = 4_096;
-    private static final long RECONCILING_PAUSE_NANOS = 200_000;
     private static final int RELOADS_PER_TICK = 256;
     private static final int RELOAD_BACKLOG_BYTES = 2 << 20;
     private static final long RETRY_NANOS = 200_000_000;
@@ -36,11 +34,9 @@ public final class HostSessions {
     private final Consumer<Resident> onLoaded;
     private final Parking parking;
     private final Map<String, HostSession> sessions = new LinkedHashMap<>();
-    private final ArrayDeque<IntSupplier> offers = new ArrayDeque<>();
     private final Name sender = new Name();
     private final FrameDraft delivery = new FrameDraft(Frame.Priority.ORDINARY, false);
     private final Loads loads;
-    private int reconciledSincePause;
 
     public HostSessions(
             GroupContext<DepotRecord> context,
@@ -145,32 +141,6 @@ public final class HostSessions {
 
     /** Answers an offer, once every turn of the host's earlier sessions has been applied or lost. */
     public void offered(HostSession session, Uplinks.Uplink uplink, HostFrame.Offer offer, Consumer<Resident> each) {
-        offers.add(() -> {
-            reconcile(session, uplink, offer, each);
-            return session.agents.size();
-        });
-        if (reconciledSincePause < RECONCILED_AT_ONCE) {
-            answerOffers();
-        }
-    }
-
-    /** A new leader gets every host's offer at once. In one go they could keep it silent until it was deposed. */
-    private void answerOffers() {
-        while (!offers.isEmpty() && reconciledSincePause < RECONCILED_AT_ONCE) {
-            reconciledSincePause += offers.remove().getAsInt();
-        }
-        if (reconciledSincePause >= RECONCILED_AT_ONCE) {
-            long term = context.term();
-            context.env().schedule(RECONCILING_PAUSE_NANOS, () -> {
-                if (context.leading() && context.term() == term) {
-                    reconciledSincePause = 0;
-                    answerOffers();
-                }
-            });
-        }
-    }
-
-    private void reconcile(HostSession session, Uplinks.Uplink uplink, HostFrame.Offer offer, Consumer<Resident> each) {
         if (session.uplink != uplink || !uplink.open || session.ready || !session.welcomed) {
             return;
         }
@@ -190,7 +160,8 @@ public final class HostSessions {
             });
         }
         KeptCopies kept = new KeptCopies(state, session, offer, first, context::progressed);
-        session.send(new DepotFrame.Keep(kept.bits(), context.appliedCut()));
+        // At once, since other hosts' offers may be judged in this same step.
+uplink.link.sendNow(new DepotFrame.Keep(kept.bits(), context.appliedCut()));
         for (Resident agent : kept.toResume()) {
             context.progressed();
             loaded(agent);
