@@ -7,8 +7,6 @@
 
 `experiments/recovery/busiest` shows the busiest threads after each event. The calm load keeps each leader's thread 60 to 70% busy, and in a rescue all five are at 80 to 90%. So the idle cores are of no use to them.
 
-RESULTS
-
 ## A change of leader
 
 A district stands still from the kill until the new leader has made a session for each agent, and judged each host's offer of its copies. The floor is 0.1 s until the killed process's sockets close, an election and a commit,

@@ -67,9 +67,9 @@ fleet.start(SETUP_NANOS);
 fleet.cluster.administrator().drain(List.of(FULL), true);
 fleet.world.runFor(400 * World.MILLI);
 
-fleet.cluster.network().weather(new Network.Weather(0, 0, 0.02, 5 * World.MILLI));
+fleet.cluster.network().weather(new Network.Weather(0, 0, 0.3, 10 * World.MILLI));
 
-long millis = millisToEmpty(fleet, all); System.out.println("MILLIS " + millis);
+long millis = millisToEmpty(fleet, all);
 assertThat(millis).isLessThan(3_500);
 }
 
