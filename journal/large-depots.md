@@ -40,6 +40,8 @@ still bounds the bytes on it.
 | Cheaper moves, more credit and fewer sweeps, as below | 4,977 | 157 | 6,939, on a machine whose cores were shared |
 | 30 ms, and a least window that suits the schedule | | | 4,379 |
 
+In `EvacuationTest`, on a jittery simulated network, the schedule alone takes 25,000 agents from 6.4 s to 2.7.
+
 **Bystanders do pay a little.** In the last run their p99 was 90 to 262 ms in the drain's first three seconds.
 
 ## A rescue
@@ -51,7 +53,7 @@ still bounds the bytes on it.
 | 512 parcels to each of four depots, at about 70 ms each, allow 29,000 a second. 30,000 were seen | 2,048 for agents that must move | 45,000 to 50,000 a second for small agents, with the next two rows |
 | A departure waited for a dozen cache misses in turn | They are read ahead. Trails are not decoded for a cause, and status does not read every displaced agent | The source's leader took 21 µs an agent, not 27 |
 | Sweeps and reports to homes went on at their full pace | An eighth of it, while crowds move | |
-| Agents left in the order in which they had come | Those with mail go first | `EvacuationTest.aRescueTakesAgentsWithMailFirst` |
+| Agents left in the order in which they had come | Those with mail go first | In `EvacuationTest`, their mail's p99 fell from 1,864 ms to 600 |
 
 **The bound of 10 s is out of this design's reach.** All 400,000 agents leave one depot, through one thread. At 21 µs each that is 8.4 s, of which about a fifth is for the bench's probes. It begins after 2.3 s of silence, and
 the same thread saves or forwards 20,000 messages a second. The profile is flat: freezing the agent is 16%, and cutting and sending its parcel 11%. The four receivers have a third of a thread to spare.

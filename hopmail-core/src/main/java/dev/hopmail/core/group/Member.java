@@ -653,11 +653,16 @@ public final class Member<R> implements Node, GroupContext<R> {
         public void send(String member, LogFrame frame) {
             GroupFrame.AskTime question = steadyClock.question(member, log.term());
             if (question != null) {
-                peers.send(peers.peer(member, group), question); }
-Peers.Peer peer = peers.peer(member, group);
-// A large depot's leader takes long to leave office, and its heir need not wait for that.
-Link heir = frame instanceof LogFrame.TakeOver ? peers.linkTo(peer) : null;
-if (heir != null) { heir.sendNow(frame); } else { peers.send(peer, frame); }
+                peers.send(peers.peer(member, group), question);
+            }
+            Peers.Peer peer = peers.peer(member, group);
+            // A large depot's leader takes long to leave office, and its heir need not wait for that.
+            Link heir = frame instanceof LogFrame.TakeOver ? peers.linkTo(peer) : null;
+            if (heir != null) {
+                heir.sendNow(frame);
+            } else {
+                peers.send(peer, frame);
+            }
         }
 
         @Override

@@ -35,8 +35,8 @@ public final class Host implements Node {
     // A burst's wake-ups and packets cost as much as ten turns, so a host with many lets more of them gather.
     private static final long LONG_PACE_NANOS = 1_500_000;
     private static final int MANY_TURNS_A_BEAT = 2_000;
-// A short loop that runs often is soon compiled, whereas one long one would mostly be interpreted.
-private static final int OFFERED_AT_ONCE = 16;
+    // A short loop that runs often is soon compiled, whereas one long one would mostly be interpreted.
+    private static final int OFFERED_AT_ONCE = 16;
     // With fewer, a beat that waited for company would mostly cost a wake-up and save no packet.
     private static final int SOME_TURNS_A_BEAT = 10;
 
@@ -254,16 +254,29 @@ private static final int OFFERED_AT_ONCE = 16;
         offered = new ArrayList<>(guests.values());
         long[] pairs = new long[2 * offered.size()];
         for (int from = 0; from < offered.size(); from += OFFERED_AT_ONCE) {
-stopGuests(from, Math.min(from + OFFERED_AT_ONCE, offered.size()), pairs);
-}
-link.send(new HostFrame.Offer(newTerm, pairs)); }
+            stopGuests(from, Math.min(from + OFFERED_AT_ONCE, offered.size()), pairs);
+        }
+        link.send(new HostFrame.Offer(newTerm, pairs));
+    }
 
-private void stopGuests(int from, int to, long[] pairs) {
-for (int i = from; i < to; i++) { Guest guest = offered.get(i);
-if (guest.busy) { drop(guest); } else {
-if (guest.timersHeld || guest.awaitsHop()) { guest.timersHeld = false; guest.turnsStayed = guest.turns; scheduler.wake(guest); }
-guest.inbox = null; guest.timerPasses = 0;
-pairs[2 * i] = guest.attachment; pairs[2 * i + 1] = guest.turns; } } }
+    private void stopGuests(int from, int to, long[] pairs) {
+        for (int i = from; i < to; i++) {
+            Guest guest = offered.get(i);
+            if (guest.busy) {
+                drop(guest);
+            } else {
+                if (guest.timersHeld || guest.awaitsHop()) {
+                    guest.timersHeld = false;
+                    guest.turnsStayed = guest.turns;
+                    scheduler.wake(guest);
+                }
+                guest.inbox = null;
+                guest.timerPasses = 0;
+                pairs[2 * i] = guest.attachment;
+                pairs[2 * i + 1] = guest.turns;
+            }
+        }
+    }
 
     private void obey(DepotFrame frame) {
         switch (frame) {
@@ -334,7 +347,9 @@ pairs[2 * i] = guest.attachment; pairs[2 * i + 1] = guest.turns; } } }
     }
 
     private void keep(BitSet kept) {
-        for (int i = kept.nextClearBit(0); i < offered.size(); i = kept.nextClearBit(i + 1)) { drop(offered.get(i)); }
+        for (int i = kept.nextClearBit(0); i < offered.size(); i = kept.nextClearBit(i + 1)) {
+            drop(offered.get(i));
+        }
         offered = List.of();
         inSession = true;
         description.sessionBegan();

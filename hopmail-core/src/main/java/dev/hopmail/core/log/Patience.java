@@ -6,8 +6,8 @@ package dev.hopmail.core.log;
  */
 final class Patience {
     private static final long HALF_LIFE_MILLIS = 10_000;
-/** A member that stood still for longer was suspended, not starved, which says nothing of its leader. */
-private static final long OUTAGE_SILENCES = 8;
+    /** A member that stood still for longer was suspended, not starved, which says nothing of its leader. */
+    private static final long OUTAGE_SILENCES = 8;
 
     private final LogTuning tuning;
     private long extraMillis;
@@ -29,11 +29,13 @@ private static final long OUTAGE_SILENCES = 8;
     }
 
     /** As {@link #paused}, for this member itself. */
-void stoodStill(long millis, long now) {
-if (millis <= OUTAGE_SILENCES * tuning.silenceMillis()) { paused(millis, now); }
-}
+    void stoodStill(long millis, long now) {
+        if (millis <= OUTAGE_SILENCES * tuning.silenceMillis()) {
+            paused(millis, now);
+        }
+    }
 
-long extraMillis(long now) {
+    long extraMillis(long now) {
         return extraMillis >> Math.min((now - halvedAt) / HALF_LIFE_MILLIS, Long.SIZE - 1);
     }
 }

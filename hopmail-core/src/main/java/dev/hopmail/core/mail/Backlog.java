@@ -26,9 +26,13 @@ public final class Backlog extends Spillable {
             Map<String, List<OutsideLane.Slot>> outside) {
         public int size() {
             int size = mailbox.size();
-for (List<Outbox.Outgoing> letters : outbox.values()) { size += letters.size(); }
-for (List<OutsideLane.Slot> slots : outside.values()) { size += slots.size(); }
-return size;
+            for (List<Outbox.Outgoing> letters : outbox.values()) {
+                size += letters.size();
+            }
+            for (List<OutsideLane.Slot> slots : outside.values()) {
+                size += slots.size();
+            }
+            return size;
         }
 
         /** The agent must have these outside lanes. */

@@ -14,15 +14,15 @@ class PatienceTest {
     }
 
     @Test
-void aMembersOwnSuspensionAddsNothingThoughItsStallDoes() {
-patience.stoodStill(10_000, 0);
-assertThat(patience.extraMillis(0)).isZero();
-patience.stoodStill(3_000, 0);
-assertThat(patience.extraMillis(0)).isEqualTo(975);
-}
+    void aMembersOwnSuspensionAddsNothingThoughItsStallDoes() {
+        patience.stoodStill(10_000, 0);
+        assertThat(patience.extraMillis(0)).isZero();
+        patience.stoodStill(3_000, 0);
+        assertThat(patience.extraMillis(0)).isEqualTo(975);
+    }
 
-@Test
-void aPauseRaisesTheWaitWithinACapAndIsForgotten() {
+    @Test
+    void aPauseRaisesTheWaitWithinACapAndIsForgotten() {
         patience.paused(300, 0);
         assertThat(patience.extraMillis(0)).isEqualTo(400);
         patience.paused(60_000, 1_000);

@@ -1,9 +1,9 @@
 package dev.hopmail.sim.overload;
 
-import dev.hopmail.sim.world.Network;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.sim.world.Capacity;
+import dev.hopmail.sim.world.Network;
 import dev.hopmail.sim.world.World;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,38 +43,38 @@ class EvacuationTest {
     }
 
     @Test
-void aRescueTakesAgentsWithMailFirst() {
-Fleet fleet = new Fleet(3);
-Team idle = fleet.team("idle", 8_000, List.of(FULL));
-Team wanted = fleet.team("wanted", 10, List.of(FULL));
-Team callers = fleet.team("callers", 10, List.of("host-3")).rate(0, 100).rate(3, 0);
-callers.receivers = wanted;
-fleet.start(SETUP_NANOS);
-fleet.runTo(1);
+    void aRescueTakesAgentsWithMailFirst() {
+        Fleet fleet = new Fleet(3);
+        Team idle = fleet.team("idle", 8_000, List.of(FULL));
+        Team wanted = fleet.team("wanted", 10, List.of(FULL));
+        Team callers = fleet.team("callers", 10, List.of("host-3")).rate(0, 100).rate(3, 0);
+        callers.receivers = wanted;
+        fleet.start(SETUP_NANOS);
+        fleet.runTo(1);
 
-fleet.cluster.host(FULL).machine().kill();
+        fleet.cluster.host(FULL).machine().kill();
 
-long millis = millisToEmpty(fleet, idle);
-fleet.runTo(8);
-assertThat(fleet.traffic.p99(callers, 1, 3)).isLessThan(millis / 2.0);
-}
+        long millis = millisToEmpty(fleet, idle);
+        fleet.runTo(8);
+        assertThat(fleet.traffic.p99(callers, 1, 3)).isLessThan(millis / 2.0);
+    }
 
-@Test
-void jitterDoesNotHoldALargeDrainBack() {
-Fleet fleet = new Fleet(3, 6, QUICK);
-Team all = fleet.team("all", 25_000, List.of(FULL));
-fleet.start(SETUP_NANOS);
-fleet.cluster.administrator().drain(List.of(FULL), true);
-fleet.world.runFor(400 * World.MILLI);
+    @Test
+    void jitterDoesNotHoldALargeDrainBack() {
+        Fleet fleet = new Fleet(3, 6, QUICK);
+        Team all = fleet.team("all", 25_000, List.of(FULL));
+        fleet.start(SETUP_NANOS);
+        fleet.cluster.administrator().drain(List.of(FULL), true);
+        fleet.world.runFor(400 * World.MILLI);
 
-fleet.cluster.network().weather(new Network.Weather(0, 0, 0.3, 10 * World.MILLI));
+        fleet.cluster.network().weather(new Network.Weather(0, 0, 0.3, 10 * World.MILLI));
 
-long millis = millisToEmpty(fleet, all);
-assertThat(millis).isLessThan(3_500);
-}
+        long millis = millisToEmpty(fleet, all);
+        assertThat(millis).isLessThan(3_500);
+    }
 
-@Nested
-class OnASlowClusterThatCarriesMail {
+    @Nested
+    class OnASlowClusterThatCarriesMail {
         private final Fleet fleet = new Fleet(3);
         private final Team all = fleet.team("all", 6_000, fleet.hosts.subList(0, 2));
         private final Team others = fleet.team("others", 60, fleet.hosts.subList(1, 6));

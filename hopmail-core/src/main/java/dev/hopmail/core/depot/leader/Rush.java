@@ -1,7 +1,6 @@
 package dev.hopmail.core.depot.leader;
 
 import dev.hopmail.core.depot.state.Resident;
-import dev.hopmail.api.Arrival;
 
 /**
  * Says when a leader has a burst of work that agents are waiting for: just after it has taken over, and while crowds
@@ -21,7 +20,8 @@ final class Rush {
     }
 
     /** It has left or landed. That counts only if it is bound for a host that it did not choose. */
-void moved(Resident agent) { moves += agent.chosenHost.isEmpty() || agent.chosenHost.equals(agent.host) ? 0 : 1;
+    void moved(Resident agent) {
+        moves += agent.chosenHost.isEmpty() || agent.chosenHost.equals(agent.host) ? 0 : 1;
     }
 
     /** Says whether this tick is part of one. */

@@ -25,9 +25,9 @@ final class MoveQueue {
     private static final long SCHEDULE_NANOS = 3_000_000_000L;
 
     /** No move through two logs takes less, so a smaller window than this asks for could never keep the schedule. */
-private static final long QUICKEST_MOVE_NANOS = 10_000_000;
+    private static final long QUICKEST_MOVE_NANOS = 10_000_000;
 
-private static final int MISSES_AT_ONCE = 32;
+    private static final int MISSES_AT_ONCE = 32;
     private static final int BYTES_PER_MOVE = 32 << 10;
     private static final int LARGE_BYTES = 4 << 20;
 
@@ -114,7 +114,10 @@ private static final int MISSES_AT_ONCE = 32;
 
     /** Beyond what the other depots grant, the rest would all go to this district's hosts. */
     private int mostMoves() {
-        return Grant.FORCED_PARCELS * 3 / 4 * Math.clamp(context.topology().depots().size() - 1L, 1, 5);
+        return Grant.FORCED_PARCELS
+                * 3
+                / 4
+                * Math.clamp(context.topology().depots().size() - 1L, 1, 5);
     }
 
     void stop() {
@@ -154,7 +157,7 @@ private static final int MISSES_AT_ONCE = 32;
 
     private boolean hasRoom() {
         long leastForSchedule = mostWaiting * QUICKEST_MOVE_NANOS / SCHEDULE_NANOS;
-return used < window.size() || (overdue >= 1 && used < Math.max(leastForSchedule, lateWindow.size()));
+        return used < window.size() || (overdue >= 1 && used < Math.max(leastForSchedule, lateWindow.size()));
     }
 
     private boolean ends(UnderWay each, long now) {

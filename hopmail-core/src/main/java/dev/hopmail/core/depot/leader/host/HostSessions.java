@@ -12,13 +12,11 @@ import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
-import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's sessions with hosts: which copies they keep, loading agents, and feeding them their mail. */
@@ -161,7 +159,7 @@ public final class HostSessions {
         }
         KeptCopies kept = new KeptCopies(state, session, offer, first, context::progressed);
         // At once, since other hosts' offers may be judged in this same step.
-uplink.link.sendNow(new DepotFrame.Keep(kept.bits(), context.appliedCut()));
+        uplink.link.sendNow(new DepotFrame.Keep(kept.bits(), context.appliedCut()));
         for (Resident agent : kept.toResume()) {
             context.progressed();
             loaded(agent);
