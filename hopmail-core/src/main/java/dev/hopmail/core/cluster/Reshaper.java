@@ -35,7 +35,7 @@ public final class Reshaper {
     private final boolean homesApart;
     private String obstacle = "";
 
-    /** Only servers that are {@code up} get members, and {@code unfit} ones only where a group cannot grow without them. */
+    /** Only servers that are {@code up} get members, and {@code unfit} ones only where a group cannot change its size without them. */
     public Reshaper(ClusterMap map, Set<String> up, Set<String> unfit) {
         this.map = map;
         this.up = up;
@@ -117,7 +117,9 @@ public final class Reshaper {
         while (members.size() < size(group)) {
             members.add(newcomer(group, members));
         }
-        while (swapOne(group, members)) {}
+        while (swapOne(group, members, server -> !unfit.contains(server) && hasRoom(server))) {}
+        // At a new size it must be spread, or it could not move at all.
+        while (members.size() != group.members().size() && swapOne(group, members, _ -> true)) {}
         if (Set.copyOf(members).equals(Set.copyOf(group.members()))) {
             return Optional.empty();
         }
@@ -170,8 +172,8 @@ public final class Reshaper {
                 .name();
     }
 
-    /** Replaces one member so that fewer are misplaced, if any server has the room. */
-    private boolean swapOne(Group group, List<String> members) {
+    /** Replaces one member so that fewer are misplaced, if any of the suitable servers would do. */
+    private boolean swapOne(Group group, List<String> members, Predicate<String> suitable) {
         int misplaced = rules.misplaced(group.id(), members);
         if (misplaced == 0) {
             return false;
@@ -183,7 +185,7 @@ public final class Reshaper {
                         .thenComparingInt(member -> -load(member)))
                 .toList();
         List<Server> pool = candidates(group, members)
-                .filter(server -> !unfit.contains(server.name()) && hasRoom(server.name()))
+                .filter(server -> suitable.test(server.name()))
                 .toList();
         for (String from : order) {
             List<String> rest = without(members, from);

@@ -123,6 +123,18 @@ class ReshaperTest {
     }
 
     @Test
+    void unlessGroupsCannotReachTheirSizeWithoutIt() {
+        ClusterMap three = plan(3, 3, 3, 6);
+        List<Server> servers = Stream.concat(
+                        three.servers().stream(), Stream.of(new Server("new", "new:7400", "r3", "new")))
+                .toList();
+        ClusterMap after =
+                reshaped(three.reseated(servers, three.groups(), three.hosts(), List.of()), new Quorums(4, List.of()));
+
+        assertThat(after.groups()).allMatch(group -> group.members().size() == 4 && group.runsOn("new"));
+    }
+
+    @Test
     void aRestoreOnTooFewServersStartsSmallerAndGrowsLater() {
         ClusterMap site = plan(3, 2, 2, 6);
         ClusterMap restored = Reseating.of(site, site, List.of("server-0", "server-1", "server-2", "server-3"));
