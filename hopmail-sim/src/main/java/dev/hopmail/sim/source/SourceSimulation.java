@@ -94,15 +94,14 @@ public final class SourceSimulation {
         runBridge(cluster, cluster.addClientMachine());
         runBridge(cluster, cluster.addClientMachine());
         world.runFor(dice.between(1, 3 * World.SECOND));
-        MemoryStore store = dice.chance(0.5) ? new MemoryStore() : null;
-        if (store != null) {
-            await(BackupJob.start(
-                    admin(cluster), store, BackupJob.Settings.once(Backups.AUTHORITY), BackupJob.Listener.NONE));
-        }
+        MemoryStore calm = await(backUp(cluster));
         nemesis.start(plan.faultGapNanos());
-        world.runFor(plan.stormNanos());
+        world.runFor(plan.stormNanos() / 2);
+        CompletableFuture<MemoryStore> stormy = backUp(cluster);
+        world.runFor(plan.stormNanos() / 2);
         nemesis.heal();
-        if (store != null) {
+        if (dice.chance(0.5)) {
+            MemoryStore store = stormy.exceptionally(_ -> calm).getNow(calm);
             world.runFor(3 * World.SECOND);
             cluster.administrator().suspend();
             cluster.administrator()
@@ -114,6 +113,11 @@ public final class SourceSimulation {
         world.runFor(3 * World.SECOND);
         producing = false;
         check(cluster);
+    }
+
+    private static CompletableFuture<MemoryStore> backUp(SimCluster cluster) {
+        MemoryStore store = new MemoryStore();
+        return BackupJob.start(admin(cluster), store, BackupJob.Settings.once(Backups.AUTHORITY), BackupJob.Listener.NONE).thenApply(_ -> store);
     }
 
     private static ClientNode admin(SimCluster cluster) {
