@@ -117,7 +117,9 @@ public final class SourceSimulation {
 
     private static CompletableFuture<MemoryStore> backUp(SimCluster cluster) {
         MemoryStore store = new MemoryStore();
-        return BackupJob.start(admin(cluster), store, BackupJob.Settings.once(Backups.AUTHORITY), BackupJob.Listener.NONE).thenApply(_ -> store);
+        return BackupJob.start(
+                        admin(cluster), store, BackupJob.Settings.once(Backups.AUTHORITY), BackupJob.Listener.NONE)
+                .thenApply(_ -> store);
     }
 
     private static ClientNode admin(SimCluster cluster) {
