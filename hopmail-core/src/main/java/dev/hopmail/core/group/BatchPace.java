@@ -11,6 +11,9 @@ final class BatchPace {
     /** An entry costs each member wake-ups and a sync however little it holds, so past this many that wait they come less often. */
     private static final int USUAL_UNCOMMITTED = 4;
 
+    /** From this many in a batch's time, it cuts at every second read. Hosts answer between the two: see journal/two-beats.md. */
+    private static final double TWO_BEAT_RECORDS = 32;
+
     private static final int MOST_SLOWING = 3;
     private static final double SMOOTHING = 1 / 16.0;
 
@@ -18,6 +21,8 @@ final class BatchPace {
     private double usualRecords;
     private long readNanos;
     private long cutAt;
+    private long burstsSinceCut;
+    private boolean hostsMayWait;
 
     BatchPace(int batchMicros) {
         batchNanos = batchMicros * 1_000L;
@@ -28,10 +33,26 @@ final class BatchPace {
         return readNanos;
     }
 
+    private boolean twoBeats() {
+        return usualRecords >= TWO_BEAT_RECORDS;
+    }
+
+    /** Precedes each burst's {@link #cut}, if it has one. */
+    void burst() {
+        burstsSinceCut++;
+        hostsMayWait = false;
+    }
+
+    /** As {@code Node.hostsMayWait}. */
+    boolean hostsMayWait() {
+        return hostsMayWait;
+    }
+
     /** Not positive if a batch may be cut now. */
     long untilCut(long now, int uncommitted, long gatherNanos, long tickNanos) {
+        int beats = twoBeats() ? 2 : 1;
         long gap = batchNanos
-                * Math.clamp(uncommitted, USUAL_UNCOMMITTED, MOST_SLOWING * USUAL_UNCOMMITTED)
+                * Math.clamp(uncommitted, beats * USUAL_UNCOMMITTED, MOST_SLOWING * USUAL_UNCOMMITTED)
                 / USUAL_UNCOMMITTED;
         // Half a read early, so that a paced burst never finds itself just too soon.
         return cutAt + Math.max(gap, gatherNanos / 2) - Math.max(readNanos, tickNanos) / 2 - now;
@@ -42,5 +63,8 @@ final class BatchPace {
         usualRecords += SMOOTHING * (inOneBatch - usualRecords);
         readNanos = (long) (batchNanos * Math.min(1, usualRecords / FULL_PACE_RECORDS));
         cutAt = now;
+        // Bursts that are so long that each one cuts leave none to wait for.
+        hostsMayWait = twoBeats() && burstsSinceCut > 1;
+        burstsSinceCut = 0;
     }
 }

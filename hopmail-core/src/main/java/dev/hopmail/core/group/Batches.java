@@ -115,6 +115,7 @@ final class Batches<R> implements OpenEntry {
 
     /** Proposes at once after a quiet spell. Otherwise records gather for a moment, to share a sync and a packet. */
     void flush(ReplicatedLog log) {
+        pace.burst();
         if (urgent && uncommitted.size() < MAX_UNCOMMITTED) {
             long now = context.env().nanos();
             long wait = pace.untilCut(
@@ -166,6 +167,10 @@ final class Batches<R> implements OpenEntry {
 
     long readPaceNanos() {
         return pace.readNanos();
+    }
+
+    boolean hostsMayWait() {
+        return pace.hostsMayWait();
     }
 
     boolean overloaded() {

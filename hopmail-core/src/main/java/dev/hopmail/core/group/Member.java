@@ -441,6 +441,11 @@ public final class Member<R> implements Node, GroupContext<R> {
     }
 
     @Override
+    public boolean hostsMayWait() {
+        return leading && batches.hostsMayWait();
+    }
+
+    @Override
     public boolean mayShareThread() {
         return service.agents() <= MOST_AGENTS_TO_SHARE || !topology.depots().contains(group);
     }

@@ -32,8 +32,9 @@ public final class Host implements Node {
     // A little under its leader's, so that timers and mail share a burst and neither waits a whole beat.
     private static final long PACE_NANOS = 700_000;
 
-    // A burst's wake-ups and packets cost as much as ten turns, so a host with many lets more of them gather.
-    private static final long LONG_PACE_NANOS = 1_500_000;
+    // A burst's wake-ups and packets cost as much as ten turns, so on a host with many, timers wait for the next mail.
+    // That comes once for each of its leader's batches, and their turns could commit no sooner.
+    private static final long TIMER_SLACK_NANOS = 3_000_000;
     private static final int MANY_TURNS_A_BEAT = 2_000;
     // A short loop that runs often is soon compiled, whereas one long one would mostly be interpreted.
     private static final int OFFERED_AT_ONCE = 16;
@@ -456,7 +457,12 @@ public final class Host implements Node {
 
     @Override
     public long paceNanos() {
-        return turnsLastBeat > MANY_TURNS_A_BEAT ? LONG_PACE_NANOS : PACE_NANOS;
+        return PACE_NANOS;
+    }
+
+    @Override
+    public long timerSlackNanos() {
+        return turnsLastBeat > MANY_TURNS_A_BEAT ? TIMER_SLACK_NANOS : 0;
     }
 
     private final class Front implements Scheduler.Desk {

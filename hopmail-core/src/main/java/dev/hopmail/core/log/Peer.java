@@ -18,8 +18,8 @@ final class Peer {
 
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
     private static final long UNREAD = Long.MAX_VALUE;
-    private static final long GATHER_NANOS = 4_000_000;
-    private static final int GATHER_BYTES = 64 << 10;
+    private static final long GATHER_NANOS = 8_000_000;
+    private static final int GATHER_BYTES = 256 << 10;
     private static final int WIDEST_WINDOW = 8;
     private static final int NARROW_WINDOW_BYTES = 2 << 10;
 
@@ -276,7 +276,8 @@ final class Peer {
         long wait = gatheringSince + GATHER_NANOS - replica.env.nanos();
         if (wait > 0 && !wakeDue) {
             wakeDue = true;
-            replica.env.schedule(wait, () -> wakeDue = false);
+            // Sooner too, so that a quiet leader notices when commits have paused.
+            replica.env.schedule(Math.min(wait, GATHER_NANOS / 2), () -> wakeDue = false);
         }
         return wait > 0;
     }

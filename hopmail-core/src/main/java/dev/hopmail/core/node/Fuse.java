@@ -81,6 +81,16 @@ public final class Fuse implements Node {
     }
 
     @Override
+    public long timerSlackNanos() {
+        return node.timerSlackNanos();
+    }
+
+    @Override
+    public boolean hostsMayWait() {
+        return node.hostsMayWait();
+    }
+
+    @Override
     public long paceNanos() {
         return node.paceNanos();
     }

@@ -45,4 +45,14 @@ public interface Node {
     default long paceNanos() {
         return 250_000;
     }
+
+    /** How long after a burst its timers may wait for a frame to bring the next. */
+    default long timerSlackNanos() {
+        return 0;
+    }
+
+    /** Whether hosts' answers would commit no later if this burst's frames for them left with the next one's. */
+    default boolean hostsMayWait() {
+        return false;
+    }
 }

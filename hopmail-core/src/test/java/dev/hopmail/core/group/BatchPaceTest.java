@@ -36,8 +36,30 @@ class BatchPaceTest {
 
     @Test
     void aPacedReadThatComesALittleEarlyStillCuts() {
-        cutOften(100, 1);
+        cutOften(30, 1);
         assertThat(pace.untilCut(now + MILLI * 9 / 10, 1, 0, 0)).isNotPositive();
+    }
+
+    @Test
+    void aBusyLeaderCutsAtEverySecondRead() {
+        cutOften(200, 2);
+
+        assertThat(pace.untilCut(now + MILLI * 11 / 10, 1, 0, 0)).isPositive();
+        assertThat(pace.untilCut(now + MILLI * 19 / 10, 1, 0, 0)).isNotPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"200, 2, true", "200, 1, false", "20, 2, false"})
+    void hostsWaitOnlyForABurstThatWillNotCut(int records, int burstsToACut, boolean wait) {
+        cutOften(records, 2);
+        for (int i = 0; i < burstsToACut; i++) {
+            pace.burst();
+        }
+        pace.cut(now + 2 * MILLI, records);
+
+        assertThat(pace.hostsMayWait()).isEqualTo(wait);
+        pace.burst();
+        assertThat(pace.hostsMayWait()).isFalse();
     }
 
     @Test

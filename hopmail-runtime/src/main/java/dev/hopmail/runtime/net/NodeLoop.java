@@ -72,6 +72,7 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
     private List<Runnable> spareTasks = new ArrayList<>();
     private Runnable afterFlush = () -> {};
     private long timersSet;
+    private long bursts;
     private boolean hasOwnTasks;
     private boolean stirred;
     private @Nullable Node node;
@@ -331,12 +332,31 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
             work();
         }
         circuits.flush();
-        for (int i = 0; i < dirty.size(); i++) {
-            dirty.get(i).write();
-        }
-        dirty.clear();
+        writeLinks();
         stirred = false;
         load.burstTook(System.nanoTime() - start);
+    }
+
+    /** A host that had a packet from the last burst will want one from the next too, so it may be spared this one's. */
+    private void writeLinks() {
+        bursts++;
+        boolean hostsMayWait = node().hostsMayWait();
+        int waiting = 0;
+        for (int i = 0; i < dirty.size(); i++) {
+            SocketLink link = dirty.get(i);
+            if (hostsMayWait && link.writtenInBurst == bursts - 1 && link.peer().role() == Identity.Role.HOST) {
+                dirty.set(waiting++, link);
+            } else {
+                link.writtenInBurst = bursts;
+                link.write();
+            }
+        }
+        if (waiting == 0) {
+            dirty.clear();
+        } else {
+            dirty.subList(waiting, dirty.size()).clear();
+            schedule(0, () -> {});
+        }
     }
 
     /** Says whether what follows the flush left the only tasks. */
@@ -390,7 +410,7 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
 
     long untilNextTimer() {
         long own = timers.isEmpty() ? SECOND : clocks.realNanos(timers.peek().due() - nanos());
-        return Math.min(own, io.untilNextTimer());
+        return Math.min(own > 0 ? Math.max(own, node().timerSlackNanos()) : own, io.untilNextTimer());
     }
 
     @Override

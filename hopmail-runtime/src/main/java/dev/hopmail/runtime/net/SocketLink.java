@@ -37,6 +37,9 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
         ENDED
     }
 
+    /** For its loop, which numbers its bursts. */
+    long writtenInBurst;
+
     private final NodeLoop loop;
     private final Network network;
     private TlsConnection connection;
