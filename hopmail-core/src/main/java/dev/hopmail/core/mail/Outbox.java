@@ -372,18 +372,17 @@ public final class Outbox {
             next = StoredEntry.next(arena(agent), address);
             boolean sameReceiver = StoredEntry.haveOnePeer(arena(agent), address, saved);
             if (sameReceiver && StoredEntry.seq(arena(agent), address) <= seq) {
-                StoredEntry letter = new StoredEntry(arena(agent), address);
                 link(agent, before, next);
-                count(agent, -1, -letter.footprint());
+                count(agent, -1, -StoredEntry.footprint(arena(agent), address));
                 if (address != saved) {
-                    arena(agent).free(address, letter.length());
+                    StoredEntry.free(arena(agent), address);
                 }
             } else {
                 more |= sameReceiver;
                 before = address;
             }
         }
-        arena(agent).free(saved, new StoredEntry(arena(agent), saved).length());
+        StoredEntry.free(arena(agent), saved);
         count(agent, 0, more ? 0 : -Footprint.QUEUE);
         return true;
     }

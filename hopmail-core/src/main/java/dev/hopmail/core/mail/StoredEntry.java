@@ -212,6 +212,14 @@ public final class StoredEntry {
         return Bytes.longAt(arena.array(address), Arena.offset(address) + SEQ);
     }
 
+    static int footprint(Arena arena, int address) {
+        return Bytes.intAt(arena.array(address), Arena.offset(address) + FOOTPRINT);
+    }
+
+    static void free(Arena arena, int address) {
+        arena.free(address, Bytes.intAt(arena.array(address), Arena.offset(address) + LENGTH));
+    }
+
     static boolean hasPeer(Arena arena, int address, Name name) {
         byte[] array = arena.array(address);
         return name.is(array, Arena.offset(address) + PEER, Bytes.intAt(array, Arena.offset(address) + PEER_LENGTH));

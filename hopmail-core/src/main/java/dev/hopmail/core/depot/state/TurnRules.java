@@ -160,8 +160,11 @@ final class TurnRules {
                 }
             }
         }
-        for (String name : created) {
-            agent.outbox().endTurn(name, issuedBefore);
+        // Even an empty set's iterator would cost each turn an object.
+        if (!created.isEmpty()) {
+            for (String name : created) {
+                agent.outbox().endTurn(name, issuedBefore);
+            }
         }
         return reply;
     }
