@@ -191,8 +191,6 @@ class SourceTest {
     void aReplayAfterARestoreTripsNoBreakerAgain() {
         rig.on("trip", (turn, _) -> turn.effect(Effect.of("breaker", "b1", "open")));
         rig.create("a", "host-1");
-        // A host that had yet to join would have everything locked, whatever was commanded.
-        rig.runSeconds(3);
         MemoryStore store = new MemoryStore();
         rig.await(BackupJob.start(
                 rig.newClient(), store, BackupJob.Settings.once(Backups.AUTHORITY), BackupJob.Listener.NONE));
