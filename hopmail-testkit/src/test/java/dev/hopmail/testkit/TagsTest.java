@@ -3,6 +3,8 @@ package dev.hopmail.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hopmail.client.FeedRecord;
+import dev.hopmail.client.FeedQuery;
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Message;
@@ -37,6 +39,7 @@ class TagsTest {
                 turn.untag(message.as(Untag.class).name());
             } else {
                 turn.set(STORMS, turn.get(STORMS, 0) + 1);
+                turn.emit("braced", true);
             }
         }
     }
@@ -100,6 +103,13 @@ class TagsTest {
         assertRefused(Problem.CONFLICT, "new id", () -> cluster.broadcast("storm-7", FEEDER, new Storm(3)));
         assertRefused(Problem.CONFLICT, "new id", () -> cluster.broadcast("storm-7", AgentFilter.all(), new Storm(2)));
         assertThat(storms()).containsExactly(1, 1, 0);
+    }
+
+    @Test
+    void historySaysWhoseBroadcastLedToARecord() {
+        cluster.broadcast("storm-7", FEEDER.withPrefix("a"), new Storm(2));
+
+        assertThat(cluster.feed(FeedQuery.of("emits"))).singleElement().extracting(FeedRecord::cause).asString().contains("broadcast/storm-7/", "a broadcast by @ops");
     }
 
     @Test

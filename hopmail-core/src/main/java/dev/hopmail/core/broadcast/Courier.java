@@ -2,6 +2,7 @@ package dev.hopmail.core.broadcast;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Message;
 import dev.hopmail.api.Payload;
@@ -25,7 +26,7 @@ public final class Courier implements Agent {
     /** Where the next name begins. Absent until it has been started. */
     private static final StateKey<Integer> OFFSET = StateKey.of("offset", Integer.class);
 
-    private static final String TIMER = "go on";
+    private static final String TIMER = "send";
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final int TURN_LETTERS = 256;
     /** A turn ends once it has sent this much, and so reads no more names than that. */
@@ -42,21 +43,21 @@ public final class Courier implements Agent {
     /** From its coordinator: whether it belongs to the attempt that counts. */
     public record Verdict(boolean wanted) {}
 
-    /** Its load, without the names. */
-    public record Errand(String coordinator, String kind, byte[] content, int namesLength) {}
+    /** Its load without the names, and who gave it. */
+    public record Errand(String caller, String coordinator, String kind, byte[] content, int namesLength) {}
 
     @Override
     public void onMessage(Turn turn, Message message) {
         Errand errand = turn.get(ERRAND).orElse(null);
         if (errand == null) {
-            take(turn, message.as(Load.class));
+            take(turn, message.sender(), message.as(Load.class));
         } else if (message.sender().equals(errand.coordinator())) {
             obey(turn, message.as(Verdict.class));
         }
     }
 
-    private static void take(Turn turn, Load load) {
-        turn.set(ERRAND, new Errand(load.coordinator(), load.kind(), load.content(), load.names().length));
+    private static void take(Turn turn, String caller, Load load) {
+        turn.set(ERRAND, new Errand(caller, load.coordinator(), load.kind(), load.content(), load.names().length));
         turn.set(NAMES, load.names());
         turn.setTimer(TIMER, PATIENCE);
     }
@@ -80,25 +81,27 @@ public final class Courier implements Agent {
     }
 
     private static void sendSome(Turn turn, Errand errand, int offset) {
-        Payload message = new Payload(errand.kind(), errand.content());
         byte[] names = turn.read(NAMES, offset, Math.min(TURN_BYTES, errand.namesLength() - offset));
         int most = Math.clamp(TURN_BYTES / (errand.content().length + 1), 1, TURN_LETTERS);
-        int sent = 0;
+        List<String> receivers = new ArrayList<>();
         int start = 0;
-        for (int end = 0; end < names.length && sent < most; end++) {
+        for (int end = 0; end < names.length && receivers.size() < most; end++) {
             if (names[end] == '\n') {
-                turn.send(new String(names, start, end - start, UTF_8), message);
-                sent++;
+                receivers.add(new String(names, start, end - start, UTF_8));
                 start = end + 1;
             }
         }
         turn.set(OFFSET, offset + start);
-        turn.send(errand.coordinator(), new Progress(sent, 0));
+        turn.send(errand.coordinator(), new Progress(receivers.size(), 0));
         if (offset + start < errand.namesLength()) {
             turn.setTimer(TIMER, Duration.ZERO);
         } else {
             turn.retire();
         }
+        // After the timer is set, or each letter's cause would list the earlier turns too.
+        turn.because("a broadcast by " + errand.caller());
+        Payload message = new Payload(errand.kind(), errand.content());
+        receivers.forEach(receiver -> turn.send(receiver, message));
     }
 
     @Override
