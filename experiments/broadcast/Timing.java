@@ -1,5 +1,6 @@
 import dev.hopmail.client.AgentFilter;
 import dev.hopmail.client.Client;
+import dev.hopmail.client.FeedQuery;
 import dev.hopmail.runtime.Hopmail;
 
 /** Grows a fleet to each size, and times searches and broadcasts there. Arguments: a seed, credentials, sizes. */
@@ -66,20 +67,33 @@ long heard(Client client) {
             .sum();
 }
 
-/** Meanwhile another client asks one agent after another, which shows whether leaders stall. */
+/** Meanwhile a lookup shows whether leaders stall, and an emit whether mail to homes waits. */
 void time(Client bystander, String what, Supplier<Object> action) {
     long start = System.nanoTime();
-    var took = CompletableFuture.supplyAsync(() -> action.get() + " in " + (System.nanoTime() - start) / 1_000_000);
-    List<Long> asks = new ArrayList<>();
+    var took = apart(() -> action.get() + " in " + (System.nanoTime() - start) / 1_000_000);
+    var lookups = apart(() -> probe(took, agent -> bystander.locate(agent).join()));
+    String emits = probe(took, agent -> {
+        String end = bystander.feed(FeedQuery.of("emits"), "end").join().cursor();
+        bystander.sender("admin").send(agent, 1).join();
+        bystander.feed(FeedQuery.of("emits").waiting(Duration.ofSeconds(60)), end).join();
+    });
+    IO.println("  %s: %s ms; lookups: %s; emits: %s".formatted(what, took.join(), lookups.join(), emits));
+}
+
+CompletableFuture<String> apart(Supplier<String> work) {
+    return CompletableFuture.supplyAsync(work, Thread::startVirtualThread);
+}
+
+String probe(Future<?> until, Consumer<String> call) {
+    List<Long> millis = new ArrayList<>();
     do {
-        long asked = System.nanoTime();
-        bystander.locate(name(asks.size() % FEEDER_SIZE)).join();
-        asks.add((System.nanoTime() - asked) / 1_000_000);
+        long start = System.nanoTime();
+        call.accept(name(millis.size() % FEEDER_SIZE));
+        millis.add((System.nanoTime() - start) / 1_000_000);
         pause(5);
-    } while (!took.isDone());
-    Collections.sort(asks);
-    IO.println("  %s: %s ms; a bystander's call: median %d ms, worst %d ms"
-            .formatted(what, took.join(), asks.get(asks.size() / 2), asks.getLast()));
+    } while (!until.isDone());
+    Collections.sort(millis);
+    return "median %d ms, worst %d ms".formatted(millis.get(millis.size() / 2), millis.getLast());
 }
 
 int pause(int millis) {
