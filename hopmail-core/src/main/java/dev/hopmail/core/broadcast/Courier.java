@@ -28,6 +28,9 @@ public final class Courier implements Agent {
 
     private static final String TIMER = "send";
     private static final Duration PATIENCE = Duration.ofMinutes(1);
+    /** Without it, a host would run most of its turns before its depot could hold its timer. */
+    private static final Duration LETTER_GAP = Duration.ofNanos(100_000);
+
     private static final int TURN_LETTERS = 256;
     /** A turn ends once it has sent this much, and so reads no more names than that. */
     private static final int TURN_BYTES = 32 << 10;
@@ -94,7 +97,7 @@ public final class Courier implements Agent {
         turn.set(OFFSET, offset + start);
         turn.send(errand.coordinator(), new Progress(receivers.size(), 0));
         if (offset + start < errand.namesLength()) {
-            turn.setTimer(TIMER, Duration.ZERO);
+            turn.setTimer(TIMER, LETTER_GAP.multipliedBy(receivers.size()));
         } else {
             turn.retire();
         }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.mail;
 
+import dev.hopmail.core.broadcast.Courier;
 import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.leader.host.MemoryGuard;
@@ -21,6 +22,8 @@ import java.util.Set;
 final class SenderShares {
     private static final long BYTES_IN_ALL = 128 << 20;
     private static final long MOST_BYTES = 8 << 20;
+    // Queues are served in turn, and each of a courier's letters is a queue. So others' mail waits behind all of them.
+    private static final int COURIERS_PER_SHARE = 64;
     private static final int REVIEWS_PER_TICK = 512;
     // Longer than a killed leader takes to be replaced, so that overload gains nothing from that.
     private static final long AWAY_NANOS = 1_000_000_000;
@@ -94,6 +97,9 @@ final class SenderShares {
     private void judge(Resident sender) {
         AgentSession stay = AgentSession.of(sender);
         long share = Math.min(Math.min(BYTES_IN_ALL, headroom.budget() / 8) / Math.max(1, sendersWaiting), MOST_BYTES);
+        if (stay.waitingBytes > 0 && sender.type.equals(Courier.TYPE)) {
+            share /= COURIERS_PER_SHARE;
+        }
         stay.overShare = stay.waitingBytes > (stay.overShare ? share / 2 : share);
         boolean over = stay.overShare || stay.longQueues > 0 || stay.slowed;
         if (over != stay.timersHeld) {
