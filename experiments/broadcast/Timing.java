@@ -23,8 +23,7 @@ void main(String[] arguments) throws Exception {
             long before = heard(client);
             time(bystander, "broadcast to one feeder", () -> broadcast(client, feeder));
             time(bystander, "broadcast to all", () -> broadcast(client, AgentFilter.all()));
-            pause(5_000);
-            IO.println("  handled " + (heard(client) - before) + " of " + (size + FEEDER_SIZE));
+            awaitHandled(client, before + size + FEEDER_SIZE);
         }
     }
 }
@@ -58,7 +57,15 @@ long broadcast(Client client, AgentFilter filter) {
         pause(20);
         broadcast = client.broadcastStatus(id).join();
     }
-    return broadcast.sent();
+    return broadcast.sent() - broadcast.returned();
+}
+
+void awaitHandled(Client client, long due) {
+    long start = System.nanoTime();
+    for (long handled = 0; handled < due && System.nanoTime() - start < 60e9; pause(500)) {
+        handled = heard(client);
+        IO.println("  handled %d of %d after %d ms".formatted(handled, due, (System.nanoTime() - start) / 1_000_000));
+    }
 }
 
 long heard(Client client) {
