@@ -3,8 +3,6 @@ package dev.hopmail.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.hopmail.client.FeedRecord;
-import dev.hopmail.client.FeedQuery;
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Message;
@@ -12,6 +10,8 @@ import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Turn;
 import dev.hopmail.client.AgentFilter;
 import dev.hopmail.client.Broadcast;
+import dev.hopmail.client.FeedQuery;
+import dev.hopmail.client.FeedRecord;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import java.time.Duration;
@@ -109,7 +109,11 @@ class TagsTest {
     void historySaysWhoseBroadcastLedToARecord() {
         cluster.broadcast("storm-7", FEEDER.withPrefix("a"), new Storm(2));
 
-        assertThat(cluster.feed(FeedQuery.of("emits"))).singleElement().extracting(FeedRecord::cause).asString().contains("broadcast/storm-7/", "a broadcast by @ops");
+        assertThat(cluster.feed(FeedQuery.of("emits")))
+                .singleElement()
+                .extracting(FeedRecord::cause)
+                .asString()
+                .contains("broadcast/storm-7/", "a broadcast by @ops");
     }
 
     @Test

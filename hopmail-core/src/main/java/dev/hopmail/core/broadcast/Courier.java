@@ -2,7 +2,6 @@ package dev.hopmail.core.broadcast;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.ArrayList;
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Message;
 import dev.hopmail.api.Payload;
@@ -12,6 +11,7 @@ import dev.hopmail.api.Turn;
 import dev.hopmail.api.Undeliverable;
 import dev.hopmail.core.broadcast.Coordinator.Progress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /**

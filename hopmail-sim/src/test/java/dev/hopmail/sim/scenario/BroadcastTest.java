@@ -112,6 +112,25 @@ class BroadcastTest {
                 .allMatch(state -> rig.await(state).get(Rig.COUNT).orElseThrow() == 2);
     }
 
+    @Test
+    void aCourierWhoseMailWaitsSoonStopsAddingToIt() {
+        List<String> names = Rig.numbered("m", 6_000);
+        createTagged(names.subList(0, 2_000), "host-1");
+        createTagged(names.subList(2_000, 4_000), "host-3");
+        createTagged(names.subList(4_000, 6_000), "host-5");
+        Runnable mend = rig.drop(frame ->
+                Rig.carries(frame, Body.Mail.class) && ((Envelope) frame).to().startsWith("m"));
+        rig.await(rig.client.broadcast("storm", FEEDER, "brace"));
+        rig.runSeconds(3);
+
+        assertThat(rig.alerts()).anyMatch(alert -> alert.startsWith("senders-held"));
+        assertThat(rig.await(rig.client.broadcastStatus("storm")).sent()).isLessThan(names.size());
+        mend.run();
+        assertThat(awaitDone().sent()).isEqualTo(names.size());
+        assertThat(names.stream().map(rig.client::read).toList())
+                .allMatch(state -> rig.await(state).get(Rig.COUNT).orElseThrow() == 2);
+    }
+
     private static boolean readsOn(Frame frame) {
         return frame instanceof CallFrame.Call call
                 && call.request() instanceof ServerRequest.ListResidents list
