@@ -4,6 +4,8 @@ import type { Host, Status, Tally } from "./model";
 
 /** What one dot of the map stands for: a host, or in a large fleet a district. */
 export interface Spot extends Pick<Host, "name" | "state" | "draining" | "agents"> {
+  /** Of a district's hosts. */
+  downShare?: number;
   summary: string;
   link: string;
 }
@@ -43,7 +45,8 @@ function districtSpot({ depot, tally }: { depot: number; tally: Tally }): Spot {
   const agents = tally.unknown ? null : tally.agents;
   return {
     name,
-    state: tally.unknown ? "unknown" : tally.down ? "down" : "up",
+    state: tally.unknown ? "unknown" : tally.up ? "up" : "down",
+    downShare: tally.down / tally.hosts,
     draining: tally.draining > 0,
     agents,
     summary: `${count(tally.up)} of ${counted(tally.hosts, "host")} up · ${count(tally.draining)} draining · ${agentsIn(agents)}`,

@@ -6,6 +6,7 @@ import { bend, type Disc, NAMED_HOSTS } from "./layout";
 const FONT = "Inter, system-ui, sans-serif";
 /** From an empty host to one with twice the average number of agents. */
 const LOAD = ["#26365a", "#2f4f8f", "#3b6cc0", "#4489e0", "#45a9e6", "#4ecbdc", "#86f3dd"];
+const DOWN = "#fb7185";
 export const FLOW_BOW = 0.1;
 
 /** Paints all that changes only with a new status: flows' tracks, regions and hosts. */
@@ -67,6 +68,13 @@ function paintHosts(context: CanvasRenderingContext2D, { dots, dotRadius }: Disc
     // One failed host among a thousand must still catch the eye.
     context.arc(x, y, spot.state === "down" ? Math.max(dotRadius, 3.5) : dotRadius, 0, 2 * Math.PI);
     context.fill();
+    if (spot.downShare) {
+      context.fillStyle = DOWN;
+      context.beginPath();
+      context.moveTo(x, y);
+      context.arc(x, y, dotRadius, -Math.PI / 2, 2 * Math.PI * Math.max(spot.downShare, 0.08) - Math.PI / 2);
+      context.fill();
+    }
     if (dotRadius >= 11 && spot.state === "up") {
       const ink = spot.agents || spot.draining ? "#050b18" : "#8fa0c0";
       write(context, count(spot.agents ?? 0), x, y + 0.5, `600 11px ${FONT}`, ink, 2 * dotRadius - 4);
@@ -79,7 +87,7 @@ function paintHosts(context: CanvasRenderingContext2D, { dots, dotRadius }: Disc
 
 function colourOf(spot: Spot, average: number): string {
   if (spot.state !== "up") {
-    return spot.state === "down" ? "#fb7185" : "#565f73";
+    return spot.state === "down" ? DOWN : "#565f73";
   }
   if (spot.draining) {
     return spot.agents ? "#fbbf24" : "#8f7434";

@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
 /** A link on one TLS connection. Everything here runs on its node's thread. */
 final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnection.Owner {
     private static final Logger LOG = LoggerFactory.getLogger(SocketLink.class);
-    private static final int HEARTBEAT_SECONDS = 3;
+    // Longer than a host rests between its beats to a follower.
+private static final int HEARTBEAT_SECONDS = 5;
     // The protocol notices a silent peer far sooner. This only frees what a vanished one leaves behind.
     private static final int DEAD_SECONDS = 12;
 
