@@ -17,6 +17,9 @@ public sealed interface GroupFrame extends Frame {
     /**
      * From a leader to the other groups, whose frames to it should gather for as long as its own.
      *
+     * @param hostsDown left empty for a leader that has said that it has this list
+     * @param downStamp tells that list from its others, and is 0 if no host is down
+     * @param yourDownStamp that of the list which it has from the group that this goes to
      * @param hearsYou whether it has lately heard from the leader of the group that this goes to
      * @param boot as in its {@code Landmark}
      */
@@ -24,6 +27,8 @@ public sealed interface GroupFrame extends Frame {
     record Leading(
             long term,
             List<String> hostsDown,
+            long downStamp,
+            long yourDownStamp,
             Grant grant,
             long gatherNanos,
             boolean hearsYou,

@@ -44,6 +44,8 @@ final class Leaders {
         int searches;
         long gatherNanos;
         Set<String> hostsDown = Set.of();
+        long downStamp;
+        long hasOwnDownStamp;
         Grant grant = Grant.NONE;
 
         Leader(Peers.Peer peer, long now) {
@@ -59,6 +61,7 @@ final class Leaders {
     private final CutNumber cut;
     private final Int2ObjectHashMap<Leader> leaders = new Int2ObjectHashMap<>(8, 0.5f, false);
     private List<String> ownHostsDown = List.of();
+    private long ownDownStamp;
     private Grant ownGrant = Grant.NONE;
     private long ledSince;
     private long changeAt;
@@ -193,9 +196,13 @@ final class Leaders {
         leader.linkLost = false;
         leader.searches = 0;
         leader.heardAt = context.env().nanos();
-        hostsReportedDown -= leader.hostsDown.size();
-        leader.hostsDown = Set.copyOf(leading.hostsDown());
-        hostsReportedDown += leader.hostsDown.size();
+        leader.hasOwnDownStamp = leading.yourDownStamp();
+        if (leading.downStamp() == 0 || !leading.hostsDown().isEmpty()) {
+            hostsReportedDown -= leader.hostsDown.size();
+            leader.hostsDown = Set.copyOf(leading.hostsDown());
+            leader.downStamp = leading.downStamp();
+            hostsReportedDown += leader.hostsDown.size();
+        }
         leader.grant = leading.grant();
         leader.gatherNanos = leading.gatherNanos();
         if (news && context.leading()) {
@@ -224,7 +231,10 @@ final class Leaders {
         if (changed) {
             changeAt = now + leaders.size() / CHANGES_TOLD_A_TICK * GroupContext.TICK_NANOS;
             ownGrant = grant;
-            ownHostsDown = hostsDown;
+            if (!hostsDown.equals(ownHostsDown)) {
+                ownHostsDown = hostsDown;
+                ownDownStamp = hostsDown.isEmpty() ? 0 : now | 1;
+            }
         }
         for (Leader leader : leaders.values()) {
             leader.confirmed &= now - leader.heardAt < STALE_NANOS;
@@ -255,9 +265,12 @@ final class Leaders {
     }
 
     GroupFrame.Leading announcement(int to) {
+        Leader other = leaders.get(to);
         return new GroupFrame.Leading(
                 context.term(),
-                ownHostsDown,
+                other != null && other.hasOwnDownStamp == ownDownStamp ? List.of() : ownHostsDown,
+                ownDownStamp,
+                other == null ? 0 : other.downStamp,
                 ownGrant,
                 context.gatherNanos(),
                 connected(to),

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnection.Owner {
     private static final Logger LOG = LoggerFactory.getLogger(SocketLink.class);
     // Longer than a host rests between its beats to a follower.
-private static final int HEARTBEAT_SECONDS = 5;
+    private static final int HEARTBEAT_SECONDS = 5;
     // The protocol notices a silent peer far sooner. This only frees what a vanished one leaves behind.
     private static final int DEAD_SECONDS = 12;
 

@@ -110,6 +110,8 @@ class LostCreationTest {
                     ? new GroupFrame.Leading(
                             word.term(),
                             word.hostsDown(),
+                            word.downStamp(),
+                            word.yourDownStamp(),
                             word.grant(),
                             word.gatherNanos(),
                             word.hearsYou(),

@@ -3,6 +3,7 @@ package dev.hopmail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.sim.cluster.SimServer;
@@ -74,6 +75,23 @@ class QuietHostTest {
         assertThat(rig.count(Counter.HOSTS_FAILED)).isEqualTo(aThird.size());
         rig.runSeconds(10);
         assertThat(rig.count(Counter.HOSTS_FAILED)).isEqualTo(aThird.size());
+    }
+
+    @Test
+    void otherLeadersAreToldOnceWhichHostsAreDownThoughTheFirstWordIsLost() {
+        Runnable mend = rig.drop(frame ->
+                frame instanceof GroupFrame.Leading word && !word.hostsDown().isEmpty());
+        aThird.forEach(rig::isolate);
+        rig.runSeconds(2);
+        mend.run();
+        rig.runSeconds(3);
+        List<GroupFrame.Leading> words = new ArrayList<>();
+        rig.network.tap((_, _, frame, _) -> !(frame instanceof GroupFrame.Leading word) || words.add(word));
+        rig.runSeconds(3);
+
+        assertThat(words).isNotEmpty().allMatch(word -> word.hostsDown().isEmpty());
+        assertThat(rig.leaderOf(rig.home()).members().get(rig.home()).member().reportedDown())
+                .isEqualTo(aThird.size());
     }
 
     private long term() {
