@@ -156,8 +156,8 @@ class KafkaBridgeTest {
         awaitCommitted("back", 200);
         yard.admin("restore " + yard.home.resolve("backup"));
         produce("back", List.of("a"), 200, 300);
-        assertThat(bridge.waitFor()).isOne();
-        assertThat(bridge("back", "--group back").waitFor()).isOne();
+        assertThat(yard.exitOf("back", bridge)).isOne();
+        assertThat(yard.exitOf("back", bridge("back", "--group back"))).isOne();
         assertThat(yard.text("back").lines().filter(line -> line.contains("--rewind-to")))
                 .hasSize(2);
         bridge = bridge("back", "--group back --rewind-to 2020-01-01T00:00:00Z");

@@ -152,9 +152,8 @@ class MqttBridgeTest {
 
     @Test
     void withoutAPositionItStartsOnlyIfAtLeastOnceIsAskedFor() throws Exception {
-        assertThat(bridge("plain", "--create Sequence").waitFor()).isEqualTo(2);
-        assertThat(bridge("plain", "--position {seq} --topic $share/all/plain/+")
-                        .waitFor())
+        assertThat(yard.exitOf("plain", bridge("plain", "--create Sequence"))).isEqualTo(2);
+        assertThat(yard.exitOf("plain", bridge("plain", "--position {seq} --topic $share/all/plain/+")))
                 .isEqualTo(2);
         assertThat(yard.text("plain").lines()).hasSize(2).allMatch(line -> line.contains("--at-least-once"));
 

@@ -129,6 +129,11 @@ final class Yard implements AutoCloseable {
         assertThat(state.get(Sequence.WRONG)).isEmpty();
     }
 
+    int exitOf(String file, Process process) {
+        await(file, () -> !process.isAlive());
+        return process.exitValue();
+    }
+
     void awaitText(String file, String wanted) {
         await(file, () -> text(file).contains(wanted));
     }
