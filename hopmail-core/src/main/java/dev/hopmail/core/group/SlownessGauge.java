@@ -78,11 +78,23 @@ final class SlownessGauge {
     }
 
     Slowness strict() {
-        // Until a host has answered, it may be at any distance.
+        return of(lines.strict(), diskNanos(1), hostsNanos());
+    }
+
+    Slowness typical() {
+        return of(lines.typical(), 0, hostsNanos());
+    }
+
+    /** As {@link LineQuality#matched}. */
+    boolean loadMatched() {
+        return lines.matched();
+    }
+
+    /** Until a host has answered, it may be at any distance. */
+    private long hostsNanos() {
         boolean depot = context.group() != ClusterMap.ROSTER
                 && !context.topology().homes().contains(context.group());
-        return of(
-                lines.strict(), diskNanos(1), depot && hostTrips.isEmpty() ? Long.MAX_VALUE : hostTrips.quantile(0.5));
+        return depot && hostTrips.isEmpty() ? Long.MAX_VALUE : hostTrips.quantile(0.5);
     }
 
     Slowness lenient() {

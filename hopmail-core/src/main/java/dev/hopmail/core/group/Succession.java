@@ -54,8 +54,12 @@ final class Succession {
         return hasLeft && now - leftAt < restNanos ? whyLeft : "";
     }
 
-    /** Called once an interval. Gives those that should lead in this member's place, once some have long been quicker. */
-    List<String> relief(List<String> members, Slowness own, int ownHosts, long now) {
+    /**
+     * Called once an interval. Gives those that should lead in this member's place, once some have long been quicker.
+     *
+     * @param typical null if its load may explain that
+     */
+    List<String> relief(List<String> members, Slowness own, @Nullable Slowness typical, int ownHosts, long now) {
         reports.values().removeIf(report -> now - report.at() > REPORT_LIFE_NANOS);
         List<String> better = members.stream()
                 .filter(member -> {
@@ -63,12 +67,16 @@ final class Succession {
                     return other != null
                             && other.resting().isEmpty()
                             && ownHosts <= withMargin(other.hosts())
-                            && own.outclassedBy(evenDisk(other.strict(), own));
+                            && (outclasses(other, own) || (typical != null && typical.outclassedBy(other.typical())));
                 })
                 .toList();
         int weight = stallsGrossly(own) ? GROSS_WEIGHT : SLOW_WEIGHT;
         slowScore = Math.clamp(slowScore + (better.isEmpty() ? -1L : weight), 0, SLOW_PATIENCE * SLOW_WEIGHT);
         return slowScore == SLOW_PATIENCE * SLOW_WEIGHT ? better : List.of();
+    }
+
+    private boolean outclasses(GroupFrame.Hearing other, Slowness own) {
+        return own.outclassedBy(evenDisk(other.strict(), own));
     }
 
     private boolean stallsGrossly(Slowness own) {
@@ -112,7 +120,12 @@ final class Succession {
     }
 
     /** Why that member, which {@link #relief} has just given, is better. */
-    String explain(Slowness own, String better) {
+    String whyRelieved(Slowness own, Slowness typical, String better) {
+        GroupFrame.Hearing other = hearingOf(better);
+        return other == null || outclasses(other, own) ? explain(own, better) : typical.explain(other.typical(), better);
+    }
+
+    private String explain(Slowness own, String better) {
         GroupFrame.Hearing other = hearingOf(better);
         return other == null ? "" : own.explain(other.strict(), better);
     }
@@ -133,12 +146,14 @@ final class Succession {
     }
 
     /** Why that member is too slow to be given the lead, or empty. */
-    String objectionTo(String member, Slowness own, String ownName) {
+    String objectionTo(String member, Slowness own, Slowness typical, String ownName) {
         GroupFrame.Hearing other = hearingOf(member);
         if (other == null) {
             return "";
         } else if (!other.lenient().aboutAsQuickAs(evenDisk(own, own))) {
             return other.lenient().explain(own, ownName);
+        } else if (!other.typical().aboutAsQuickAs(typical)) {
+            return other.typical().explain(typical, ownName);
         }
         return other.resting().isEmpty() ? "" : "when it last led, " + other.resting();
     }

@@ -75,12 +75,14 @@ final class LineMonitor {
                 >= LOSSY * Math.max(1, fellows.size() / 2);
         Map<String, Long> lenient = new HashMap<>();
         Map<String, Long> unexcused = new HashMap<>();
+        Map<String, Long> typical = new HashMap<>();
         Map<String, Long> strict = new HashMap<>();
         fellows.forEach((name, trips) -> trips.latelyNanos().ifPresent(nanos -> {
             long repeat = lossy && trips.losses.lately(now) > 0 ? Losses.REPEAT_NANOS : 0;
             long evident = (trips.muchLonger(nanos) ? nanos : trips.usualNanos()) + repeat;
             unexcused.put(name, evident);
             lenient.put(name, surge.excuses() ? trips.usualNanos() : evident);
+            typical.put(name, trips.typicalNanos());
             strict.put(name, nanos + (trips.losses.any(now) ? Losses.REPEAT_NANOS : 0));
         }));
         members.linesMeasured(new LineQuality(
@@ -91,6 +93,8 @@ final class LineMonitor {
                 new LineQuality.Reading(lenient, lateness.quantile(0.75)),
                 new LineQuality.Reading(unexcused, 0),
                 new LineQuality.Reading(strict, lateness.quantile(0.9)),
+                new LineQuality.Reading(typical, lateness.quantile(0.5)),
+ surge.matched(),
                 gathering.review(fellows.values(), surge.bytesPerSecond())));
         peers.tick(peers::closed);
         // Pings that kept step with a periodic load would always meet its queue, or never.

@@ -76,6 +76,12 @@ final class RoundTrips {
         return last.length == 0 ? OptionalLong.empty() : OptionalLong.of(last[last.length / 2]);
     }
 
+    /** The lower quartile of the last few seconds, which only a queue that stands can raise. There must be an answer. */
+    long typicalNanos() {
+        long[] last = lastSorted(4 * LATELY);
+        return last[last.length / 4];
+    }
+
     /** Whether a round trip is longer than ordinary load makes it on this line. */
     boolean muchLonger(long nanos) {
         return nanos > 2 * usualNanos + MARGIN_NANOS;

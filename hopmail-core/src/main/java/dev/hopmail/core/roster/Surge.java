@@ -36,7 +36,7 @@ final class Surge {
     private long peakBytes;
     private int quickBeats;
     private int excusedBeats;
-    private boolean outdone;
+    private boolean matched;
 
     void heard(int group, LogStatus status, boolean leads) {
         long grown = Math.max(0, status.appendedBytes() - appendedByGroup.getOrDefault(group, 0L));
@@ -74,7 +74,7 @@ final class Surge {
             excusedBeats = Math.max(excusedBeats, ONSET);
         }
         peakBytes = Math.max(excusedBeats == 0 ? 0 : peakBytes, trafficPerSecond() * WINDOW_SECONDS);
-        outdone = 2
+        matched = 2
                         * lines.stream()
                                 .filter(line ->
                                         line.fellowsBytes() * WINDOW_SECONDS > peakBytes * 3 / 4 + LARGE_RISE_BYTES)
@@ -82,8 +82,13 @@ final class Surge {
                 > lines.size();
     }
 
+    /** Whether most other servers carry about as much as this one, or more. */
+    boolean matched() {
+        return matched;
+    }
+
     boolean excuses() {
-        return excusedBeats > 0 && !outdone;
+        return excusedBeats > 0 && !matched;
     }
 
     /** What this server's logs have lately taken in a second. */

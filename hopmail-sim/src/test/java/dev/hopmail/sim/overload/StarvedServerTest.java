@@ -132,6 +132,25 @@ class StarvedServerTest {
         assertThat(ledBy(server(0))).contains(depot);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSlowLineDoesNotHideAmongLinesThatAllLoseAFewPackets(boolean slowFirst) {
+        load(150).payloadBytes = 4_000;
+        fleet.start();
+        int home = fleet.cluster.founding().homes().getFirst();
+        SimServer slow = fleet.cluster.leadingServer(home).orElseThrow();
+        Runnable slowDown = () -> fleet.cluster.network().lengthen(slow.machine(), 15 * World.MILLI);
+        Runnable lose = () -> fleet.cluster.servers().forEach(server -> fleet.cluster.network().lose(server.machine(), 0.01));
+
+        (slowFirst ? slowDown : lose).run();
+        fleet.runTo(30);
+        (slowFirst ? lose : slowDown).run();
+        for (int second = 40; second < 70; second++) {
+            fleet.runTo(second);
+            assertThat(ledBy(slow)).doesNotContain(home);
+        }
+    }
+
     /** Each return waits longer than the last, so spells that outlast one return cost few elections too. */
     @ParameterizedTest
     @CsvSource({"1, 1, 1", "2, 4, 1", "5, 5, 1", "5, 15, 9"})
