@@ -13,7 +13,8 @@ final class Losses {
 
     private static final long LATE_NANOS = REPEAT_NANOS / 2;
     private static final long QUICK_NANOS = 20_000_000;
-    private static final long LATELY_NANOS = 10_000_000_000L;
+    // Over twice as long, a line that loses one packet in a hundred would usually count as lossy.
+    private static final long LATELY_NANOS = 5_000_000_000L;
     private static final long MEMORY_NANOS = 60_000_000_000L;
 
     private final ArrayDeque<Long> times = new ArrayDeque<>();
