@@ -48,3 +48,46 @@ Is p99.9 now within its bound, or within seven times the bare round trip's p99? 
 
 Only the full size can say, since the tail is set by the worst machine and by packets that grow with the number of servers. This is `fleet.toml` and then
 `fleet-upkeep.toml`, on 80 servers of 4 cores, 10 spares and 60 hosts' machines of 8.
+
+These machines were far noisier than any before. The hypervisor withheld 0.5 of a server's four cores on average and 2.4 at worst, and up to 5.3 of a hosts' machine's eight.
+The bare round trip's p99 was 73 ms, where 0.4.0's two runs had 48 and 22. Each column is one run, and the five checks held in both, over 168 and 104 million messages.
+
+| | `fleet.toml` | `fleet-upkeep.toml`, with the first two changes below |
+|---|---|---|
+| Bare round trip: p50, p99, p99.9 | 5.7, 73, 169 | 5.8, 68, 164 |
+| p50 on the flat network | About 63 | 67 |
+| p99, p99.9 | 394, **1,257** | 359, **1,996** |
+| p99.9: calm, two servers starved, backup, ten servers added | | 1,218, **3,867**, 899, 1,466 |
+| On the WAN: p99, p99.9 | **321**, **655** | |
+| Hops completed: all, hot agents' | 0.973, **0.79** | 0.971 |
+| Recovery from a host's kill, its blackout, and a server's kill | 390, 1,615, 856 | |
+| Drain of 1,000 hosts | **6,144** | |
+| Elections | 72 | 74 |
+
+So p99.9 fell from 17 s to under 2, but that is 17 and 29 times the bare p99, and not seven. The two servers that were starved on purpose lost their leaders in about 3 s.
+The 3,867 came from a third, which happened to be given its depot back in that window.
+
+### What set the tail
+
+In each ten seconds of the second run, one server committed a sixth to a third of the messages that took over 250 ms. One hosts' machine handled up to a fifth of them.
+
+| Seen | Cause | Change |
+|---|---|---|
+| Two servers with a median round trip of 30 ms, among peers with 5, never gave up the lead | Their queues had come with the load, which excused them unless their peers' logs took half as much again. In a fleet all take the same | Servers compare their lines' traffic, in which a leader's log counts once for each member. The excuse is void if most peers carry three quarters as much |
+| One took its depot back every 20 s, collapsed, and lost it by an election. That held mail for up to 7 s each time | Only a voluntary handover counted as a relapse, and the first rest was 20 s | Losing the lead on trial is a relapse too. Rests are 100, 300 and 600 s |
+| A server with a median of 66 ms led for 77 s, and one with 20 ms was given its depot back twice | Inferred from the rules, and then shown in the simulator. The strict reading adds 200 ms for a minute after any late ping, which here was nearly always. The lenient one takes a jittery line's best | A third reading is the same for both: the lower quartile of 4 s. It can veto a return, and depose a leader whose peers carry as much |
+| Two servers with sound medians left for losing packets, returned, and left again | Four late pings in 10 s made a line lossy | Four in 5 s |
+| The backup ended only after the load, having copied 23 GB of a 2 GB cluster | The logs grew by 260 MB a second, and its one thread and line took 190 | See [backups](backup-cuts.md) |
+
+With the median in place of the lower quartile, a follower whose line was two thirds used was not given its lead back in the simulator.
+
+Nothing was changed for the hosts' machines. A real host has a machine to itself, and an agent that asks for a starved one has to run there.
+
+The second run first failed to start, since the slowest machine took three minutes to make its start caches and the bench waited two. It now waits five.
+
+## Third question: does the grid's shape hold?
+
+`grid.toml` puts 133 hosts on a machine, has 100 agents on each, and cuts the power of a fifth of everything. None of that has run on real machines, and one run at full size
+takes about 600 core-hours. Does anything in the product or the bench break at that density, and do the changes above calm the leaders?
+
+A quarter of it has the same load on each machine, and enough servers to include slow ones. So this is `grid-quarter.toml`, on 50 servers of 4 cores and 40 hosts' machines of 8.

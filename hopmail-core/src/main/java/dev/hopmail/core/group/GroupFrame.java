@@ -45,7 +45,14 @@ public sealed interface GroupFrame extends Frame {
      * @param resting why it last gave up the lead, while it may not have it again
      */
     @Tag(41)
-    record Hearing(int hosts, int stranded, String resting, Slowness lenient, Slowness strict, Slowness typical, long syncedIndex)
+    record Hearing(
+            int hosts,
+            int stranded,
+            String resting,
+            Slowness lenient,
+            Slowness strict,
+            Slowness typical,
+            long syncedIndex)
             implements GroupFrame, Control {}
 
     /** From a follower that stays behind the others to the roster's members, with what makes it slow. */

@@ -14,7 +14,14 @@ import java.util.Set;
  * @param matched whether most other servers carry as much, so that its load cannot be what sets it apart
  * @param gatherNanos how long a small frame should wait to share a packet
  */
-public record LineQuality(Set<String> congested, Reading lenient, Reading unexcused, Reading strict, Reading typical, boolean matched, long gatherNanos) {
+public record LineQuality(
+        Set<String> congested,
+        Reading lenient,
+        Reading unexcused,
+        Reading strict,
+        Reading typical,
+        boolean matched,
+        long gatherNanos) {
     private static final Reading NONE = new Reading(Map.of(), 0);
     static final LineQuality UNKNOWN = new LineQuality(Set.of(), NONE, NONE, NONE, NONE, false, 0);
 

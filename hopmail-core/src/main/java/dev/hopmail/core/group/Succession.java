@@ -122,7 +122,9 @@ final class Succession {
     /** Why that member, which {@link #relief} has just given, is better. */
     String whyRelieved(Slowness own, Slowness typical, String better) {
         GroupFrame.Hearing other = hearingOf(better);
-        return other == null || outclasses(other, own) ? explain(own, better) : typical.explain(other.typical(), better);
+        return other == null || outclasses(other, own)
+                ? explain(own, better)
+                : typical.explain(other.typical(), better);
     }
 
     private String explain(Slowness own, String better) {

@@ -85,7 +85,9 @@ final class Tenure {
     /** Why this member leads in place of the group's first, if that is for being slow, or else empty. */
     String passedOver() {
         String first = members().getFirst();
-        String why = context.leading() ? succession.objectionTo(first, gauge.strict(), gauge.typical(), context.server()) : "";
+        String why = context.leading()
+                ? succession.objectionTo(first, gauge.strict(), gauge.typical(), context.server())
+                : "";
         return why.isEmpty() ? "" : first + " is slow: " + why;
     }
 
@@ -97,7 +99,11 @@ final class Tenure {
     void review() {
         Slowness own = judged();
         List<String> relief = succession.relief(
-                members(), own, gauge.loadMatched() ? gauge.typical() : null, service.hostsHeard(), context.env().nanos());
+                members(),
+                own,
+                gauge.loadMatched() ? gauge.typical() : null,
+                service.hostsHeard(),
+                context.env().nanos());
         outclassed = !relief.isEmpty();
         String leader = log.leader();
         if (context.leading()) {
@@ -184,7 +190,7 @@ final class Tenure {
                 succession.resting(context.env().nanos()),
                 gauge.lenient(),
                 gauge.strict(),
- gauge.typical(),
+                gauge.typical(),
                 log.syncedIndex());
     }
 

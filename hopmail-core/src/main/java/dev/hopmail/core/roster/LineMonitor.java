@@ -94,7 +94,7 @@ final class LineMonitor {
                 new LineQuality.Reading(unexcused, 0),
                 new LineQuality.Reading(strict, lateness.quantile(0.9)),
                 new LineQuality.Reading(typical, lateness.quantile(0.5)),
- surge.matched(),
+                surge.matched(),
                 gathering.review(fellows.values(), surge.bytesPerSecond())));
         peers.tick(peers::closed);
         // Pings that kept step with a periodic load would always meet its queue, or never.

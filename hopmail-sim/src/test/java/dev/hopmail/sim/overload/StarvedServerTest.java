@@ -140,7 +140,9 @@ class StarvedServerTest {
         int home = fleet.cluster.founding().homes().getFirst();
         SimServer slow = fleet.cluster.leadingServer(home).orElseThrow();
         Runnable slowDown = () -> fleet.cluster.network().lengthen(slow.machine(), 15 * World.MILLI);
-        Runnable lose = () -> fleet.cluster.servers().forEach(server -> fleet.cluster.network().lose(server.machine(), 0.01));
+        Runnable lose = () -> fleet.cluster
+                .servers()
+                .forEach(server -> fleet.cluster.network().lose(server.machine(), 0.01));
 
         (slowFirst ? slowDown : lose).run();
         fleet.runTo(30);
