@@ -13,7 +13,7 @@ public final class Parcels {
         List<ParcelFrame.Piece> pieces = new ArrayList<>();
         for (Position next = from; !next.isEnd(); next = pieces.getLast().to()) {
             Cutter.Cut cut = cutter.cut(next, pieceBytes);
-            pieces.add(new ParcelFrame.Piece(1, next, cut.to(), cut.fragments(), null, Codec.FORMAT, null));
+            pieces.add(new ParcelFrame.Piece(1, next, cut.to(), cut.fragments(), null, Codec.FIRST_LEVEL, null));
         }
         return pieces;
     }

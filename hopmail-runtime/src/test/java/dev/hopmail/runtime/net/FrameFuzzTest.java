@@ -6,6 +6,7 @@ import dev.hopmail.api.Payload;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.codec.Slice;
+import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.link.FrameQueue;
 import dev.hopmail.core.link.FrameReader;
 import dev.hopmail.core.mail.Content;
@@ -107,7 +108,8 @@ final class FrameFuzzTest {
             reader.lend(lent, 0, length);
             at += length;
             for (Frame frame = reader.next(Frame.MAX_BYTES); frame != null; frame = reader.next(Frame.MAX_BYTES)) {
-                frames.add(FRAMES.encode(frame));
+                // Damage may look like a link's word on levels, which no node is given.
+                frames.add(frame.getClass().isAnnotationPresent(Tag.class) ? FRAMES.encode(frame) : new byte[0]);
             }
             reader.keepRest();
             Arrays.fill(lent, (byte) -1);
