@@ -26,3 +26,6 @@ CPU time of a lone roster leader with 20,000 hosts and 200 servers, in one run o
 A status asked each member over a link of its own: 1,600 handshakes at this size. It now asks each server, and goes to a member only if that takes over 400 ms.
 Depots still list their hosts to the caller, since drains are followed by them. The HTTP status keeps its list for existing programs, and the console reads a brief form:
 64 kB against 5 MB at 30,000 hosts.
+
+**A second was not reached at 30,000 hosts.** With 129 groups on six servers that shared three busy cores, and all but three hosts only in the map, the idle servers filled those cores and some groups stalled.
+A brief status took 2.7 to 3.9 s, and the command 20 s. That run was not profiled. The likely costs are the leaders' pass over their 250 hosts at each tick, and 16,000 announcements a second.
