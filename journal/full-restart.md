@@ -33,6 +33,21 @@ All servers were killed and restarted with 1.55 million idle agents, in three de
 
 Most of what is left is the replay of nine members on five cores. The collector took as much CPU as the members did, with heaps that began at 1 GiB. Terms still rose during the replay, and one server then led all three depots for 18 s.
 
+## After the work on large depots
+
+[A quicker takeover, and compiling rarely trained code sooner](large-depots.md), changed little. `power-cut.toml` took 15.7 s on 32 cores at `df35eedd`. Two runs on the way took 15.4 s and, on shared cores, 18.5.
+In those two the servers had checked their logs after 4.7 and 5.3 s, and each depot then replayed for 2.3 to 5.8 s. So even the quickest replay leaves 1 s of the 8 for loading 30,000 agents and answering a probe to each.
+
+| A quarter of the load, on six cores | Recovery, s |
+|---|---|
+| `Tier0ProfileDelayFactor` as the JDK has it | 22.1 and 21.9 |
+| Set to 1 | 18.8 and 21.1 |
+
+During the replay on those cores, the compilers took twice as much CPU as the depots did.
+
+With 1.55 million idle agents, one run on six cores recovered from a kill of all servers in 18.8 s. The replay took 13 to 15 s of that. No term rose twice, and each server led its own depot. It was a workload of the bench, on one core more,
+so it does not measure a gain over the 28 s above.
+
 ## Not built
 
 | Option | Why not |

@@ -7,6 +7,21 @@
 
 `experiments/recovery/busiest` shows the busiest threads after each event. The calm load keeps each leader's thread 60 to 70% busy, and in a rescue all five are at 80 to 90%. So the idle cores are of no use to them.
 
+## The result
+
+This is one run of the whole workload at `df35eedd`, on 32 cores of an AMD EPYC. The five checks held, and so did the bounds on hops. **The rescue still misses its bound.**
+
+| ms | Bound | Now | 0.4.0, in an earlier run |
+|---|---|---|---|
+| Calm p99.9, before and after the events | 200 | 87 and 95 | Within it |
+| Recovery from a leader's kill | 1,000 | 579 | **1,800** |
+| p99.9 around it | 500 | 333 | |
+| The drain | 5,000 | 3,856 | **9,700** |
+| Recovery from a region's blackout | 10,000 | **18,186** | **18,600** |
+| Bystanders' p99.9 in the last two | 500 | 416 | |
+
+The other figures from 32 cores are of a shortened copy, with the same events within 80 s.
+
 ## A change of leader
 
 A district stands still from the kill until the new leader has made a session for each agent, and judged each host's offer of its copies. The floor is 0.1 s until the killed process's sockets close, an election and a commit,
@@ -26,6 +41,8 @@ These are single runs on six cores, with 300,000 agents and three hosts in a dep
 
 Three later changes were not measured by themselves. The welcome leaves before the pass, so hosts list their copies meanwhile. A leader that hands over says so before it drops its sessions. And all offers are judged in one step.
 
+A hand-back to a restarted server is slower than a kill, since that has never run a leader's code. Its second had a p99 of 615 ms, and of 1,148 before the last two changes.
+
 ## A drain
 
 The window allowed a quarter more than the least delay seen, and 2 ms. It began at 24 moves, and took 5 s to reach 18,000 a second. Each collection or slow sync cut it again.
@@ -42,7 +59,7 @@ still bounds the bytes on it.
 
 In `EvacuationTest`, on a jittery simulated network, the schedule alone takes 25,000 agents from 6.4 s to 2.7.
 
-**Bystanders do pay a little.** In the last run their p99 was 90 to 262 ms in the drain's first three seconds.
+**Other mail does pay for it.** In the last run the p99 of all mail was 90 to 262 ms in the drain's first three seconds.
 
 ## A rescue
 
@@ -55,10 +72,13 @@ In `EvacuationTest`, on a jittery simulated network, the schedule alone takes 25
 | Sweeps and reports to homes went on at their full pace | An eighth of it, while crowds move | |
 | Agents left in the order in which they had come | Those with mail go first | In `EvacuationTest`, their mail's p99 fell from 1,864 ms to 600 |
 
+In the shortened copy, these changes and the bench's took recovery from 21.6 s to 17.7. A run between them, on shared cores, took 25.4. The first five seconds move only about 20,000 agents each,
+probably because the code is cold and those with mail are the larger ones. Raising the most moves under way from 4,096 to 6,144 showed no gain.
+
 **The bound of 10 s is out of this design's reach.** All 400,000 agents leave one depot, through one thread. At 21 µs each that is 8.4 s, of which about a fifth is for the bench's probes. It begins after 2.3 s of silence, and
 the same thread saves or forwards 20,000 messages a second. The profile is flat: freezing the agent is 16%, and cutting and sending its parcel 11%. The four receivers have a third of a thread to spare.
 
-The last row matters more in use, since few agents of a dark region have mail at any moment. The bench cannot show it, because it probes every agent.
+The table's last row matters more in use, since few agents of a dark region have mail at any moment. The bench cannot show it, because it probes every agent.
 
 | Not built | Why not |
 |---|---|

@@ -82,6 +82,20 @@ One later run of `faulty-servers.toml`, on eight cores of a virtual machine whos
 | A majority's disks | 2.83 times the median that followed | 1,353 |
 | 5% loss | 19, from 5 s in | **2,013** |
 
+### Two needless waits
+
+A silent leader's heir waited 650 ms, 25 more for its rank, and up to 100 at random. Its followers all heard it last at about one time, so they now stand in their order, 50 ms apart, and the first at once.
+
+The server that had been paused for 10 s then stood by the next silent leader for longer, as if its machine were starved. That fits the 790 ms after which the `one_way` leader was replaced. A member's own pause of over 5 s no longer raises its patience.
+
+| Single runs: p99 and worst wait | Pause | `one_way` | 5% loss |
+|---|---|---|---|
+| The first change, on six cores | **267**, 942 | **326**, 1,014 | 112, 1,123 |
+| The same, on 32 | 128, 789 | **286**, 953 | Not run |
+| Both, on six cores | 235, 973 | **275**, 927 | 21, 1,510 |
+
+Neither change concerns the lossy line, whose worst wait varies from run to run.
+
 ## Beside 0.4.0
 
 `d7989d90` and `e376e392` ran alternately, three times each, on an otherwise idle virtual machine of 32 cores. The four cases ran side by side on eight cores each.
