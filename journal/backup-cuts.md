@@ -23,6 +23,9 @@ restoring them lost mail in silence. The goal was one consistent cut at full loa
 - **`latest` names the newest manifest.** Otherwise losing that would silently verify an older cut.
 - **Single backups and earlier eras are never pruned.** A `--follow` that was pointed at a year of nightly cuts, or that went on after a restore, would delete them in ten seconds.
 - **`verify` does not check mail between groups.** Checksums already tie each file to its cut, so only a bug could make lanes disagree, and the simulator checks every letter. A false alarm would block a restore.
+- **A single backup cuts first.** On 80 servers whose logs grew by about 260 MB a second, a backup that could read 190 copied 23 GB for 2 GB of state, and ended only after the load, at 142 s. Copies that had caught up went on following their logs,
+  which left the last groups no line, and added groups made it start again. Now each member keeps its snapshot, the cut is taken at once, and each copy ends there. That has run only in the simulator, with a line of a third of the logs' rate.
+  Following stays as the fallback, since a state that takes longer to copy than members can keep their logs needs it.
 - **A cut does not wait for a copy that is outrun.** At first members held nothing for a backup, and a cut waited until every copy had caught up. A log that grew faster than its copy then [prevented any cut](stuck-or-slow.md#the-checks-own-load-grew).
   Larger or overlapping reads only move that limit. Now such a cut is taken at once, which fixes how much is left to copy, and the member puts off its snapshots within the bound that it has for a lagging follower (`DistantBackupTest`).
 

@@ -33,10 +33,13 @@ import org.jspecify.annotations.Nullable;
  *   <li>Have each depot and home commit an entry. The highest of their cut numbers is {@code n}, so cut {@code n} has
  *       those snapshots, and all that has been acknowledged. It must be later than every cut in the store.
  *   <li>Have each commit an entry with {@code n + 1}, which ends its part of the cut.
- *   <li>Have the roster commit one last, since a group may rest on any map up to now.
- *   <li>Copy the logs through those entries. If the map then has another era, or a group that is not being copied, start
- *       again. Otherwise write the manifest.
+ *   <li>Have the roster commit one last, since a group may rest on any map up to now. If the map then has a group that is
+ *       not being copied, start again.
+ *   <li>Copy the logs through those entries. If the map then has another era, start again. Otherwise write the manifest.
  * </ol>
+ *
+ * <p>A single backup cuts first: in step 1 members only keep their snapshots, and all copying is left to step 5. So it needs
+ * nothing that is logged meanwhile. If members cannot keep them that long, it goes back to following the logs.
  */
 public final class BackupJob {
     private static final long CHECK_NANOS = 10_000_000;
@@ -44,6 +47,7 @@ public final class BackupJob {
     private static final long REPORT_NANOS = 1_000_000_000;
     private static final long TROUBLE_NANOS = 5_000_000_000L;
     private static final int MOST_LOSSES = 20;
+    private static final int MOST_EARLY_CUTS = 3;
 
     /**
      * What to do.
@@ -104,6 +108,7 @@ public final class BackupJob {
     private @Nullable Archive archive;
     private @Nullable Topology topology;
     private boolean cutting;
+    private int lostCuts;
     private long roundNanos;
     /** Rises to void the steps that are under way. */
     private int round;
@@ -167,7 +172,7 @@ public final class BackupJob {
         for (ClusterMap.Group group : map.groups()) {
             copies.computeIfAbsent(group.id(), id -> {
                 Source source = new Source(session, id, () -> membersOf(group));
-                return new GroupCopy(paced -> new LogCopy(session, archive(), source, pace, group, paced));
+                return new GroupCopy(paced -> new LogCopy(session, archive(), source, pace, group, mode(paced)));
             });
         }
         await(
@@ -177,6 +182,17 @@ public final class BackupJob {
                             .allMatch(copy -> copy.current().ready());
                 },
                 () -> new Cut(map).take());
+    }
+
+    private boolean cutsFirst() {
+        return settings.every() == null && lostCuts < MOST_EARLY_CUTS;
+    }
+
+    private LogCopy.Mode mode(boolean paced) {
+        if (cutsFirst()) {
+            return LogCopy.Mode.CUT_FIRST;
+        }
+        return paced ? LogCopy.Mode.PACED : LogCopy.Mode.UNPACED;
     }
 
     /** A cluster that has been restored or emptied may lack the group. */
@@ -201,13 +217,13 @@ public final class BackupJob {
      * Gives the roster's founding if the cluster is still that map's, and the archive would take that cut of it. Otherwise
      * it starts again. A client never returns to an era, so all that it has read until then is of the map's.
      */
-    private void admit(ClusterMap map, long number, LongConsumer then) {
+    private void admit(ClusterMap map, long number, boolean mayHaveGrown, LongConsumer then) {
         askLeaders(
                 List.of(ClusterMap.ROSTER),
                 new BackupRequest.RaiseCut(0),
                 answers -> readMap(later -> {
-                    if (later.era() != map.era()
-                            || later.groups().size() != map.groups().size()) {
+                    boolean grown = later.groups().size() != map.groups().size();
+                    if (later.era() != map.era() || (!mayHaveGrown && grown)) {
                         copy(later);
                         return;
                     }
@@ -244,14 +260,19 @@ public final class BackupJob {
         void propose(Runnable then) {
             askLeaders(depotsAndHomes(map), new BackupRequest.RaiseCut(archive().leastNumber(map.era())), answers -> {
                 answers.values().forEach(answer -> number = Math.max(number, ((BackupAnswer.Raised) answer).cut()));
-                admit(map, number, _ -> then.run());
+                admit(map, number, false, _ -> then.run());
             });
         }
 
         void take() {
             listener.cutting();
             propose(() ->
-                    seal(depotsAndHomes(map), number + 1, () -> seal(List.of(ClusterMap.ROSTER), 0, this::awaitLogs)));
+                    seal(depotsAndHomes(map), number + 1, () -> seal(List.of(ClusterMap.ROSTER), 0, this::sealed)));
+        }
+
+        /** A group that is added after this check is in no part of the cut, the roster's included. */
+        private void sealed() {
+            admit(map, number, false, _ -> awaitLogs());
         }
 
         private void seal(List<Integer> groups, long atLeast, Runnable then) {
@@ -279,11 +300,16 @@ public final class BackupJob {
                     () -> lost()
                             || through.entrySet().stream()
                                     .allMatch(end -> copyOf(end.getKey()).lastIndex() >= end.getValue()),
-                    () -> admit(map, number, this::finish));
+                    () -> admit(map, number, true, this::finish));
         }
 
         private void finish(long founding) {
             if (lost()) {
+                if (cutsFirst()) {
+                    // The others have not followed their logs, so fresh snapshots are nearer to the next cut.
+                    lostCuts++;
+                    dropCopies();
+                }
                 readMap(BackupJob.this::copy);
             } else {
                 publish(manifest(founding), beganNanos);
@@ -392,7 +418,7 @@ public final class BackupJob {
         List<LogCopy> all = copies.values().stream().map(GroupCopy::current).toList();
         if (objection.isEmpty()) {
             listener.progress(
-                    (int) all.stream().filter(LogCopy::ready).count(),
+                    (int) all.stream().filter(LogCopy::copied).count(),
                     all.size(),
                     all.stream().mapToLong(LogCopy::bytes).sum());
         }

@@ -7,6 +7,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.Storage;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies one member's snapshot of a group, and then the committed entries after it, from whichever member serves. It has
@@ -14,6 +15,17 @@ import java.util.function.Consumer;
  * needs next has gone.
  */
 final class LogCopy {
+    /** How a copy keeps time with its cuts. */
+    enum Mode {
+        /** Its member keeps a snapshot until a cut has been taken. It then copies at the pace, and no further than the cut. */
+        CUT_FIRST,
+        /** It copies at the pace, and then follows the log. */
+        PACED,
+        /** The same at full speed. */
+        UNPACED
+    }
+
+    private static final long KEEP_AGAIN_NANOS = 2_000_000_000L;
     private static final long UNKNOWN = -1;
     private static final long POLL_NANOS = 200_000_000;
     private static final long HURRIED_POLL_NANOS = 20_000_000;
@@ -28,7 +40,7 @@ final class LogCopy {
     private final Source source;
     private final Pace pace;
     private final ClusterMap.Group group;
-    private final boolean paced;
+    private final Mode mode;
     private final DataFile snapshot;
     private final DataFile log;
 
@@ -54,20 +66,29 @@ final class LogCopy {
     /** The size of its reads. */
     private int steps = 1;
 
+    /** What it does once a cut wants more of it, if it does nothing until then. */
+    private @Nullable Runnable parked;
+
+    private boolean begun;
     private boolean polling;
     private boolean lost;
 
-    LogCopy(Session session, Archive archive, Source source, Pace pace, ClusterMap.Group group, boolean paced) {
+    LogCopy(Session session, Archive archive, Source source, Pace pace, ClusterMap.Group group, Mode mode) {
         this.session = session;
         this.archive = archive;
         this.source = source;
         this.pace = pace;
         this.group = group;
-        this.paced = paced;
+        this.mode = mode;
         String stem = archive.newStem(group);
         snapshot = archive.create(stem + ".snapshot");
         log = archive.create(stem + ".log");
-        whenItsTurn(this::describe);
+        advancedAt = session.env.nanos();
+        if (mode == Mode.CUT_FIRST) {
+            describe();
+        } else {
+            whenItsTurn(this::describe);
+        }
     }
 
     private void whenItsTurn(Runnable step) {
@@ -87,16 +108,48 @@ final class LogCopy {
             }
             if (extent == null) {
                 describe();
-                return;
-            }
-            base = extent.snapshot();
-            last = base;
-            if (base.index() == 0) {
-                readLog();
+            } else if (mode == Mode.CUT_FIRST) {
+                keep(source.server());
             } else {
-                readSnapshot(source.server(), 0);
+                base = extent.snapshot();
+                last = base;
+                begin(source.server());
             }
         });
+    }
+
+    private void keep(String member) {
+        ask(member, new BackupRequest.KeepLog(), this::describe, answer -> {
+            advancedAt = session.env.nanos();
+            if (answer instanceof BackupAnswer.Extent extent) {
+                base = extent.snapshot();
+                last = base;
+                ready = true;
+                parked = () -> begin(member);
+                keepUntilBegun(member);
+            } else {
+                later(POLL_NANOS, () -> keep(member));
+            }
+        });
+    }
+
+    private void keepUntilBegun(String member) {
+        later(KEEP_AGAIN_NANOS, () -> {
+            if (!begun) {
+                session.when(
+                        session.client.callMember(member, group.id(), new BackupRequest.KeepLog()), _ -> {}, _ -> {});
+                keepUntilBegun(member);
+            }
+        });
+    }
+
+    private void begin(String member) {
+        begun = true;
+        if (base.index() == 0) {
+            readLog();
+        } else {
+            readSnapshot(member, 0);
+        }
     }
 
     private void readSnapshot(String member, long position) {
@@ -141,7 +194,12 @@ final class LogCopy {
         }
         // A busy log always has a few more entries than the last read could give.
         outrun &= lag > count;
-        if (lag <= count || outrun) {
+        boolean follows = mode != Mode.CUT_FIRST;
+        if (!follows && last.index() >= wanted) {
+            pause();
+            parked = this::readLog;
+            return;
+        } else if (follows && (lag <= count || outrun)) {
             ready = true;
             pace.leave(this);
         }
@@ -150,7 +208,8 @@ final class LogCopy {
             switchedAt = now;
         }
         if (last.index() < extent.commitIndex()) {
-            later(ready || gain == 0 ? 0 : delayAfter(bytes * gain / count), this::readLog);
+            long pacedBytes = !follows ? bytes : (ready || gain == 0) ? 0 : bytes * gain / count;
+            later(pacedBytes == 0 ? 0 : delayAfter(pacedBytes), this::readLog);
             return;
         }
         if (now - switchedAt > LAG_NANOS) {
@@ -164,7 +223,7 @@ final class LogCopy {
     }
 
     private long delayAfter(long bytes) {
-        return paced ? pace.nanosAfter(bytes, session.env.nanos()) : 0;
+        return mode != Mode.UNPACED ? pace.nanosAfter(bytes, session.env.nanos()) : 0;
     }
 
     private void ask(String member, BackupRequest request, Runnable failed, Consumer<Answer> answered) {
@@ -189,7 +248,7 @@ final class LogCopy {
     /** One small read in each round trip to a busy or distant member can be slower than its log. */
     private void resize(long tookNanos) {
         steps = Math.clamp(
-                (outrun || !paced) && tookNanos < QUICK_READ_NANOS ? 2L * steps : steps / 2L,
+                (outrun || mode == Mode.UNPACED) && tookNanos < QUICK_READ_NANOS ? 2L * steps : steps / 2L,
                 1,
                 BackupRequest.MOST_STEPS);
     }
@@ -205,6 +264,7 @@ final class LogCopy {
 
     void lose() {
         pause();
+        parked = null;
         lost = true;
     }
 
@@ -216,13 +276,18 @@ final class LogCopy {
         return !lost && ready;
     }
 
+    /** Whether it has its snapshot, and is no longer working through old log. */
+    boolean copied() {
+        return ready() && (mode != Mode.CUT_FIRST || (begun && parked != null));
+    }
+
     long lastIndex() {
         return last.index();
     }
 
     /** When it last copied something, or had nothing to copy. */
     long advancedAt() {
-        return advancedAt;
+        return parked == null ? advancedAt : session.env.nanos();
     }
 
     long bytes() {
@@ -238,7 +303,11 @@ final class LogCopy {
     void hurryTo(long index) {
         wanted = index;
         switchedAt = session.env.nanos();
-        if (polling) {
+        Runnable step = parked;
+        if (step != null) {
+            parked = null;
+            whenItsTurn(step);
+        } else if (polling) {
             run++;
             readLog();
         }

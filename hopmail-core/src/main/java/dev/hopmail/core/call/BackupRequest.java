@@ -31,6 +31,13 @@ public sealed interface BackupRequest extends Request {
     @Tag(101)
     record DescribeLog() implements BackupRequest {}
 
+    /**
+     * Of any member: it keeps its snapshot and log for the next ten seconds, if its disk allows. Answered with {@link
+     * BackupAnswer.Extent}, or with {@link BackupAnswer.Gone} while it is still replacing that snapshot.
+     */
+    @Tag(180)
+    record KeepLog() implements BackupRequest {}
+
     /** Of any member. Answered with {@link BackupAnswer.Chunks} or {@link BackupAnswer.Gone}. The first position is 0. */
     @Tag(102)
     record ReadSnapshot(long index, long position, int steps) implements BackupRequest {}

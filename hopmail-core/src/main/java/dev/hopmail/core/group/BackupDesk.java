@@ -50,6 +50,7 @@ final class BackupDesk {
             case BackupRequest.Freeze _ -> reply.accept(freeze.hold(link));
             case BackupRequest.NoteCut _ -> throw new IllegalArgumentException("that is for the roster's service");
             case BackupRequest.DescribeLog _ -> reply.accept(extent());
+            case BackupRequest.KeepLog _ -> reply.accept(log.committed().keep() ? extent() : new BackupAnswer.Gone());
             case BackupRequest.ReadSnapshot(long index, long position, int steps) -> {
                 if (isNew(link, id)) {
                     log.committed().readSnapshot(index, position, bounded(steps), piece -> reply.accept(chunks(piece)));

@@ -12,11 +12,13 @@ public final class CommittedLog {
 
     private final Env env;
     private final LocalLog log;
+    private final Snapshots snapshots;
     private final Storage storage;
     private final int stepBytes;
     private long neededUntilNanos;
 
-    CommittedLog(LocalLog log, Raft.Setup setup) {
+    CommittedLog(LocalLog log, Snapshots snapshots, Raft.Setup setup) {
+        this.snapshots = snapshots;
         this.log = log;
         this.storage = setup.storage();
         this.stepBytes = setup.tuning().frameBytes();
@@ -27,6 +29,12 @@ public final class CommittedLog {
     /** Whether a reader will probably ask for something that another snapshot would free. */
     boolean readerIsBehind() {
         return env.nanos() - neededUntilNanos < 0;
+    }
+
+    /** Puts off its next snapshot for a reader that has yet to begin. False if one is being written already. */
+    public boolean keep() {
+        keepForReader();
+        return !snapshots.writing();
     }
 
     private void keepForReader() {

@@ -66,7 +66,7 @@ final class Replica {
         lastIndexAtStart = log.lastIndex();
         applier = new Applier(log, setup, new ReplayPace(this), () -> role().applied());
         snapshots = new Snapshots(log, applier, setup);
-        committed = new CommittedLog(log, setup);
+        committed = new CommittedLog(log, snapshots, setup);
         copied = storage.copied() || log.roll().held();
         resumption = new Resumption(this);
         vouched = !copied && damage.isEmpty() && !resumption.rolledBack();

@@ -67,6 +67,10 @@ final class Snapshots {
         this.stepBytes = Math.max(1, setup.tuning().frameBytes() / 8);
     }
 
+    boolean writing() {
+        return draft != null;
+    }
+
     void takeIfWanted() {
         storage.noteFootprint(machine.footprint());
         if (draft == null && applier.aheadOfSnapshot() && storage.wantsSnapshot()) {

@@ -11,8 +11,10 @@ import dev.hopmail.core.backup.BackupJob;
 import dev.hopmail.core.backup.Manifest;
 import dev.hopmail.core.backup.MemoryStore;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.LogTuning;
 import dev.hopmail.core.node.Tuning;
+import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.sim.cluster.Shape;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.Software;
@@ -22,8 +24,11 @@ import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class DistantBackupTest {
     /** Adds 3 MB a second to its depot's log. */
@@ -45,18 +50,45 @@ final class DistantBackupTest {
     }
 
     /** Small reads would copy 2 MB a second. */
-    @Test
-    void aCopyOvertakesALogThatGrowsByMoreThanASmallReadInEachRoundTrip() {
-        backUpWithin(40, (network, far) -> network.lengthen(far, 120 * World.MILLI));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCopyOvertakesALogThatGrowsByMoreThanASmallReadInEachRoundTrip(boolean lasting) {
+        backUpWithin(40, lasting, (network, far) -> network.lengthen(far, 120 * World.MILLI));
     }
 
     /** The line carries an eighth of what the log grows by, and members would drop what the copy needs after 10 s. */
-    @Test
-    void aCutIsTakenOfALogThatNoCopyCanOvertake() {
-        backUpWithin(120, (network, far) -> network.bandwidth(List.of(far), 3_200_000));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCutIsTakenOfALogThatNoCopyCanOvertake(boolean lasting) {
+        backUpWithin(120, lasting, (network, far) -> network.bandwidth(List.of(far), 3_200_000));
     }
 
-    private static void backUpWithin(int seconds, BiConsumer<Network, SimMachine> line) {
+    /** Twelve depots write 36 MB a second, and the line carries 12. */
+    @Test
+    void aSingleBackupNeedsNoneOfWhatLogsGrowByMeanwhileNorADistrictThatIsAdded() {
+        World world = new World(1);
+        List<String> hosts = Shape.numberedHosts(12);
+        Shape shape = new Shape(3, 3, 1, hosts, 1, World.MILLI, 4 << 20, Tuning.DEFAULT, LogTuning.DEFAULT);
+        SimCluster cluster =
+                new SimCluster(world, shape, new Software(Map.of("Writer", _ -> new Writer()), _ -> Map.of()));
+        cluster.start();
+        SimMachine far = cluster.addClientMachine();
+        ClientNode client = cluster.connect(far, Duration.ofSeconds(30));
+        hosts.forEach(host -> world.await(client.create("on-" + host, "Writer", host, "start"), 30 * World.SECOND));
+        cluster.network().bandwidth(List.of(far), 96_000_000);
+        world.runFor(2 * World.SECOND);
+
+        var cut = BackupJob.start(client, new MemoryStore(), BackupJob.Settings.once("ours"), BackupJob.Listener.NONE);
+        world.runFor(World.SECOND);
+        world.await(
+                client.call(ClusterMap.ROSTER, new RosterRequest.MoveHosts(List.of("host-1"), 0)), 5 * World.SECOND);
+        assertThat(cut).isNotDone();
+
+        assertThat(world.await(cut, 5 * World.SECOND).parts())
+                .hasSameSizeAs(cluster.founding().map().groups());
+    }
+
+    private static void backUpWithin(int seconds, boolean lasting, BiConsumer<Network, SimMachine> line) {
         World world = new World(1);
         Shape shape =
                 new Shape(3, 3, 1, Shape.numberedHosts(2), 2, World.MILLI, 16 << 20, Tuning.DEFAULT, LogTuning.DEFAULT);
@@ -69,9 +101,22 @@ final class DistantBackupTest {
         line.accept(cluster.network(), far);
         world.runFor(3 * World.SECOND);
 
-        Manifest cut = world.await(
-                BackupJob.start(client, new MemoryStore(), BackupJob.Settings.once("ours"), BackupJob.Listener.NONE),
-                seconds * World.SECOND);
+        CompletableFuture<Manifest> first = new CompletableFuture<>();
+        var settings = new BackupJob.Settings(
+                "ours",
+                lasting ? Duration.ofHours(1) : null,
+                false,
+                null,
+                BackupJob.Settings.DEFAULT_BYTES_PER_SECOND,
+                Duration.ofMinutes(1),
+                Duration.ZERO);
+        var _ = BackupJob.start(client, new MemoryStore(), settings, new BackupJob.Listener() {
+            @Override
+            public void taken(Manifest manifest) {
+                first.complete(manifest);
+            }
+        });
+        Manifest cut = world.await(first, seconds * World.SECOND);
         assertThat(cut.parts()).hasSameSizeAs(cluster.founding().map().groups());
     }
 }
