@@ -15,6 +15,7 @@ import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.route.RouteFrame;
+import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.cluster.Shape;
 import dev.hopmail.sim.cluster.SimCluster;
@@ -98,6 +99,20 @@ class HopScenariosTest {
 
         assertThat(rig.diary("a")).contains("go", "next");
         assertThat(rig.inspect("a").phase()).isEqualTo(AgentInfo.Phase.RUNNING);
+    }
+
+    @Test
+    void aNewLeaderFeedsAKeptCopyTheMailThatNeverReachedIt() {
+        rig.create("a", "host-1");
+        rig.runSeconds(0.5);
+        Runnable mend = rig.drop(frame -> frame instanceof DepotFrame.Deliver);
+        rig.send("a", "saved");
+        rig.runSeconds(0.5);
+        assertThat(rig.inspect("a").mailbox()).isEqualTo(1);
+        rig.leaderOf(rig.depotOf("host-1")).machine().kill();
+        mend.run();
+
+        assertThat(rig.awaitDiary("a", 1)).containsExactly("saved");
     }
 
     @Test
