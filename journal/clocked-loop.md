@@ -56,6 +56,11 @@ Three servers and six hosts carried 4,800 messages a second on five cores of a b
 
 The price is one to four milliseconds at the median, since a message waits for about seven ticks.
 
+## A leader's own sync waits a tick
+
+A commit also needs a follower's answer, which takes two ticks. So a leader's small write waits one, in case a follower on its server syncs meanwhile (`Storage.syncSoon`).
+In one cluster at the load above, switched each second for 28 s, the log's writers took 0.365 cores against 0.41, with a p50 of 8.3 ms against 8.5. Large writes gained nothing, and do not wait.
+
 ## What is left
 
 In a profile at that load, the shared thread took 270 µs a message. Sending took 44 of them in the kernel, reading 13, TLS 25, sleeping and polling 23, members' ticks 18, and applying entries 40 for all three replicas.

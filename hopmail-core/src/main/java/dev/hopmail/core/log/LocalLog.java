@@ -247,15 +247,20 @@ final class LocalLog {
         }
     }
 
-    /** Asks for a sync of what was appended since the last call. */
-    void flush() {
+    /** Asks for a sync of what was appended since the last call. If {@code awaitsOthers}, nothing follows from its sync until another member has answered. */
+    void flush(boolean awaitsOthers) {
         if (unflushed) {
             unflushed = false;
             pendingSyncs.add(new PendingSync(last));
-            storage.sync(() -> {
+            Runnable durable = () -> {
                 synced = Math.max(synced, pendingSyncs.remove().through);
                 onSynced.run();
-            });
+            };
+            if (awaitsOthers) {
+                storage.syncSoon(durable);
+            } else {
+                storage.sync(durable);
+            }
         }
     }
 

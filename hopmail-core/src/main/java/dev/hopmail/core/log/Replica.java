@@ -177,7 +177,7 @@ final class Replica {
 
     void flush() {
         role.flush();
-        log.flush();
+        log.flush(role instanceof Leader && log.roll().voters().size() > 1);
         log.evict(Math.min(applier.applied(), role.sentThrough()), tuning.cacheBytes());
     }
 

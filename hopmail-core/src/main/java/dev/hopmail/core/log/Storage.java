@@ -75,6 +75,11 @@ public interface Storage {
     /** Calls back, in order, once every ballot and entry given so far is durable. */
     void sync(Runnable durable);
 
+    /** The same, but it may wait for its thread's next tick, in case another sync comes by then. */
+    default void syncSoon(Runnable durable) {
+        sync(durable);
+    }
+
     /** Reads synced entries from an index on: about {@code maxBytes}, at least one, or none if it has vanished. */
     void read(long index, int maxBytes, Consumer<List<LogEntry>> found);
 

@@ -47,6 +47,7 @@ final class MemberStorage implements Storage {
     private Ballot ballot;
     private Snapshot snapshot;
     private long logBytes;
+    private long unsyncedBytes;
     private long addedReplayCost;
     private long footprint = Long.MAX_VALUE;
     private long footprintAtSnapshot = Long.MAX_VALUE;
@@ -100,6 +101,7 @@ final class MemberStorage implements Storage {
     @Override
     public void append(long at, long previousTerm, LogEntry entry) {
         logBytes += entry.bytes();
+        unsyncedBytes += entry.bytes();
         furthest = new LogPosition(at, entry.term());
         write(WalRecord.of(group, at, previousTerm, entry), index);
     }
@@ -112,8 +114,21 @@ final class MemberStorage implements Storage {
 
     @Override
     public void sync(Runnable durable) {
+        unsyncedBytes = 0;
         Callbacks asked = callbacks();
         files.writer.sync(() -> asked.post(durable), asked.env());
+    }
+
+    @Override
+    public void syncSoon(Runnable durable) {
+        Callbacks asked = callbacks();
+        // Only a write that would be mostly padding is worth the wait.
+        if (unsyncedBytes >= Disk.BLOCK_BYTES / 2 || asked.env().tickNanos() == 0) {
+            sync(durable);
+            return;
+        }
+        unsyncedBytes = 0;
+        files.writer.syncSoon(() -> asked.post(durable), asked.env());
     }
 
     @Override

@@ -105,6 +105,16 @@ final class WalWriter {
         member.afterBursts(wake);
     }
 
+    /** As {@code Storage.syncSoon}. */
+    void syncSoon(Runnable durable, Env member) {
+        queue.add(new Sync(durable));
+        member.schedule(member.tickNanos() / 4, () -> {
+            if (!queue.isEmpty()) {
+                member.afterBursts(wake);
+            }
+        });
+    }
+
     /** Whether the log has lately grown so fast that the disk may have little to spare. */
     boolean busy() {
         return System.nanoTime() - busyUntilNanos < 0;

@@ -79,6 +79,24 @@ class FileStorageTest {
     }
 
     @Test
+    void aSyncThatWaitsForCompanyIsMadeWithoutAnyAndKeepsItsPlace() throws IOException {
+        try (FileStorage files = open()) {
+            TestLog log = new TestLog(files, 1).nextTerm();
+            log.thread.tickNanos = 1_000_000;
+            List<String> durable = new ArrayList<>();
+            log.storage.append(1, 0, new LogEntry(1, false, new byte[8]));
+            log.storage.syncSoon(() -> durable.add("alone"));
+            log.thread.runUntil(() -> durable.size() == 1);
+            log.storage.append(2, 1, new LogEntry(1, false, new byte[8]));
+            log.storage.syncSoon(() -> durable.add("waiting"));
+            log.storage.sync(() -> durable.add("urgent"));
+            log.thread.runUntil(() -> durable.size() == 3);
+
+            assertThat(durable).containsExactly("alone", "waiting", "urgent");
+        }
+    }
+
+    @Test
     void anEntryReplacesThoseFromItsIndexOnAndMayBeLargerThanABatch() throws IOException {
         byte[] large = new byte[9 << 20];
         new SplittableRandom(1).nextBytes(large);

@@ -15,6 +15,7 @@ import java.util.random.RandomGenerator;
 final class TestThread implements Env {
     private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
     private final SplittableRandom random = new SplittableRandom();
+    long tickNanos;
     Runnable afterTask = () -> {};
 
     void runUntil(BooleanSupplier done) {
@@ -51,6 +52,11 @@ final class TestThread implements Env {
     public void schedule(long delayNanos, Runnable task) {
         CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, this)
                 .execute(task);
+    }
+
+    @Override
+    public long tickNanos() {
+        return tickNanos;
     }
 
     @Override

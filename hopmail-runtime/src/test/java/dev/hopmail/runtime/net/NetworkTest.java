@@ -97,6 +97,16 @@ final class NetworkTest {
     }
 
     @Test
+    void aHostsFramesThatWaitForTheNextBurstBringOneAbout() throws Exception {
+        Link link = openLink();
+        member.hostsMayWait = true;
+        for (int number = 2; number < 500; number++) {
+            host.send(link, number, "");
+            host.expect(number);
+        }
+    }
+
+    @Test
     void aFrameCanLeaveInTheMiddleOfALongStep() throws Exception {
         openLink();
         Link accepted = member.next().link();

@@ -22,6 +22,7 @@ public final class Probe implements Node {
     private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
     private final NodeLoop loop;
     private final boolean echoes;
+    volatile boolean hostsMayWait;
 
     public Probe(NodeLoop loop, boolean echoes) {
         this.loop = loop;
@@ -47,6 +48,11 @@ public final class Probe implements Node {
     @Override
     public void closed(Link link) {
         events.add(new Event(link, null, Thread.currentThread().getName()));
+    }
+
+    @Override
+    public boolean hostsMayWait() {
+        return hostsMayWait;
     }
 
     public NodeLoop loop() {
