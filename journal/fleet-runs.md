@@ -67,7 +67,7 @@ The bare round trip's p99 was 73 ms, where 0.4.0's two runs had 48 and 22. Each 
 So p99.9 fell from 17 s to under 2, but that is 17 and 29 times the bare p99, and not seven. The two servers that were starved on purpose lost their leaders in about 3 s.
 The 3,867 came from a third, which happened to be given its depot back in that window.
 
-### What set the tail
+### Slow servers that kept the lead
 
 In each ten seconds of the second run, one server committed a sixth to a third of the messages that took over 250 ms. One hosts' machine handled up to a fifth of them.
 
@@ -91,3 +91,17 @@ The second run first failed to start, since the slowest machine took three minut
 takes about 600 core-hours. Does anything in the product or the bench break at that density, and do the changes above calm the leaders?
 
 A quarter of it has the same load on each machine, and enough servers to include slow ones. So this is `grid-quarter.toml`, on 50 servers of 4 cores and 40 hosts' machines of 8.
+
+It ran once, at `51119349`. The five checks held over 75 million messages, at the full rate. [The manual](../docs/fleet.md#a-quarter-of-the-grid) has its figures. Starting took 102 s
+with the start caches, creating 500,000 agents 6 s, and reading and checking 5 s.
+
+Six bounds held, and three on p99.9 were missed. These machines were quieter, with a bare p99 of 23 ms, so the run does not isolate the changes. But no server collapsed as a leader, and nine
+depots left slow servers in four minutes, six of them at 14 ms or less.
+
+| Miss | Where its late messages ended |
+|---|---|
+| 392 ms in the calm minute | For the first 10 s, a third to a half on two servers, which then gave up the lead. From then on 41 to 57% on one hosts' machine of forty, from which the hypervisor withheld 3.6 of 8 cores |
+| 551 for bystanders | That machine again, and one more as it took in rescued agents |
+| 228 at the end | A third to a half on the server with the second slowest line |
+
+Mail that such a machine sends late is not in those shares. During the blackout the rescued agents' mail waited up to 6 s, so p99.9 over the whole run was 3,416 ms.

@@ -19,7 +19,7 @@ A leader leaves when its slowness has been over twice a follower's plus 5 ms for
 outweighs four quick ones, so a server that is slow on and off counts as slow. The leader tries a handover first, and steps down at once if that fails or its line is full.
 
 One exception remains, `Surge`. A leader's own load can fill its line while its followers' lines look idle, and that queue would follow it. So a queue is excused if it came
-with more load, unless most other servers' logs are taking half as much again. [A fleet](fleet-runs.md#what-set-the-tail-1) later changed that, and the rests.
+with more load, unless most other servers' logs are taking half as much again. [A fleet](fleet-runs.md#slow-servers-that-kept-the-lead) later changed that, and the rests.
 
 ## What each part is for
 
