@@ -27,6 +27,11 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Groups of four and six](even-groups.md)
 | | [Repairing a lost region](lost-regions.md)
 | | [Near quorums](near-quorums.md)
+| | [Tags and broadcast](broadcast.md) |
+| | [History is mail to the agent's home](feeds.md) |
+| | [The map travels as edits](map-edits.md) |
+| | [Rolling upgrades](rolling-upgrades.md) |
+| | [Each agent keeps each source's position](sources.md) |
 | | [The control plane](control-plane.md) |
 | **Trade-offs, measured on both sides** | [District size](district-size.md) |
 | | [Spreading load over servers](load-spreading.md) |
@@ -42,6 +47,11 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [Fewer disk bytes](disk-bytes.md)
 | | [Finding agents without walking them](agent-directory.md)
 | | [A full restart](full-restart.md)
+| | [The fleet at `d06e631`](fleet-0.3.0.md) |
+| | [Runs on many machines](fleet-runs.md) |
+| | [What idle hosts and groups cost](idle-cost.md) |
+| | [Failover, drains and rescues with 400,000 agents in a depot](large-depots.md) |
+| | [Two beats for a busy leader](two-beats.md) |
 | | [What a host costs](host-cost.md) |
 | | [A turn's path through a busy host](host-path.md) |
 | | [The optimising compiler on a small host](host-compiler.md) |

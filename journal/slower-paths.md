@@ -97,3 +97,11 @@ On real processes there are two short runs of each, the second an hour's commits
 | Probably [shedding](moving-hosts.md), which came later. Cold JVMs make leaders look saturated, and hosts go to the weak region's idle depot | A p99 of 3.4 to 3.9 s in the second when the line turns thin, in four runs of four. In the one that was examined, the fault hit 1,450 agents for 1,156, and twice as many hops changed depot | None |
 
 `thin-line.toml` then ran twice, on five cores with no start cache. One run missed two bounds, with p99s of 14.7 and 10.9 s, and kept no logs. The other held them all, and its log shows a host of the town in the thin region's depot.
+
+Cold servers have since stopped shedding, and the wait of 3.5 s has gone. `d7989d90` and `df45fcd2` then ran `weak-region.toml` alternately, the first two pairs on a noisy machine.
+
+| | 0.4.0 | `df45fcd2` |
+|---|---|---|
+| p99.9, ms | 44, 154, 47 | 59, 78, 89 |
+| Worst wait, s | 1.9 to 2.2 | 2.4 to 3.0 |
+| Runs that missed the bound on slowdown | 2 | 1 |

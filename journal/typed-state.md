@@ -30,3 +30,10 @@ The last three were not built.
 
 So the delta leaves 0.12 of the bytes. That was before copied bytes counted toward snapshots, which adds a little.
 These runs' CPU figures were void: the probe summed the threads that were alive, so a worker's end made its figure fall, even below zero.
+
+With the probe mended, `d7989d90` and `df45fcd2` ran alternately, the first two pairs on a noisy machine.
+
+| | 0.4.0 | `df45fcd2` | Ratio of medians |
+|---|---|---|---|
+| Hosts' µs a message: the whole record, and then the state map | 342, 366, 324 | 114, 114, 82 | 0.33 |
+| Disk bytes, with the agent's code unchanged | 13,228, 13,108, 13,377 | 1,593, 1,698, 1,821 | 0.13 |
