@@ -27,3 +27,41 @@ would save round trips, but a repeated call would start a second scan, and a cha
 
 A courier that was never started cannot just give up after a time, since its start may be on the way. It asks the coordinator instead. If there is none,
 the question waits, and the usual `unknown-receiver` alert tells the operator that a broadcast was begun and never made.
+
+## Times
+
+`experiments/broadcast/run 2000 200000 2000000` ran three servers with heaps of 7 GiB, six hosts and the client on **three cores of a busy machine**. There were three depots, so each had up to 670,000 agents.
+Ranges are over three to five searches, and each broadcast is a single run, until it was done. This was before couriers were paced, and before their letters had a cause.
+
+| Agents | Find the 100 on a feeder | Find all | Broadcast to the 100 | Broadcast to all, and the call alone |
+|---|---|---|---|---|
+| 2,000 | 14 to 36 ms, and 366 ms cold | 21 to 35 ms | 0.9 s, cold | 0.8 s, 0.1 s |
+| 200,000 | 110 to 261 ms | 274 to 401 ms | 0.5 s | 6.1 s, 1.1 s |
+| 2,000,000 | 1.5 to 2.4 s | 2.1 to 2.5 s | 1.1 s | 51 s, 6.2 s |
+
+During the searches among 2,000,000, another client's lookups took 40 ms at worst, against 18 ms at rest. During the broadcast to all they took up to 1.7 s, and no leader changed.
+
+## Crowding out other mail
+
+In that broadcast a million letters waited in outboxes, each as a queue of its own. Queues are served in turn, so any other mail to a home waited behind about 100,000.
+A courier now gets a 64th of a sender's usual share, and sends at most 10,000 letters a second, so that its host does not run far ahead of that hold. The two were not measured apart.
+
+| Receivers | | Queues that wait for one home | Until done | Worst time for a bystander's emit to be read |
+|---|---|---|---|---|
+| 500,000 | Before | 6,400 | 16.8 s | 7.5 s |
+| 500,000 | After | 1,600 | 18.3 s | 11.7 s |
+| 2,000,000 | Before | 96,000 to 141,000 | 51 s | Not measured |
+| 2,000,000 | After, two runs | 6,600 to 14,500 | 105 s, 100 s | 28 s, 35 s |
+
+So the backlog is a tenth, **but the guess that this would shorten others' waits was wrong**, at least with all cores full. The cause of those waits is not known. One guess is that the channel's window shrinks to its least.
+Broadcasts to 400,000 that followed a first one, and so could use hints and avoid the homes, held an emit for 1.1 s at worst.
+
+The last two runs cannot be compared with the first: another test cluster shared their three cores, and a bystander was emitting. In them, searches took up to 5.5 s and lookups up to 7.5 s, and one depot changed its leader five times and twice.
+Each message was still handled once, by the agents' own counts.
+
+One run with 400,000 counted only once, 5 s after the broadcast was done, and was 82 short. Its cluster was not kept. Later runs counted until they were whole, and all were: one was 54 short at 5 s, and whole at 8 s.
+"Done" means saved, and not handled. Four broadcasts and 19 searches among 250,000, while a host changed district with its agents, missed none.
+
+## The mutants
+
+Of ten rules that were removed in turn, the simulation's 24 seeds missed two: naming a hopper twice, and calling a broadcast done once it is sent. Each now has a story in `BroadcastTest`.
