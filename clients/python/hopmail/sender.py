@@ -31,12 +31,16 @@ class _Lane:
         # These have the numbers from `next` on, and keep them until they are acknowledged or refused for good.
         self.waiting: collections.deque[bytes] = collections.deque()
         self.headers: dict[str, str] = {}
+        # Whether a copy of unacknowledged mail may have been saved. With none waiting, `next` is unknown for good.
+        self._in_doubt = False
         self._transport = transport
         self._opening = encode({"agent": agent, "sender": sender})
         self._opening_headers = {"Idempotency-Key": uuid.uuid4().hex}
 
     def open(self) -> None:
         """Takes the lane over only once, so that a sender which has been fenced cannot fence its successor."""
+        if self._in_doubt and not self.waiting:
+            raise HopmailError("fenced", "earlier mail was left in doubt; make a new sender, and read its last_number")
         while not self.path:
             try:
                 lane = self._transport.call("POST", "/v1/lanes", self._opening, self._opening_headers)
@@ -53,10 +57,13 @@ class _Lane:
         first = self.next
         while self.waiting:
             batch = first_batch(self.waiting, LANE_WINDOW)
+            # Beforehand, since an interrupt may end the call.
+            earlier_doubt, self._in_doubt = self._in_doubt, True
             try:
                 self._transport.call(
                     "POST", f"{self.path}/messages", batch_body({"first": self.next}, batch), self.headers)
             except HopmailError as error:
+                self._in_doubt = error.in_doubt = error.in_doubt or earlier_doubt
                 if error.code == "timeout":
                     error = Unsettled(error.code, error.detail, in_doubt=True)
                 else:
@@ -64,6 +71,7 @@ class _Lane:
                     self.waiting.clear()
                 error.saved = self.next - first
                 raise error from None
+            self._in_doubt = False
             for _ in batch:
                 self.waiting.popleft()
                 self.next += 1

@@ -128,6 +128,31 @@ class ClientTest(unittest.TestCase):
 
         self.assertTrue(self.failure(HopmailError, self.client.sender().send, "a", NOTE).in_doubt)
 
+    def test_doubt_outlasts_the_call_in_which_it_arose(self):
+        self.answers = [OPENED]
+        sender = self.connect(timeout=2).sender()
+        self.failure(Unsettled, sender.send, "a", NOTE)
+        self.answers = [refusal(409, "fenced", retry=False, number=5)] * 3
+
+        self.assertTrue(self.failure(HopmailError, sender.flush).in_doubt)
+
+    def test_a_number_that_is_in_doubt_is_never_given_to_another_message(self):
+        self.answers = [OPENED, HANG_UP, refusal(403, "denied", retry=False, outcome="not-saved"), DONE]
+        sender = self.client.sender()
+        self.failure(HopmailError, sender.send, "a", NOTE)
+
+        self.assertEqual(self.failure(HopmailError, sender.send, "a", NOTE).code, "fenced")
+        self.assertEqual(self.failure(HopmailError, sender.last_number, "a").code, "fenced")
+        self.assertEqual(len(self.requests), 3)
+
+    def test_a_refusal_after_doubt_has_been_settled_is_sure_and_frees_its_number(self):
+        self.answers = [OPENED, HANG_UP, DONE, refusal(400, "invalid", retry=False, outcome="not-saved"), DONE]
+        sender = self.client.sender()
+        sender.send("a", NOTE)
+
+        self.assertFalse(self.failure(HopmailError, sender.send, "a", NOTE).in_doubt)
+        self.assertEqual(sender.send("a", NOTE).number, 6)
+
     def test_large_messages_go_in_requests_of_their_own(self):
         self.answers = [OPENED, DONE, DONE, DONE]
 
