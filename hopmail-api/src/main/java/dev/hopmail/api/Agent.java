@@ -11,6 +11,14 @@ public interface Agent {
     /** Handles one message. One sender's messages come in the order they were sent. */
     void onMessage(Turn turn, Message message);
 
+    /**
+     * Hears that {@link #onMessage} threw, on a new instance and in a new turn that has none of the failed one's work. If
+     * it calls {@link Turn#reject}, this turn commits and the agent goes on. Otherwise nothing of it counts, and the failure
+     * stands: after three the agent is paused.
+     */
+    @NeedsLevel(6)
+    default void onFailure(Turn turn, Message message, Exception error) {}
+
     /** Runs first on a new host: after creation, a hop, a drain or the loss of the last host. */
     default void onArrival(Turn turn, Arrival arrival) {}
 

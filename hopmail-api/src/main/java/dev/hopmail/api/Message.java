@@ -2,6 +2,8 @@ package dev.hopmail.api;
 
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.exc.InvalidDefinitionException;
 
 /**
  * A message, as its receiver sees it.
@@ -19,11 +21,31 @@ public record Message(
         return payload.is(type);
     }
 
+    /** Whether a client or a source sent it, and not an agent. */
+    @NeedsLevel(6)
+    public boolean fromOutside() {
+        return sender.startsWith("@");
+    }
+
+    /** Throws {@link UnreadableMessage} if it does not fit the type. */
     public <T> T as(Class<T> type) {
-        return payload.as(type);
+        try {
+            return payload.as(type);
+        } catch (JacksonException | IllegalArgumentException e) {
+            throw blamed(e);
+        }
     }
 
     public <T> T as(ValueType<T> type) {
-        return payload.as(type);
+        try {
+            return payload.as(type);
+        } catch (JacksonException | IllegalArgumentException e) {
+            throw blamed(e);
+        }
+    }
+
+    /** A class that no message could fit is the code's fault. */
+    private static RuntimeException blamed(RuntimeException thrown) {
+        return thrown instanceof InvalidDefinitionException ? thrown : new UnreadableMessage(thrown);
     }
 }

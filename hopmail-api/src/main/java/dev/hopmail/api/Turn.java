@@ -84,6 +84,13 @@ public interface Turn {
      */
     void reply(Object message);
 
+    /**
+     * Consumes this turn's message as a bad one. The rest of the turn commits as usual. The message and the reason go
+     * to the feed {@code rejects}, and an outside sender that waits gets the reason in place of any reply.
+     */
+    @NeedsLevel(6)
+    void reject(String reason);
+
     /** Sets a durable timer, replacing any of that name. It travels with the agent and fires once. */
     void setTimer(String name, Instant due, Object payload);
 

@@ -1,5 +1,7 @@
 package dev.hopmail.client;
 
+import dev.hopmail.api.NeedsLevel;
+
 /** Why a call failed. The order is part of the wire format. */
 public enum Problem {
     /** Malformed, or past a limit. */
@@ -35,5 +37,8 @@ public enum Problem {
     /** Records of a feed were trimmed before this reader had them. */
     GAP,
     /** The cluster has been restored since the caller learned where it stood. */
-    WENT_BACK
+    WENT_BACK,
+    /** The message was saved, and its agent rejected it. */
+    @NeedsLevel(value = 6, earlier = "SKIPPED")
+    REJECTED
 }

@@ -11,6 +11,7 @@ import dev.hopmail.cli.agent.LanesCommand;
 import dev.hopmail.cli.agent.Orders;
 import dev.hopmail.cli.agent.PurgeCommand;
 import dev.hopmail.cli.agent.RecallCommand;
+import dev.hopmail.cli.agent.RejectsCommand;
 import dev.hopmail.cli.agent.RetryCommand;
 import dev.hopmail.cli.agent.SendCommand;
 import dev.hopmail.cli.agent.SourcesCommand;
@@ -72,6 +73,7 @@ public final class Main {
             WatchCommand.class,
             AgentHistoryCommand.class,
             WhyCommand.class,
+            RejectsCommand.class,
             FeedsCommand.class,
             Orders.Move.class,
             Orders.Pause.class,

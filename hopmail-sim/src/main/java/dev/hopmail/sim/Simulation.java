@@ -18,6 +18,7 @@ import dev.hopmail.sim.load.Disaster;
 import dev.hopmail.sim.load.Extras;
 import dev.hopmail.sim.load.FeedReaders;
 import dev.hopmail.sim.load.Load;
+import dev.hopmail.sim.load.PickyWorker;
 import dev.hopmail.sim.load.Stage;
 import dev.hopmail.sim.load.Worker;
 import dev.hopmail.sim.world.Printer;
@@ -54,7 +55,11 @@ public final class Simulation {
                 new Stage(world, ledger, plan.habits(), extras, plan.shape().hosts());
         Devices devices = new Devices(stage);
         SimCluster cluster = new SimCluster(
-                world, plan.shape(), new Software(Map.of(Worker.TYPE, _ -> new Worker(stage)), devices::connectors));
+                world,
+                plan.shape(),
+                new Software(
+                        Map.of(Worker.TYPE, _ -> seed % 5 < 2 ? new PickyWorker(stage) : new Worker(stage)),
+                        devices::connectors));
         devices.serve(cluster);
         cluster.observe(ledger);
         new NoFalseAlarm(cluster).start();
@@ -109,6 +114,7 @@ public final class Simulation {
         progress.awaitRest();
         load.census();
         readers.audit();
+        load.readRejects();
         world.runFor(World.MILLI);
         progress.awaitRest();
         // Last, since its snapshots spoil any that a member is still writing.

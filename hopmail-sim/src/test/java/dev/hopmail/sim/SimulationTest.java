@@ -55,6 +55,13 @@ class SimulationTest {
                         "damaged disk",
                         "a damaged spill file rebuilds a server",
                         "members that have spilled differently are compared",
+                        "MESSAGES_REJECTED",
+                        "client told REJECTED",
+                        "a hook hears of a failure",
+                        "a rejection is refused before finalising",
+                        "a process went back a release",
+                        "a link to a process that is too old ends",
+                        "an upgrade was finalised",
                         "server added",
                         "server replaced");
     }

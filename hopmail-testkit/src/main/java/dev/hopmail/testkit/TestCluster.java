@@ -188,6 +188,11 @@ public final class TestCluster {
                 .toList();
     }
 
+    /** The messages that agents have rejected, each agent's in order, with the details {@code sender} and {@code reason}. */
+    public List<FeedRecord> rejected() {
+        return feed(FeedQuery.of("rejects"));
+    }
+
     /** All the records of a feed that match, each agent's in order. */
     public List<FeedRecord> feed(FeedQuery query) {
         List<FeedRecord> records = new ArrayList<>();

@@ -272,6 +272,11 @@ final class ToyPlatform implements Surroundings {
         }
 
         @Override
+        public void reject(String reason) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public void retire() {
             throw new UnsupportedOperationException();
         }

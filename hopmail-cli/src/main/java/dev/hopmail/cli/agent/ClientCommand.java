@@ -52,6 +52,7 @@ public abstract class ClientCommand implements Callable<Integer> {
             case OVERLOADED -> "; try again later";
             case TIMEOUT -> "; see what the cluster waits for with: hopmail status";
             case NUMBER_REUSED -> "; give new content a new --number";
+            case REJECTED -> "; list such messages with: hopmail rejects";
             case INVALID, RETIRED, FENCED, OUT_OF_ORDER, TOO_OLD, CONFLICT, SKIPPED, GAP, WENT_BACK -> "";
         };
     }

@@ -24,6 +24,9 @@ final class FeedText {
             case "commands recorded" ->
                 "told " + record.device() + ": " + command(record) + ", on " + record.detail("input");
             case "commands ended", "commands resolved" -> "heard of " + record.device() + ": " + outcome(record);
+            case "rejects rejected" ->
+                "rejected " + (record.detail("cut").isEmpty() ? value(record) : record.detail("cut")) + " from "
+                        + record.detail("sender") + ": " + Words.firstLine(record.detail("reason"));
             case "agents created" ->
                 "created by " + record.detail("by") + " as a " + record.detail("type") + " on " + record.detail("host");
             default ->

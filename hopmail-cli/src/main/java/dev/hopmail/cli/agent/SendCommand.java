@@ -155,11 +155,12 @@ public final class SendCommand extends AgentCommand {
                     .orElse(null);
         } catch (CompletionException e) {
             output.print(sent, () -> {});
-            if (Failures.unwrap(e) instanceof HopmailException skipped && skipped.problem() == Problem.SKIPPED) {
+            if (Failures.unwrap(e) instanceof HopmailException end
+                    && (end.problem() == Problem.SKIPPED || end.problem() == Problem.REJECTED)) {
                 if (given == null) {
                     forget(client, lane);
                 }
-                throw skipped;
+                throw end;
             }
             output.progress("To see why it has not been handled: hopmail inspect " + Words.quoted(agent));
             output.progress("To wait again without sending it twice, add: " + numbering.flags());

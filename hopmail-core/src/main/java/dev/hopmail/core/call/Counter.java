@@ -6,6 +6,7 @@ import java.util.Locale;
 public enum Counter {
     TURNS("Turns committed"),
     TURNS_FENCED("Turns rejected because their incarnation or attachment had ended"),
+    MESSAGES_REJECTED("Messages that their agents rejected"),
     TURNS_FAILED("Handlers that threw or hung"),
     MESSAGES_APPLIED("Messages whose turn committed"),
     MESSAGES_EXPRESS("Messages saved by the commit of their own turn"),

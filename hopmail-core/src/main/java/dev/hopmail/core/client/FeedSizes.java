@@ -34,10 +34,11 @@ final class FeedSizes {
         return atEachHome(
                         calls,
                         home -> sizes(calls, home).thenCompose(sizes -> {
-                            Request keep = new FeedRequest.Keep(
-                                    feed,
-                                    bytes,
-                                    sizes.get(feed.ordinal()).head().resizes());
+                            // A home whose level lacks the feed says so.
+                            long resizes = feed.ordinal() < sizes.size()
+                                    ? sizes.get(feed.ordinal()).head().resizes()
+                                    : 0;
+                            Request keep = new FeedRequest.Keep(feed, bytes, resizes);
                             return calls.start(calls.to(new Attempt.Leader(home), keep));
                         }))
                 .thenAccept(_ -> {});

@@ -88,6 +88,9 @@ final class LaneWriter {
                 return new HopmailException(
                         Problem.TIMEOUT, "the message may or may not be saved: " + failure.getMessage());
             }
+            if (failure.problem() == Problem.REJECTED) {
+                return failure;
+            }
             Problem problem = switch (failure.problem()) {
                 case CONFLICT, SKIPPED, TOO_OLD -> failure.problem();
                 default -> Problem.TIMEOUT;

@@ -1,5 +1,6 @@
 package dev.hopmail.core.feed;
 
+import dev.hopmail.core.codec.Since;
 import java.util.Locale;
 import java.util.stream.Stream;
 
@@ -7,13 +8,20 @@ import java.util.stream.Stream;
 public enum Feed {
     COMMANDS(64 << 20),
     AGENTS(16 << 20),
-    EMITS(64 << 20);
+    EMITS(64 << 20),
+    @Since(6)
+    REJECTS(64 << 20);
 
     /** What each home keeps of it, until an operator says otherwise. Replaying a log depends on it. */
     final long usualBytes;
 
     Feed(long usualBytes) {
         this.usualBytes = usualBytes;
+    }
+
+    /** Whether a cluster at that level has it. */
+    public boolean existsAt(int level) {
+        return this != REJECTS || level >= 6;
     }
 
     public String word() {

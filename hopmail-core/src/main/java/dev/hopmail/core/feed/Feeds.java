@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A home's part of every feed. */
 public final class Feeds {
@@ -42,8 +43,21 @@ public final class Feeds {
         partitions.values().forEach(partition -> partition.fork(era));
     }
 
-    public List<FeedAnswer.Size> sizes() {
-        return partitions.values().stream().map(Partition::size).toList();
+    /** Of the feeds that a reader at that level knows. */
+    public List<FeedAnswer.Size> sizes(int level) {
+        return Stream.of(Feed.values())
+                .filter(feed -> feed.existsAt(level))
+                .map(feed -> of(feed).size())
+                .toList();
+    }
+
+    /** For a snapshot, in which they precede the pages. */
+    public List<FeedPart.Head> heads() {
+        return stored().map(feed -> of(feed).size().head()).toList();
+    }
+
+    private Stream<Feed> stored() {
+        return Stream.of(Feed.values()).filter(feed -> of(feed).stored());
     }
 
     /** All records as they are now, read a page at a time. It ends any earlier snapshot. */
@@ -51,7 +65,8 @@ public final class Feeds {
         int number = ++snapshots;
         unwritten.forEach(left -> of(left.feed()).release(left.page()));
         unwritten.clear();
-        partitions.forEach((feed, partition) -> {
+        stored().forEach(feed -> {
+            Partition partition = of(feed);
             partition.pin().forEach(page -> unwritten.add(new Unwritten(feed, page, true)));
             unwritten.add(new Unwritten(feed, partition.openPage(), false));
         });
@@ -71,6 +86,20 @@ public final class Feeds {
     /** Before that feed's pages. */
     public void restore(FeedPart.Head head) {
         partitions.put(head.feed(), new Partition(head, file));
+        if (head.feed() == Feed.COMMANDS) {
+            // A feed that the snapshot leaves out was empty at each restore that this one has been through.
+            empty(
+                    Feed.REJECTS,
+                    head.first().forks().stream()
+                            .map(fork -> new FeedPosition.Fork(fork.era(), 0, 0))
+                            .toList());
+        }
+    }
+
+    private void empty(Feed feed, List<FeedPosition.Fork> forks) {
+        partitions.put(
+                feed,
+                new Partition(new FeedPart.Head(feed, new FeedPosition(0, 0, forks), 0, feed.usualBytes, 0), file));
     }
 
     public void restore(FeedPart.Page page) {
@@ -82,7 +111,7 @@ public final class Feeds {
         unwritten.clear();
         file.close();
         for (Feed feed : Feed.values()) {
-            restore(new FeedPart.Head(feed, new FeedPosition(0, 0, List.of()), 0, feed.usualBytes, 0));
+            empty(feed, List.of());
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.hopmail.core.feed;
 
+import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.store.Footprint;
@@ -160,6 +161,11 @@ public final class Partition {
 
     byte[] read(Page page) {
         return page.run() == SpillFile.NONE ? page.inHeap() : file.read(page.run());
+    }
+
+    /** Whether a snapshot must have it. One that a later level brought is left out until it is used, so that the level before can read the snapshot. */
+    boolean stored() {
+        return feed.existsAt(Codec.FIRST_LEVEL) || end > 0 || resizes > 0;
     }
 
     public FeedAnswer.Size size() {

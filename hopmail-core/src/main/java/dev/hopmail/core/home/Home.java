@@ -125,7 +125,7 @@ public final class Home implements Service<HomeRecord> {
         items.add(new HomeItem.Heard(new TreeMap<>(heard)));
         items.add(new HomeItem.Issued(outbound.issued()));
         outbound.parcels().forEach(parcel -> items.add(new HomeItem.Shipping(parcel)));
-        feeds.sizes().forEach(size -> items.add(new HomeItem.FeedHead(size.head())));
+        feeds.heads().forEach(head -> items.add(new HomeItem.FeedHead(head)));
         return new Chunks<>(
                 HomeItem.class,
                 stepBytes,

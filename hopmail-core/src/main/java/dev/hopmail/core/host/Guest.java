@@ -45,6 +45,8 @@ final class Guest {
     Agent instance;
 
     long bundle;
+    /** Whether its instance has an {@code onFailure} of its own. */
+    boolean hearsFailures;
 
     // Changed by the host's own thread.
     /** Mail that could not run as it came. Null if there is none, as is usual. */

@@ -105,7 +105,7 @@ public final class Host implements Node {
         this.depotLinks = new DepotLinks(env, seeds, seen, code, this::lost, this::codeReady);
         this.lodging = new Lodging(env, handlers, this::send, this::loaded, pool);
         TurnRoom room = new TurnRoom(env, handlers, pool, lodging, this::finishedTurnBytes);
-        this.workshop = new Workshop(env, depotLinks.clock(), name, code, connectors, fleet, room);
+        this.workshop = new Workshop(env, depotLinks.clock(), name, code, connectors, fleet, room, this::level);
         this.scheduler = new Scheduler(workshop, handlers, guests, new Front(), window, tuning);
         this.mandates = new Mandates(env);
         this.interlock = new Interlock(workshop, commands, this::inSession);
@@ -217,6 +217,12 @@ public final class Host implements Node {
         } else {
             fleet.receive(link, frame);
         }
+    }
+
+    /** A handler's thread sees at least what was so when its job began. The leader checks again. */
+    private int level() {
+        Link link = uplink;
+        return link == null ? env.levels().current() : link.level();
     }
 
     private void deliver(DepotFrame.Deliver mail) {

@@ -2,6 +2,8 @@ package dev.hopmail.core.host;
 
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.HostFilter;
+import dev.hopmail.api.Message;
+import dev.hopmail.api.Turn;
 import dev.hopmail.core.broadcast.SystemAgents;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Actions;
@@ -27,6 +29,20 @@ final class Job implements Handlers.Task {
     private static final Agent RELEASED = (_, _) -> {};
 
     private static final Logger LOG = LoggerFactory.getLogger(Job.class);
+
+    private static final ClassValue<Boolean> HEARS_FAILURES = new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+            try {
+                return type.getMethod("onFailure", Turn.class, Message.class, Exception.class)
+                                .getDeclaringClass()
+                        != Agent.class;
+            } catch (NoSuchMethodException | LinkageError e) {
+                // Another of its methods names a class that is missing. Calling the default does no harm.
+                return true;
+            }
+        }
+    };
 
     /** Hears how a job goes, on the host's thread. */
     interface Listener {
@@ -151,7 +167,18 @@ final class Job implements Handlers.Task {
         Step step = steps.first();
         LiveTurn turn = new LiveTurn(this, step, workshop, Objects.requireNonNull(draft));
         try {
-            turn.run(instance());
+            try {
+                turn.run(instance());
+            } catch (Exception error) {
+                if (guest.dropped || !turn.mayRecover() || !turn.rollBack()) {
+                    throw error;
+                }
+                turn.actions.clear();
+                turn = new LiveTurn(this, step, workshop, turn.actions);
+                if (!turn.recover(newInstance(), error)) {
+                    throw error;
+                }
+            }
         } catch (Throwable thrown) {
             mishap = mishap(turn, step, thrown);
             return;
@@ -206,12 +233,20 @@ final class Job implements Handlers.Task {
         }
     }
 
+    /** A failed handler may have left its fields half changed. */
+    private Agent newInstance() {
+        workshop.code().leave();
+        guest.bundle = NO_BUNDLE;
+        return instance();
+    }
+
     private Agent instance() {
         long bundle = workshop.code().bundle();
         if (guest.instance == null || guest.bundle != bundle) {
             Agent own = SystemAgents.ofType(guest.type);
             guest.instance = own != null ? own : workshop.code().instantiate(guest.type);
             guest.bundle = bundle;
+            guest.hearsFailures = HEARS_FAILURES.get(guest.instance.getClass());
         }
         workshop.code().enter(guest.instance);
         return guest.instance;

@@ -50,8 +50,8 @@ final class LiveTurn implements Turn {
     private final Step step;
     // Borrowed until the turn is sent.
     final Actions.Draft actions;
-    // Kept only for a large agent, so that waiting needs no reload.
-    private final @Nullable Undo undo;
+    // Kept only for a large agent, so that waiting needs no reload, and for one that may reject what it fails on.
+    private @Nullable Undo undo;
     private @Nullable Map<String, Integer> sent;
     private Entry.@Nullable Letter letter;
     private @Nullable String hop;
@@ -66,6 +66,7 @@ final class LiveTurn implements Turn {
     private int effects;
     private boolean sawHost;
     private boolean retire;
+    private boolean rejected;
     private boolean timersChanged;
     // Null once it is over. No other may act, or one that a handler left running could write into a later turn's
     // buffer.
@@ -86,11 +87,8 @@ final class LiveTurn implements Turn {
         try {
             if (step.entry instanceof Entry.Letter mail) {
                 letter = mail;
-                Duration age =
-                        Duration.ofNanos(Math.clamp(micros - mail.sentMicros(), 0, Long.MAX_VALUE / 1000) * 1000);
-                agent.onMessage(
-                        this,
-                        new Message(mail.sender(), Copies.of(mail.payload()), age, Causes.traceparent(mail.cause())));
+                undo = undo == null && guest.hearsFailures ? new Undo(memory) : undo;
+                agent.onMessage(this, message(mail));
             } else if (step.entry instanceof Entry.Notice notice) {
                 handle(agent, notice);
             } else if (step.timer != null) {
@@ -107,6 +105,40 @@ final class LiveTurn implements Turn {
             thread = null;
         }
         checkNotAbandoned();
+        finish();
+    }
+
+    private Message message(Entry.Letter mail) {
+        Duration age = Duration.ofNanos(Math.clamp(micros - mail.sentMicros(), 0, Long.MAX_VALUE / 1000) * 1000);
+        return new Message(mail.sender(), Copies.of(mail.payload()), age, Causes.traceparent(mail.cause()));
+    }
+
+    /** Whether it failed in {@code onMessage} by itself, and its agent wants to hear of that. */
+    boolean mayRecover() {
+        return letter != null
+                && guest.hearsFailures
+                && refusedBytes == 0
+                && awaitedHosts().isEmpty();
+    }
+
+    /** Runs in place of a turn that failed on the same message, and says whether it has rejected that and so counts. */
+    boolean recover(Agent agent, Exception error) {
+        Entry.Letter mail = (Entry.Letter) Objects.requireNonNull(step.entry);
+        letter = mail;
+        undo = new Undo(memory);
+        try {
+            agent.onFailure(this, message(mail), error);
+        } finally {
+            thread = null;
+        }
+        checkNotAbandoned();
+        if (rejected) {
+            finish();
+        }
+        return rejected;
+    }
+
+    private void finish() {
         if (retire) {
             actions.add(new Action.Retire());
             guest.retiring = true;
@@ -388,6 +420,23 @@ final class LiveTurn implements Turn {
         } else {
             send(letter.sender(), message);
         }
+    }
+
+    @Override
+    public void reject(String reason) {
+        if (letter == null || rejected) {
+            throw new IllegalStateException("only a turn that handles a message can reject it, and only once");
+        }
+        Action.Reject.requireLevel(workshop.level().getAsInt());
+        // An exception's message may be null.
+        String text = Objects.requireNonNullElse(reason, "no reason was given");
+        byte[] whole = letter.payload().bytes();
+        record(new Action.Reject(
+                text.substring(0, Math.min(text.length(), Limits.DETAIL_CHARS)),
+                new Payload(letter.payload().kind(), Arrays.copyOf(whole, Math.min(whole.length, Limits.EMIT_BYTES))),
+                whole.length,
+                handCause()));
+        rejected = true;
     }
 
     @Override

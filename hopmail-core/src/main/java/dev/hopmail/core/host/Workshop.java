@@ -3,10 +3,12 @@ package dev.hopmail.core.host;
 import dev.hopmail.api.Connector;
 import dev.hopmail.core.node.Env;
 import java.util.Map;
+import java.util.function.IntSupplier;
 
 /**
  * What a turn needs from its host. Safe on any thread.
  *
+ * @param level the cluster's, as far as its depot's leader is known to have it
  * @param salt drawn at each start, and mixed into effects' ids
  */
 record Workshop(
@@ -17,6 +19,7 @@ record Workshop(
         Map<String, Connector> connectors,
         FleetView fleet,
         TurnRoom room,
+        IntSupplier level,
         ActionDrafts drafts,
         long salt) {
     Workshop(
@@ -26,7 +29,8 @@ record Workshop(
             Code code,
             Map<String, Connector> connectors,
             FleetView fleet,
-            TurnRoom room) {
+            TurnRoom room,
+            IntSupplier level) {
         this(
                 env,
                 clock,
@@ -35,6 +39,7 @@ record Workshop(
                 connectors,
                 fleet,
                 room,
+                level,
                 new ActionDrafts(),
                 env.random().nextLong());
     }

@@ -1,9 +1,11 @@
 package dev.hopmail.core.uplink;
 
+import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.mail.Spawn;
+import dev.hopmail.core.node.Levels;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
@@ -32,6 +34,10 @@ public sealed interface Action {
             case SetTimer timer -> timer.payload().bytes().length;
             case Reply reply -> reply.payload().bytes().length;
             case Act act -> act.command().bytes().length;
+            case Reject reject ->
+                HostFrame.Turned.OVERHEAD
+                        + reject.reason().length()
+                        + reject.message().bytes().length;
             case Emit emit -> HostFrame.Turned.OVERHEAD + emit.value().bytes().length;
             default -> 0;
         };
@@ -154,6 +160,29 @@ public sealed interface Action {
 
         public @Nullable Instant deadline() {
             return deadlineMicros == 0 ? null : Instant.EPOCH.plus(deadlineMicros, ChronoUnit.MICROS);
+        }
+    }
+
+    /**
+     * Puts the turn's message on the record as rejected.
+     *
+     * @param message its first {@link Limits#EMIT_BYTES}, since mail that was delivered early is in no log of this depot
+     * @param bytes its whole length
+     */
+    @Tag(30)
+    @Since(Reject.LEVEL)
+    record Reject(
+            String reason,
+            Payload message,
+            int bytes,
+            @Nullable String cause) implements Action {
+        public static final int LEVEL = 6;
+
+        /** Throws unless a cluster at that level can have it. */
+        public static void requireLevel(int level) {
+            if (level < LEVEL) {
+                throw new IllegalArgumentException(Levels.notYet("turn.reject", LEVEL, level));
+            }
         }
     }
 

@@ -42,6 +42,7 @@ public final class TurnLimits {
             case Action.Remove remove -> ACTION_BYTES + name("a key's", remove.key());
             case Action.Reply reply -> ACTION_BYTES + payload(reply.payload());
             case Action.Hop hop -> ACTION_BYTES + name("a host's", hop.host()) + cause(hop.cause());
+            case Action.Reject reject -> measureReject(reject);
             case Action.Emit emit -> measureEmit(emit);
             case Action.Act act ->
                 2L * ACTION_BYTES
@@ -66,6 +67,15 @@ public final class TurnLimits {
         return ACTION_BYTES
                 + name("a key's", edit.key())
                 + Math.max(Integer.toUnsignedLong(edit.length()), edit.delta().length);
+    }
+
+    private static long measureReject(Action.Reject reject) {
+        require(reject.reason().length() <= Limits.DETAIL_CHARS, "the characters of a reason", Limits.DETAIL_CHARS);
+        require(
+                reject.message().bytes().length <= Limits.EMIT_BYTES,
+                "the kept bytes of a rejected message",
+                Limits.EMIT_BYTES);
+        return ACTION_BYTES + 3L * reject.reason().length() + payload(reject.message()) + cause(reject.cause());
     }
 
     private static long measureEmit(Action.Emit emit) {

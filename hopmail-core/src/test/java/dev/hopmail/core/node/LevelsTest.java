@@ -36,6 +36,7 @@ class LevelsTest {
         levels.learn(LEVEL);
 
         assertThat(blank.known()).isZero();
+        assertThat(blank.admit(SERVER, NEXT, 0)).isEmpty();
         assertThat(levels.admit(SERVER, NEXT, 0)).isEmpty();
         assertThat(levels.admit(SERVER, AFTER_NEXT, 0)).contains("one level at a time");
     }

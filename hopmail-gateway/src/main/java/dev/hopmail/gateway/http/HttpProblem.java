@@ -39,6 +39,7 @@ public final class HttpProblem extends RuntimeException {
             case DENIED -> 403;
             case UNKNOWN_AGENT -> 404;
             case NAME_TAKEN, FENCED, OUT_OF_ORDER, CONFLICT, WENT_BACK -> 409;
+            case REJECTED -> 422;
             case RETIRED, TOO_OLD, SKIPPED, GAP -> 410;
             case UNKNOWN_TYPE, UNKNOWN_HOST, NUMBER_REUSED -> 422;
             case OVERLOADED -> 429;

@@ -79,6 +79,24 @@ public final class History {
                 client.feeds().join().stream().filter(info -> info.name().equals(feed)));
     }
 
+    /** The messages that an agent has rejected, or any agent for an empty name. */
+    public static Found<FeedRecord> rejects(Client client, String agent, int limit) {
+        TreeSet<FeedRecord> latest = new TreeSet<>(Comparator.comparing(FeedRecord::time)
+                .thenComparingInt(FeedRecord::partition)
+                .thenComparingLong(FeedRecord::offset));
+        String feed = Feed.REJECTS.word();
+        scan(client, FeedQuery.of(feed).agent(agent), record -> {
+            latest.add(record);
+            if (latest.size() - 1 > limit) {
+                latest.pollFirst();
+            }
+        });
+        return found(
+                List.copyOf(latest),
+                limit,
+                client.feeds().join().stream().filter(info -> info.name().equals(feed)));
+    }
+
     /** Passes over what is trimmed meanwhile, since the notes tell of all that has been. */
     private static void scan(Client client, FeedQuery query, Consumer<FeedRecord> action) {
         FeedPage page = new FeedPage(List.of(), FeedPage.START, true);

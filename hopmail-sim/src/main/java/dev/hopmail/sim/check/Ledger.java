@@ -46,11 +46,13 @@ public final class Ledger implements Observer {
         final EffectsOnce effectsOnce = new EffectsOnce(world, deadlines);
         final HistoryOnce historyOnce = new HistoryOnce(world);
         final WholeCuts wholeCuts = new WholeCuts(world, appliedOnce);
+        final RejectsOnRecord rejects = new RejectsOnRecord(world);
         final List<Checker> all = List.of(
                 wholeCuts,
                 appliedOnce,
                 new SenderOrder(world, letters),
                 neverLost,
+                rejects,
                 new TimersOnce(world, retiring),
                 historyOnce,
                 effectsOnce,
@@ -217,6 +219,10 @@ public final class Ledger implements Observer {
 
     public WholeCuts wholeCuts() {
         return checkers.wholeCuts;
+    }
+
+    public RejectsOnRecord rejects() {
+        return checkers.rejects;
     }
 
     public NeverLost neverLost() {

@@ -23,6 +23,10 @@ public record Step(String host, long incarnation, long before, long after, List<
     @Tag(1)
     public record Applied(String sender, long letter) implements Deed {}
 
+    /** Beside {@link Applied}. Each run of a handler gives another reason. */
+    @Tag(40)
+    public record Rejected(String sender, long letter, String reason) implements Deed {}
+
     @Tag(2)
     public record Sent(String receiver, long letter) implements Deed {}
 

@@ -175,11 +175,12 @@ public final class Administrator {
         }
     }
 
-    /** The roster rightly refuses to drain every host, to unlock when nothing is locked, some moves, and near quorums on too few servers. */
+    /** The roster rightly refuses to drain every host, to unlock when nothing is locked, to finalise early, some moves, and near quorums on too few servers. */
     private static boolean refusedForGood(Order order, Throwable error) {
         return error.getCause() instanceof HopmailException refusal
                 && switch (order.request) {
-                    case RosterRequest.Drain _, RosterRequest.Unlock _ -> refusal.problem() == Problem.CONFLICT;
+                    case RosterRequest.Drain _, RosterRequest.Unlock _, RosterRequest.Finalize _ ->
+                        refusal.problem() == Problem.CONFLICT;
                     case RosterRequest.SetNear _ -> refusal.problem() == Problem.INVALID;
                     // A restore may have taken the depot back.
                     case RosterRequest.MoveHosts _ ->

@@ -43,11 +43,6 @@ public final class RollingUpgrade {
         }
     }
 
-    /** Whether anything may use the newest level yet. */
-    public boolean mayBeFinalised() {
-        return !due || ordered;
-    }
-
     /** Once the load's clients run. About half of them stay on the previous release. */
     public void start(long stormNanos) {
         if (!due) {

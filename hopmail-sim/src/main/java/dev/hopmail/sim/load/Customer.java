@@ -85,10 +85,15 @@ final class Customer {
                 agent,
                 false,
                 sender.ask(agent, stage.payload(letter.id())),
-                reply -> ledger.appliedOnce().answered(letter, reply),
+                reply -> {
+                    ledger.appliedOnce().answered(letter, reply);
+                    ledger.rejects().heard(letter, false);
+                },
                 problem -> {
                     if (REFUSALS.contains(problem)) {
                         ledger.neverLost().refused(letter);
+                    } else if (problem == Problem.REJECTED) {
+                        ledger.rejects().heard(letter, true);
                     }
                 });
     }

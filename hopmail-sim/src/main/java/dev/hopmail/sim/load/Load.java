@@ -2,6 +2,9 @@ package dev.hopmail.sim.load;
 
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
+import dev.hopmail.client.FeedPage;
+import dev.hopmail.client.FeedQuery;
+import dev.hopmail.client.FeedRecord;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.client.ClientNode;
@@ -13,6 +16,7 @@ import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.SimProcess;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -104,6 +108,16 @@ public final class Load {
                         error.getCause() instanceof HopmailException refusal && refusal.problem() == Problem.CONFLICT
                                 ? console.resume(agent).thenCompose(_ -> console.read(agent))
                                 : CompletableFuture.failedFuture(error));
+    }
+
+    /** Once the cluster is at rest. */
+    public void readRejects() {
+        List<FeedRecord> records = new ArrayList<>();
+        for (FeedPage page = new FeedPage(List.of(), FeedPage.START, true); page.more(); ) {
+            page = await(console.feed(FeedQuery.of("rejects"), page.cursor()));
+            records.addAll(page.records());
+        }
+        ledger.rejects().read(records);
     }
 
     /** Checks that the depots hold each living agent once, and nobody else. */

@@ -31,7 +31,7 @@ import java.util.Map;
  *
  * <p>Its name sets its role: {@code hot} ones hop all the time, and {@code pinned} ones never hop.
  */
-public final class Worker implements Agent {
+public sealed class Worker implements Agent permits PickyWorker {
     public static final String TYPE = "Worker";
 
     private static final StateKey<byte[]> NONCE = StateKey.bytes("nonce");
@@ -44,7 +44,7 @@ public final class Worker implements Agent {
     private final Stage stage;
     private final Dice dice;
     private final Habits habits;
-    private final List<Step.Deed> deeds = new ArrayList<>();
+    final List<Step.Deed> deeds = new ArrayList<>();
 
     public Worker(Stage stage) {
         this.stage = stage;
@@ -57,6 +57,7 @@ public final class Worker implements Agent {
         act(turn, () -> {
             long letter = Letter.idOf(message.payload());
             deeds.add(new Step.Applied(message.sender(), letter));
+            judge(turn, message);
             if (stage.busy() && dice.chance(0.3)) {
                 long reply = stage.ledger.nextId();
                 turn.reply(stage.payload(reply));
@@ -65,6 +66,9 @@ public final class Worker implements Agent {
             }
         });
     }
+
+    /** May reject the message. */
+    void judge(Turn turn, Message message) {}
 
     @Override
     public void onArrival(Turn turn, Arrival arrival) {
@@ -123,7 +127,7 @@ public final class Worker implements Agent {
         act(turn, () -> deeds.add(new Step.Returned(returned.receiver(), Letter.idOf(returned.payload()))));
     }
 
-    private void act(Turn turn, Runnable cause) {
+    final void act(Turn turn, Runnable cause) {
         deeds.clear();
         long before = digest(turn);
         cause.run();

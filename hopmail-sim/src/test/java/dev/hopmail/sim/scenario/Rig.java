@@ -92,6 +92,10 @@ final class Rig {
     }
 
     Rig(int servers, int groupSize, int hosts, int districtSize, Tuning tuning) {
+        this(servers, groupSize, hosts, districtSize, tuning, _ -> {});
+    }
+
+    Rig(int servers, int groupSize, int hosts, int districtSize, Tuning tuning, Consumer<SimCluster> beforeStart) {
         Shape shape = new Shape(
                 servers,
                 groupSize,
@@ -105,6 +109,7 @@ final class Rig {
         cluster = new SimCluster(
                 world, shape, new Software(Map.of(TYPE, this::instantiate), _ -> Map.of("breaker", new Breaker())));
         network = cluster.network();
+        beforeStart.accept(cluster);
         cluster.start();
         client = newClient();
         sender = client.sender("ops/test");

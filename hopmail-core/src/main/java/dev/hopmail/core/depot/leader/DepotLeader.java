@@ -50,6 +50,7 @@ import dev.hopmail.core.depot.leader.query.Inquiries;
 import dev.hopmail.core.depot.leader.query.Notices;
 import dev.hopmail.core.depot.leader.query.Page;
 import dev.hopmail.core.depot.leader.query.ReachAlerts;
+import dev.hopmail.core.depot.leader.query.Rejections;
 import dev.hopmail.core.depot.leader.query.RevokedLanes;
 import dev.hopmail.core.depot.leader.query.StateCopies;
 import dev.hopmail.core.depot.leader.query.Survey;
@@ -142,6 +143,7 @@ public final class DepotLeader implements DepotEvents {
     private final RevokedLanes revokedLanes;
     private final AlertEvents alertEvents;
     private final Notices notices;
+    private final Rejections rejections;
     private long ticks;
     // The clocks as the present entry began to be applied. Reading them for each message took a twentieth of its time.
     private long entryNanos;
@@ -190,6 +192,7 @@ public final class DepotLeader implements DepotEvents {
         sweeper = new Sweeper(context, state, mailroom, reports::retired, survey::see);
         alertEvents = new AlertEvents(context);
         notices = new Notices(context);
+        rejections = new Rejections(context);
         // The hop comes first, or the next effect of an agent that always has one would hold it again.
         reviews = new Reviews(
                 context.env(),
@@ -398,7 +401,7 @@ public final class DepotLeader implements DepotEvents {
 
     /** A host speaks only for the agents that are seated on it. */
     public void fromHost(Uplinks.Uplink uplink, HostFrame frame) {
-        obey(uplink, HostFrameGuard.screen(frame));
+        obey(uplink, HostFrameGuard.screen(frame, context.env().levels().current()));
         if (frame.isLarge()) {
             largeRoom.arrived(uplink);
         }
@@ -480,7 +483,8 @@ public final class DepotLeader implements DepotEvents {
 
     private void judgeTurn(Uplinks.Uplink uplink, TurnBytes turn) {
         if (!turn.plainAndSmall()) {
-            HostFrame screened = HostFrameGuard.screen(turn.decode());
+            HostFrame screened =
+                    HostFrameGuard.screen(turn.decode(), context.env().levels().current());
             if (!(screened instanceof HostFrame.Turned)) {
                 obey(uplink, screened);
                 return;
@@ -614,6 +618,7 @@ public final class DepotLeader implements DepotEvents {
         joiningHosts.addAlerts(heldBack);
         uplinks.addAlerts(heldBack);
         outboxes.addAlerts(heldBack);
+        rejections.addAlerts(heldBack);
         ReachAlerts.add(context, heldBack);
         return Census.status(context, state, hosts, distributions, rescue.returnsDue(), ofAgents, heldBack);
     }
@@ -772,6 +777,11 @@ public final class DepotLeader implements DepotEvents {
     private void countApplied(long sentMicros) {
         context.count(Counter.MESSAGES_APPLIED);
         distributions.applied(entryMicros - sentMicros);
+    }
+
+    @Override
+    public void rejected(Resident agent, String sender, String reason) {
+        rejections.add(agent.name, sender, reason);
     }
 
     @Override

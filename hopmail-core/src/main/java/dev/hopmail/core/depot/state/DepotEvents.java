@@ -59,6 +59,9 @@ public interface DepotEvents {
     /** Comes before {@link #turned}, for a turn that may have recorded an effect. */
     default void acted(Resident agent) {}
 
+    /** Its turn has rejected a message. */
+    default void rejected(Resident agent, String sender, String reason) {}
+
     default void turnFenced() {}
 
     /** A turn must wait for its hop, so it has no copy until that ends. */

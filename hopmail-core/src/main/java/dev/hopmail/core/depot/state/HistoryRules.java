@@ -1,6 +1,7 @@
 package dev.hopmail.core.depot.state;
 
 import dev.hopmail.api.Outcome;
+import dev.hopmail.api.Payload;
 import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.core.feed.Feed;
 import dev.hopmail.core.feed.FeedItem;
@@ -27,6 +28,21 @@ final class HistoryRules {
 
     static void emitted(Rules rules, Resident agent, Action.Emit emit) {
         post(rules, agent, new FeedItem(Feed.EMITS, emit.topic(), "", Map.of(), emit.value(), emit.cause()));
+    }
+
+    static void rejected(Rules rules, Resident agent, String sender, Action.Reject reject) {
+        Payload message = reject.message();
+        boolean whole = message.bytes().length == reject.bytes();
+        Map<String, String> details = Map.of(
+                "sender",
+                sender,
+                "reason",
+                reject.reason(),
+                "cut",
+                whole ? "" : (message.kind() + " of " + reject.bytes() + " bytes").strip());
+        // The start of some JSON is none.
+        Payload value = whole ? message : new Payload("", message.bytes());
+        post(rules, agent, new FeedItem(Feed.REJECTS, "rejected", "", details, value, reject.cause()));
     }
 
     /** Its latest effect. */

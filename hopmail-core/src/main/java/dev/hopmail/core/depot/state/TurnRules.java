@@ -15,6 +15,7 @@ import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.mail.Spawn;
 import dev.hopmail.core.mail.StoredEntry;
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.ActionReader;
@@ -22,6 +23,7 @@ import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
 import dev.hopmail.core.uplink.ParsedAction;
 import dev.hopmail.core.uplink.TurnLimits;
+import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -76,10 +78,13 @@ final class TurnRules {
             agent.lanes().advance(key, turn.seq);
         }
         RetriedTimer retried = agent.health.fine() ? null : RetriedTimer.before(agent, turn.input());
-        Payload reply = performAll(agent, turn);
+        Action verdict = performAll(agent, turn);
         boolean fromOutside = consumed != null && consumed.fromOutside();
         if (fromOutside) {
-            agent.reached(key.toString(), turn.seq, OutsideLane.Stage.HANDLED, reply);
+            Payload reply = replyOf(verdict);
+            OutsideLane.Stage stage =
+                    verdict instanceof Action.Reject ? OutsideLane.Stage.REJECTED : OutsideLane.Stage.HANDLED;
+            agent.reached(key.toString(), turn.seq, stage, reply);
             if (reply != null && !rules.follows(OldRule.REPLIES_UNBOUNDED)) {
                 KeptReplies.trim(agent, turn.seq);
             }
@@ -119,12 +124,19 @@ final class TurnRules {
                         rules, agent, turn.input(), turn.frame().actions());
     }
 
-    /** Gives the turn's reply. */
-    private @Nullable Payload performAll(Resident agent, ParsedRecord turn) {
+    private static @Nullable Payload replyOf(@Nullable Action verdict) {
+        if (verdict instanceof Action.Reject reject) {
+            return new Payload("", reject.reason().getBytes(StandardCharsets.UTF_8));
+        }
+        return verdict instanceof Action.Reply reply ? reply.payload() : null;
+    }
+
+    /** Gives the turn's verdict on its message: its rejection, or else its reply. */
+    private @Nullable Action performAll(Resident agent, ParsedRecord turn) {
         RecordWindow window = turn.window;
         byte[] bytes = window.bytes;
         StoredMemory memory = agent.memory();
-        Payload reply = null;
+        Action verdict = null;
         long issuedBefore = agent.outbox().issued();
         long effectsBefore = turn.plain ? 0 : agent.effects.recorded();
         Set<String> created = Set.of();
@@ -147,7 +159,7 @@ final class TurnRules {
                     if (decoded instanceof Action.Hop) {
                         Stranded.refuse(rules, agent, effectsBefore);
                     }
-                    reply = perform(agent, decoded, reply);
+                    verdict = perform(agent, turn, decoded, verdict);
                     if (!rules.follows(OldRule.CREATIONS_UNMARKED)
                             && decoded instanceof Action.Send send
                             && send.spawn() != null) {
@@ -166,7 +178,7 @@ final class TurnRules {
                 agent.outbox().endTurn(name, issuedBefore);
             }
         }
-        return reply;
+        return verdict;
     }
 
     private static byte[] note(ParsedRecord turn) {
@@ -178,11 +190,17 @@ final class TurnRules {
         return NO_NOTE;
     }
 
-    /** Gives the turn's reply so far. */
-    private @Nullable Payload perform(Resident agent, Action action, @Nullable Payload reply) {
+    /** Gives the turn's verdict so far. */
+    private @Nullable Action perform(Resident agent, ParsedRecord turn, Action action, @Nullable Action verdict) {
         switch (action) {
-            case Action.Reply answer -> {
-                return answer.payload();
+            case Action.Reply _ -> {
+                return verdict instanceof Action.Reject ? verdict : action;
+            }
+            case Action.Reject reject -> {
+                Invariant.atMost("an entry has nothing newer than its format", Action.Reject.LEVEL, rules.format);
+                HistoryRules.rejected(rules, agent, turn.key().toString(), reject);
+                rules.events.rejected(agent, turn.key().toString(), reject.reason());
+                return reject;
             }
             case Action.Send send
             when rules.follows(OldRule.NO_CREATION_BEHIND_BACKLOG) && cannotBeFirst(agent, send) -> {
@@ -218,7 +236,7 @@ final class TurnRules {
                     Action.CancelTimer _ -> agent.memory().apply(action);
             case Action.Note _ -> throw new IllegalStateException("a note is read in place");
         }
-        return reply;
+        return verdict;
     }
 
     private static boolean cannotBeFirst(Resident agent, Action.Send send) {

@@ -168,6 +168,8 @@ public final class HeldTurns {
                 sent += Footprint.ENTRY + Footprint.of(send.payload()) + (another ? Footprint.QUEUE : 0);
             } else if (action instanceof Action.Reply reply) {
                 sent += Footprint.of(reply.payload());
+            } else if (action instanceof Action.Reject) {
+                sent += Footprint.ENTRY + action.weight();
             } else if (action instanceof Action.Emit emit) {
                 sent += Footprint.ENTRY + Footprint.of(emit.value());
             }

@@ -2,13 +2,14 @@ package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
+import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
 import dev.hopmail.core.uplink.TurnLimits;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps whatever is past a limit out of the log, whatever a host sends. */
+/** Keeps whatever is past a limit or the cluster's level out of the log, whatever a host sends. */
 public final class HostFrameGuard {
     private static final int TEXT_CHARS = 4_000;
 
@@ -18,9 +19,9 @@ public final class HostFrameGuard {
      * The frame itself if it is within the limits. A turn that is not becomes its agent's failure, which tells an operator
      * why. Null for a frame that can be about nothing.
      */
-    public static @Nullable HostFrame screen(HostFrame frame) {
+    public static @Nullable HostFrame screen(HostFrame frame, int level) {
         return switch (frame) {
-            case HostFrame.Turned turn -> possible(turn.input()) ? screenTurn(turn) : null;
+            case HostFrame.Turned turn -> possible(turn.input()) ? screenTurn(turn, level) : null;
             case HostFrame.Starting starting -> possible(starting.input()) ? frame : null;
             case HostFrame.Failed failure ->
                 possible(failure.input())
@@ -47,9 +48,13 @@ public final class HostFrameGuard {
         };
     }
 
-    private static HostFrame screenTurn(HostFrame.Turned turn) {
+    private static HostFrame screenTurn(HostFrame.Turned turn, int level) {
         try {
             TurnLimits.check(turn.actions().encoded());
+            if (level < Action.Reject.LEVEL
+                    && turn.actions().list().stream().anyMatch(Action.Reject.class::isInstance)) {
+                Action.Reject.requireLevel(level);
+            }
             return turn;
         } catch (IllegalArgumentException breach) {
             return turn.refused(breach);

@@ -118,7 +118,7 @@ public final class Backpressure {
         for (Action action : turn.decode().actions().list()) {
             String receiver = switch (action) {
                 case Action.Send send -> send.receiver();
-                case Action.Emit _ -> FeedAddress.of(agent.name);
+                case Action.Emit _, Action.Reject _ -> FeedAddress.of(agent.name);
                 default -> null;
             };
             if (receiver != null && reach(agent, receiver) > 0) {

@@ -29,6 +29,7 @@ import dev.hopmail.core.route.Desk;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.route.Ticket;
 import dev.hopmail.core.store.Footprint;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -332,6 +333,15 @@ public final class Inquiries implements Reviewer {
             case SKIPPED ->
                 new ServerAnswer.Refused(
                         Problem.SKIPPED, "an operator skipped number " + await.number() + ", so it took no effect");
+            case REJECTED ->
+                new ServerAnswer.Refused(
+                        Problem.REJECTED,
+                        agent.name + " rejected number " + await.number() + ": "
+                                + new String(
+                                        Objects.requireNonNull(Objects.requireNonNull(slot)
+                                                        .reply())
+                                                .bytes(),
+                                        StandardCharsets.UTF_8));
             case FORGOTTEN -> ClientRules.tooOld(await.number());
         };
     }

@@ -1,0 +1,234 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.api.Payload;
+import dev.hopmail.client.FeedInfo;
+import dev.hopmail.client.FeedPage;
+import dev.hopmail.client.FeedQuery;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.call.Request;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.Release;
+import dev.hopmail.core.node.Tuning;
+import dev.hopmail.core.roster.RosterAnswer;
+import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.StagingRequest;
+import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.Actions;
+import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.sim.cluster.SimHost;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.fault.RollingUpgrade;
+import dev.hopmail.sim.world.SimMachine;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A cluster that was founded on the previous release. */
+class RollingUpgradeTest {
+    private static final Release OLD = RollingUpgrade.PREVIOUS;
+    private static final Release NEW = Release.CURRENT;
+
+    private final Rig rig = new Rig(3, 3, 4, 2, Tuning.DEFAULT, cluster -> {
+        cluster.machines().forEach(machine -> machine.install(OLD));
+        cluster.hosts().forEach(SimHost::reportRelease);
+    });
+
+    private Answer ask(Request request) {
+        return rig.await(rig.client.call(ClusterMap.ROSTER, request));
+    }
+
+    private RosterAnswer.Upgrade progress() {
+        return (RosterAnswer.Upgrade) ask(new RosterRequest.ReadUpgrade());
+    }
+
+    private SimMachine machine(String name) {
+        return rig.cluster.machines().stream()
+                .filter(each -> each.name().equals(name))
+                .findAny()
+                .orElseThrow();
+    }
+
+    private void install(SimMachine machine, Release release) {
+        machine.kill();
+        machine.install(release);
+        rig.cluster.restart(machine);
+        rig.runSeconds(4);
+    }
+
+    private void upgradeAllBut(String... left) {
+        rig.cluster.machines().stream()
+                .filter(machine -> !rig.cluster.clientMachines().contains(machine))
+                .filter(machine ->
+                        machine.release().equals(OLD) && !List.of(left).contains(machine.name()))
+                .forEach(machine -> install(machine, NEW));
+    }
+
+    private void finalise(String... without) {
+        ask(new RosterRequest.Finalize(NEW.newest(), List.of(without)));
+        rig.runSeconds(1);
+    }
+
+    private void createRejecter(String host) {
+        rig.on("bad", (turn, _) -> turn.reject("it is bad"));
+        rig.create("a", host);
+    }
+
+    private void assertRejects(ClientNode client, Problem told) {
+        assertThatThrownBy(() -> rig.await(client.sender("ops/" + told).ask("a", "bad")))
+                .hasMessageContaining("it is bad")
+                .isInstanceOfSatisfying(
+                        HopmailException.class, e -> assertThat(e.problem()).isEqualTo(told));
+    }
+
+    private List<String> rosterAlerts() {
+        return ((ServerAnswer.MemberStatus) rig.await(rig.client.callMember(
+                        rig.leaderOf(ClusterMap.ROSTER).machine().name(),
+                        ClusterMap.ROSTER,
+                        new ServerRequest.GetStatus())))
+                .roster().alerts().stream()
+                        .map(alert -> alert.kind() + " " + alert.subject())
+                        .toList();
+    }
+
+    @Test
+    void finalisingWaitsForEveryoneAndThenEndsNoLinkAndNoTerm() {
+        upgradeAllBut("host-2");
+        assertThat(progress().behind()).isEqualTo(1);
+        assertThatThrownBy(this::finalise).hasMessageContaining("host-2");
+        upgradeAllBut();
+        rig.runSeconds(40);
+        long ended = rig.count(Counter.LINKS_ENDED);
+        long term =
+                rig.cluster.leader(rig.depotOf("host-1")).orElseThrow().member().term();
+        assertThat(progress().level()).isEqualTo(OLD.newest());
+
+        finalise();
+
+        createRejecter("host-1");
+        assertRejects(rig.client, Problem.REJECTED);
+        assertThat(rig.alerts()).containsExactly("rejected a");
+        assertThat(rig.count(Counter.LINKS_ENDED)).isEqualTo(ended);
+        assertThat(rig.cluster
+                        .leader(rig.depotOf("host-1"))
+                        .orElseThrow()
+                        .member()
+                        .term())
+                .isEqualTo(term);
+    }
+
+    @Test
+    void aServerThatIsDownMayHaveGoneBack() {
+        upgradeAllBut();
+        machine("server-3").kill();
+        rig.runSeconds(1);
+
+        assertThatThrownBy(this::finalise).hasMessageContaining("do not answer").hasMessageContaining("server-3");
+    }
+
+    @Test
+    void noGroupIsLeftWithoutAMajorityAndNoNameIsMisspelt() {
+        upgradeAllBut("server-2", "server-3");
+
+        assertThatThrownBy(() -> finalise("server-2", "server-3")).hasMessageContaining("no majority");
+        assertThatThrownBy(() -> finalise("server-22")).hasMessageContaining("no server or host named server-22");
+    }
+
+    @Test
+    void aNewServerWithAnEmptyDiskLeavesTheLevelAlone() {
+        SimServer server = rig.leaderOf(ClusterMap.ROSTER);
+        server.machine().kill();
+        server.swapFolder(server.folder().empty());
+
+        install(server.machine(), NEW);
+
+        rig.until(() -> rig.leaderOf(ClusterMap.ROSTER).equals(server));
+        assertThat(progress().level()).isEqualTo(OLD.newest());
+    }
+
+    @Test
+    void whoeverIsLeftOutIsCutOffAndNamedUntilItIsUpgraded() {
+        upgradeAllBut("server-3", "host-1");
+        rig.runSeconds(40);
+        createRejecter("host-1");
+
+        finalise("server-3", "host-1");
+
+        assertRejects(rig.client, Problem.REJECTED);
+        assertThat(rig.hostOf("a")).isNotEqualTo("host-1");
+        assertThat(rosterAlerts()).containsExactly("release-too-old host-1, server-3");
+        upgradeAllBut();
+        assertThat(rosterAlerts()).isEmpty();
+        assertThat(rig.move("a", "host-1").host()).isEqualTo("host-1");
+    }
+
+    @Test
+    void aHostThatGoesBackTooLateIsNamedToo() {
+        upgradeAllBut();
+        finalise();
+
+        install(machine("host-4"), OLD);
+
+        assertThat(rig.cluster.host("host-4").ready()).isFalse();
+        assertThat(rosterAlerts()).containsExactly("release-too-old host-4");
+    }
+
+    @Test
+    void aClientThatIsBehindIsToldOnlyWhatItKnows() {
+        SimMachine machine = rig.cluster.addClientMachine();
+        machine.install(OLD);
+        ClientNode old = rig.cluster.connect(machine, Duration.ofSeconds(30));
+        upgradeAllBut();
+        finalise();
+        createRejecter("host-1");
+
+        assertRejects(old, Problem.SKIPPED);
+        assertThat(rig.await(old.feeds()))
+                .extracting(FeedInfo::name)
+                .contains("emits")
+                .doesNotContain("rejects");
+    }
+
+    @Test
+    void allThatIsNewIsRefusedByNameUntilThen() {
+        upgradeAllBut();
+        createRejecter("host-1");
+
+        assertThatThrownBy(() -> rig.await(rig.sender.ask("a", "bad")))
+                .hasMessageContaining("turn.reject needs level 6");
+        assertThatThrownBy(() -> rig.await(rig.client.feed(FeedQuery.of("rejects"), FeedPage.START)))
+                .hasMessageContaining("upgrade finalize");
+        assertThatThrownBy(() -> ask(new RosterRequest.Deploy("", 1, "app.jar", List.of(), true, 6, "Turn.reject")))
+                .hasMessageContaining("app.jar uses Turn.reject");
+    }
+
+    @Test
+    void aServerStagesNoRestoreThatItCouldNotRead() {
+        ClusterMap map = rig.cluster.topology().map();
+        Request begin = new StagingRequest.Begin(map.inEra(map.era() + 1, List.of()), NEW.newest());
+
+        assertThatThrownBy(() -> rig.await(rig.client.callServer(map.servers().getFirst(), Link.SUPERVISOR, begin)))
+                .hasMessageContaining("cannot read data of level " + NEW.newest());
+    }
+
+    @Test
+    void aHostCannotGetANewActionIntoTheLogEarly() {
+        upgradeAllBut();
+        rig.create("a", "host-1");
+        Actions early = Actions.of(List.of(new Action.Reject("", Payload.EMPTY, 0, null)));
+        rig.network.forge((_, frame) -> frame instanceof HostFrame.Turned turn
+                ? new HostFrame.Turned(turn.attachment(), turn.turn(), turn.input(), early)
+                : frame);
+
+        assertThatThrownBy(() -> rig.await(rig.sender.ask("a", "fine"))).hasMessageContaining("needs level 6");
+    }
+}
