@@ -30,7 +30,7 @@ Each row is a single run of `sparse.toml` on 16 cores of a slow virtual machine,
 
 So sharing among followers and homes gains about a fifth, and the leaders' joining the clock another fifth. `experiments/speed/clock-settings.patch` has the losing settings.
 
-Beside those runs, `chains.toml` took 34.6 µs a message against 39.1, with some followers sharing. Its depots are now too large to share. Its peak has not been measured since.
+Beside those runs, `chains.toml` took 34.6 µs a message against 39.1, with some followers sharing.
 
 Later, `d7989d90` and `b132236d` ran in turn on a quiet machine of 32 cores, three times each. The second has every change up to it, and not only the loop.
 
@@ -55,6 +55,20 @@ Three servers and six hosts carried 4,800 messages a second on five cores of a b
 | Beside a 16 MiB agent that hops every 4 s | 2.66, 2.08 | 6.8, 9.0 | 28, 19 | 87, 76 | |
 
 The price is one to four milliseconds at the median, since a message waits for about seven ticks.
+
+## Busy followers do not share
+
+With six depots, those of `chains.toml` are small enough to share after all. A follower's commit then waits for two ticks, and for its neighbours' applying. That had made the p99 18.8 ms, against 0.4.0's 13.6.
+Now a member that applies over 12 MB a second keeps its own thread (`group/LogRate`). By arithmetic, a depot of the whole fleet has half that.
+
+| `chains.toml` | µs a message | p50, ms | p99 | p99.9 |
+|---|---|---|---|---|
+| 0.4.0, the median of three runs on disk | 28.8 | 8.7 | 13.6 | 16.3 |
+| Sharing, in turn with those | 23.7 | 10.9 | 18.8 | 23.6 |
+| Sharing with half the tick: one run on another machine, logs in memory | 25.0 | 9.4 | 16.2 | 20.7 |
+| **Their own threads**, beside that | 27.1 | 8.3 | 14.6 | 18.0 |
+
+The tail comes before CPU. A later run of the choice [beside 0.4.0](blocks.md#beside-040) was too noisy to confirm it.
 
 ## A leader's own sync waits a tick
 

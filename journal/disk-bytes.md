@@ -26,7 +26,7 @@ The figures are by arithmetic, for a server with 1.1 GB of state and 100 MB of l
 | Blocks of 512 B | 0.99 | A torn write could harm an earlier one |
 | Compression | No less than 0.8 | CPU on every replica. Real state may shrink far more than the bench's |
 
-Only the first was built, and it has not been measured. A run of a minute would flatter it, since it may see no snapshot at all.
+Only the first was built. One pair of runs of 50 s gave 2,431 B against 2,752, or 0.88. Both fell behind, and so short a run flatters it, since it may see no snapshot at all.
 
 At a light load padding is the largest part. There [the clocked loop](clocked-loop.md) gives all members one sync a tick: `sparse.toml`'s log fell from 2,795 B a message to 2,602 on starved cores.
 On three servers, all bytes fell from 7,422 to 6,258.

@@ -50,6 +50,8 @@ Clusters then ran side by side, each on its own cores of a 32-core virtual machi
 | Half of `chains.toml`, logs in memory: as it was | 36.5; 37.1 | 10.8; 13.4 | 21.4; 26.4 |
 | **The choice** | 34.4; 35.5 | 10.8; 13.5 | 21.1; 26.3 |
 | With followers that apply late | 34.2; 35.1 | 11.5; 14.8 | 22.1; 28.3 |
+| All of it, logs in memory: as it was | 33.6 | 10.7 | 23.9 |
+| **The choice** | 31.7 | 10.2 | 23.1 |
 | All of it, on disk: as it was | 33.6 | 14.7 | 29.1 |
 | The choice, with followers that apply late | 30.0 | 15.5 | 28.7 |
 
