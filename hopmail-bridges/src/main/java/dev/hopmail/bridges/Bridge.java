@@ -13,9 +13,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -32,6 +34,7 @@ public final class Bridge implements Executor, AutoCloseable {
     static final long UNNUMBERED = Long.MIN_VALUE;
 
     private static final int RECORD_BYTES = 1 << 10;
+    private static final long ERA_CHECK_NANOS = 5_000_000_000L;
 
     /**
      * How records become mail.
@@ -68,6 +71,10 @@ public final class Bridge implements Executor, AutoCloseable {
     private final @Nullable Template kind;
     private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
     private final List<Runnable> settled = new ArrayList<>();
+    /** The unsettled records that the bridge has numbered, by their latest numbers. */
+    private final SequencedMap<Long, Sent> numbered = new LinkedHashMap<>();
+
+    private long eraCheckedAt = System.nanoTime();
     private long era;
     private long lastNumber;
 
@@ -89,6 +96,7 @@ public final class Bridge implements Executor, AutoCloseable {
 
     /** Goes on after a restore. No record that is unsettled now will ever be settled. */
     void enterEra() {
+        numbered.clear();
         era = client.era().join();
     }
 
@@ -113,6 +121,9 @@ public final class Bridge implements Executor, AutoCloseable {
                 new SourceRecord(agent.fill(inbound), position, place.time(), payload, inbound.traceparent());
         Source source = client.source(nameOf(place), era).retrying(this::keepsTrying);
         Sent sent = new Sent(inbound, place, record, era, onSettled);
+        if (place.position() == UNNUMBERED) {
+            numbered.put(position, sent);
+        }
         var _ = (settings.createAs() == null ? source : source.creating(settings.createAs()))
                 .send(record)
                 .thenAccept(receipt -> execute(() -> ended(sent, receipt)));
@@ -143,16 +154,19 @@ public final class Bridge implements Executor, AutoCloseable {
     }
 
     private void ended(Sent sent, Receipt receipt) {
-        if (sent.era() != era) {
+        boolean unnumbered = sent.place().position() == UNNUMBERED;
+        if (sent.era() != era || (unnumbered && !numbered.containsKey(sent.record().position()))) {
             return;
         }
         Problem problem = receipt.problem();
         if (problem != null && !Source.settles(receipt) && !skips(receipt)) {
             throw new HopmailException(problem, receipt.detail());
         }
-        if (sent.place().position() == UNNUMBERED && hasPassed(receipt)) {
+        if (unnumbered && hasPassed(receipt)) {
             sendAboveLast(sent);
             return;
+        } else if (unnumbered) {
+            numbered.remove(sent.record().position());
         }
         if (problem != null) {
             deadLetters.add(
@@ -183,12 +197,35 @@ public final class Bridge implements Executor, AutoCloseable {
                 || (receipt.acknowledged() && !receipt.detail().isEmpty());
     }
 
-    /** An earlier run's clock was ahead of this one's. */
+    /** An earlier run's clock may have been ahead. The agent's later records go again too, so that the newest comes last. */
     private void sendAboveLast(Sent sent) {
         client.sources(sent.record().agent()).exceptionally(_ -> List.of()).join().stream()
                 .filter(known -> known.source().equals(nameOf(sent.place())))
                 .forEach(known -> lastNumber = Math.max(lastNumber, known.position()));
-        send(sent.inbound(), sent.place(), sent.onSettled());
+        List<Sent> again = numbered.values().stream()
+                .filter(each -> each.record().agent().equals(sent.record().agent()))
+                .toList();
+        for (Sent each : again) {
+            numbered.remove(each.record().position());
+            send(each.inbound(), each.place(), each.onSettled());
+        }
+    }
+
+    /** A client learns of a restore only by a call, and no record may come for days. Any call will do. */
+    private void checkEra() {
+        if (System.nanoTime() - eraCheckedAt < ERA_CHECK_NANOS) {
+            return;
+        }
+        eraCheckedAt = System.nanoTime();
+        var _ = client.locate(settings.sender())
+                .handle((_, _) -> client)
+                .thenCompose(Client::era)
+                .thenAccept(present -> execute(() -> {
+                    if (present > era) {
+                        throw new HopmailException(
+                                Problem.WENT_BACK, "the cluster was restored, and may lack records that were settled");
+                    }
+                }));
     }
 
     /** Runs a task in {@link #settle}. From any thread. */
@@ -203,6 +240,7 @@ public final class Bridge implements Executor, AutoCloseable {
      * @throws HopmailException with {@link Problem#WENT_BACK} after a restore
      */
     void settle(Duration wait) throws InterruptedException {
+        checkEra();
         List<Runnable> due = new ArrayList<>();
         Optional.ofNullable(tasks.poll(wait.toNanos(), TimeUnit.NANOSECONDS)).ifPresent(due::add);
         tasks.drainTo(due);

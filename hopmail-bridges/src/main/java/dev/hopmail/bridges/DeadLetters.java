@@ -2,8 +2,10 @@ package dev.hopmail.bridges;
 
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,20 @@ final class DeadLetters implements AutoCloseable {
         this.path = path;
         this.file = new FileOutputStream(path.toFile(), true);
         this.warnings = warnings;
+        endTornLine();
+    }
+
+    /** A full disk or a power cut may have left one, whose record comes again. */
+    private void endTornLine() throws IOException {
+        long size = Files.size(path);
+        if (size > 0) {
+            try (InputStream in = Files.newInputStream(path)) {
+                in.skipNBytes(size - 1);
+                if (in.read() != '\n') {
+                    file.write('\n');
+                }
+            }
+        }
     }
 
     void add(String code, Inbound record, String detail) {

@@ -1,18 +1,25 @@
 package dev.hopmail.bridges;
 
+import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.Traceparent;
 import dev.hopmail.api.json.CanonicalJson;
+import java.math.BigDecimal;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A record as its broker gave it. Each accessor throws {@link IllegalArgumentException} if the record lacks what is asked. */
 final class Inbound {
+    private static final ObjectReader TREES =
+            JsonMapper.shared().reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+
     private final Supplier<String> origin;
     private final byte @Nullable [] bytes;
     private final Function<String, @Nullable String> envelope;
@@ -37,14 +44,23 @@ final class Inbound {
     /** A part of its envelope, or else a field of its JSON, with dots between levels. */
     String text(String name) {
         String known = envelope.apply(name);
-        if (known != null) {
-            return known;
-        }
-        JsonNode field = json().at((name.startsWith(".") ? name : "." + name).replace('.', '/'));
-        if (!field.isValueNode() || field.isNull()) {
+        String text = known != null ? known : field(name.startsWith(".") ? name : "." + name);
+        if (text.isEmpty()) {
             throw new IllegalArgumentException("the record has no {" + name + "}");
         }
-        return field.asString();
+        return text;
+    }
+
+    /** Some devices write 12 as 12.0, so a number is given in its plainest form. */
+    private String field(String path) {
+        JsonNode field = json().at(path.replace("~", "~0").replace("/", "~1").replace('.', '/'));
+        if (field.isFloatingPointNumber()) {
+            BigDecimal number = field.decimalValue();
+            return Math.abs((long) number.scale()) > Limits.NAME_CHARS
+                    ? number.toString()
+                    : number.stripTrailingZeros().toPlainString();
+        }
+        return field.isValueNode() && !field.isNull() ? field.asString() : "";
     }
 
     @Nullable
@@ -70,7 +86,7 @@ final class Inbound {
 
     private JsonNode json() {
         try {
-            json = json == null ? JsonMapper.shared().readTree(bytes()) : json;
+            json = json == null ? TREES.readTree(bytes()) : json;
             return json;
         } catch (JacksonException e) {
             throw notJson(e);

@@ -12,6 +12,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
@@ -61,12 +62,19 @@ public final class KafkaBridge {
     public static void run(Bridge bridge, Settings settings, Runnable onReady)
             throws IOException, InterruptedException {
         Map<TopicPartition, Long> waitingBytes = new HashMap<>();
+        Map<String, Uuid> topicIds = new HashMap<>();
         boolean ready = false;
         while (true) {
             try (Admin admin = Admin.create(settings.config());
                     KafkaConsumer<byte[], byte[]> consumer = new KafkaConsumer<>(
                             settings.config(), new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
                 KafkaSession session = new KafkaSession(bridge, settings, admin, consumer, waitingBytes);
+                session.topicIds().forEach((topic, id) -> {
+                    Uuid before = topicIds.put(topic, id);
+                    if (before != null && !before.equals(id)) {
+                        bridge.deadLetters.gap(topic, "the topic was made anew, and whatever was unread in the old one is gone");
+                    }
+                });
                 if (!ready) {
                     ready = true;
                     onReady.run();

@@ -18,6 +18,8 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
@@ -26,6 +28,7 @@ import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -42,19 +45,20 @@ final class KafkaSession implements ConsumerRebalanceListener {
     private static final long MOST_WAITING_BYTES = 64 << 20;
     private static final long COMMIT_NANOS = 200_000_000;
     private static final int DESCRIBE_MILLIS = 15_000;
+    private static final Pattern NOTE = Pattern.compile("hopmail (?<topic>\\S+) (?<era>\\d+)(?: (?<epoch>\\d+))?");
 
-    /** How far one assigned partition has got. */
+    /** How far one assigned partition has got. By an offset's leader epoch, Kafka can tell that it has been used again. */
     private static final class Progress {
-        final SequencedSet<Long> unsettled = new LinkedHashSet<>();
-        long next;
-        long committed = -1;
+        final SequencedSet<OffsetAndMetadata> unsettled = new LinkedHashSet<>();
+        OffsetAndMetadata next;
+        @Nullable OffsetAndMetadata committed;
 
-        Progress(long next) {
+        Progress(OffsetAndMetadata next) {
             this.next = next;
         }
 
         /** Whoever starts here passes no unsettled record. */
-        long safeOffset() {
+        OffsetAndMetadata safe() {
             return unsettled.isEmpty() ? next : unsettled.getFirst();
         }
     }
@@ -83,6 +87,10 @@ final class KafkaSession implements ConsumerRebalanceListener {
         this.consumer = consumer;
         this.waitingBytes = waitingBytes;
         topicIds = readTopicIds();
+    }
+
+    Map<String, Uuid> topicIds() {
+        return topicIds;
     }
 
     private Map<String, Uuid> readTopicIds() throws InterruptedException {
@@ -119,19 +127,23 @@ final class KafkaSession implements ConsumerRebalanceListener {
         holdBack();
         ConsumerRecords<byte[], byte[]> records = ConsumerRecords.empty();
         Map<TopicPartition, Long> gone = Map.of();
+        Map<TopicPartition, OffsetAndMetadata> forks = new HashMap<>();
         try {
             records = consumer.poll(Duration.ofMillis(consumer.paused().isEmpty() ? 100 : 2));
         } catch (OffsetOutOfRangeException e) {
             gone = e.offsetOutOfRangePartitions();
+            if (e instanceof LogTruncationException truncation) {
+                forks.putAll(truncation.divergentOffsets());
+            }
         }
         if ((!records.isEmpty() || !gone.isEmpty()) && !readTopicIds().equals(topicIds)) {
             return false;
         }
-        gone.forEach(this::skipGap);
+        gone.forEach((partition, offset) -> skipGap(partition, offset, forks.get(partition)));
         for (TopicPartition partition : records.partitions()) {
             deliver(partition, records.records(partition));
         }
-        records.nextOffsets().forEach((partition, next) -> progress(partition).next = next.offset());
+        records.nextOffsets().forEach((partition, next) -> progress(partition).next = next);
         return true;
     }
 
@@ -139,13 +151,21 @@ final class KafkaSession implements ConsumerRebalanceListener {
         return Objects.requireNonNull(assigned.get(partition));
     }
 
-    private void skipGap(TopicPartition partition, long offset) {
-        long oldest = oldest(partition);
+    /** {@code fork} is where Kafka cut its log back to, if it says so. */
+    private void skipGap(TopicPartition partition, long offset, @Nullable OffsetAndMetadata fork) {
+        if (!assigned.containsKey(partition)) {
+            return;
+        }
+        long from = fork == null ? oldest(partition) : fork.offset();
         bridge.deadLetters.gap(
-                partition.toString(),
-                "Kafka no longer has offset " + offset + ", so the bridge goes on from " + oldest);
-        consumer.seek(partition, oldest);
-        progress(partition).next = oldest;
+                partition.toString(), "Kafka no longer has offset " + offset + ", so the bridge goes on from " + from);
+        if (from < offset) {
+            // Offsets will come again, and must not be settled by the records that had them before.
+            startAt(partition, new OffsetAndMetadata(Math.min(from, progress(partition).safe().offset())));
+        } else {
+            consumer.seek(partition, from);
+            progress(partition).next = new OffsetAndMetadata(from);
+        }
     }
 
     private long oldest(TopicPartition partition) {
@@ -168,10 +188,11 @@ final class KafkaSession implements ConsumerRebalanceListener {
                     record.value(),
                     name -> part(record, name));
             Instant time = record.timestamp() > 0 ? Instant.ofEpochMilli(record.timestamp()) : null;
-            progress.unsettled.add(offset);
+            OffsetAndMetadata place = new OffsetAndMetadata(offset, record.leaderEpoch(), "");
+            progress.unsettled.add(place);
             waitingBytes.merge(partition, Bridge.weight(inbound), Long::sum);
             bridge.deliver(inbound, () -> new Bridge.Place(source, offset, time, false), () -> {
-                progress.unsettled.remove(offset);
+                progress.unsettled.remove(place);
                 waitingBytes.merge(partition, -Bridge.weight(inbound), Long::sum);
             });
         }
@@ -225,15 +246,16 @@ final class KafkaSession implements ConsumerRebalanceListener {
         Map<TopicPartition, Progress> current = Map.copyOf(assigned);
         Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
         current.forEach((partition, progress) -> {
-            if (progress.safeOffset() != progress.committed) {
-                offsets.put(partition, new OffsetAndMetadata(progress.safeOffset(), note(partition)));
+            OffsetAndMetadata safe = noted(partition, progress.safe());
+            if (!safe.equals(progress.committed)) {
+                offsets.put(partition, safe);
             }
         });
         if (!offsets.isEmpty()) {
             consumer.commitAsync(offsets, (_, failure) -> {
                 if (failure == null) {
                     offsets.forEach((partition, offset) ->
-                            Objects.requireNonNull(current.get(partition)).committed = offset.offset());
+                            Objects.requireNonNull(current.get(partition)).committed = offset);
                 } else if (!(failure instanceof RebalanceInProgressException)) {
                     bridge.warnings.add("commit", "Offsets were not committed: " + failure.getMessage());
                 }
@@ -241,9 +263,15 @@ final class KafkaSession implements ConsumerRebalanceListener {
         }
     }
 
-    /** What an offset is stored with, since it means nothing in another era or for another topic of that name. */
-    private String note(TopicPartition partition) {
-        return "hopmail " + topicIds.get(partition.topic()) + " " + bridge.era();
+    /**
+     * An offset means nothing in another era or for another topic of that name. Its epoch is in the note too, since a
+     * consumer that found it in its own field would wait for a new topic to reach it.
+     */
+    private OffsetAndMetadata noted(TopicPartition partition, OffsetAndMetadata place) {
+        return new OffsetAndMetadata(
+                place.offset(),
+                "hopmail " + topicIds.get(partition.topic()) + " " + bridge.era()
+                        + place.leaderEpoch().map(epoch -> " " + epoch).orElse(""));
     }
 
     @Override
@@ -263,22 +291,29 @@ final class KafkaSession implements ConsumerRebalanceListener {
         fresh.removeAll(assigned.keySet());
         Map<TopicPartition, OffsetAndMetadata> stored = fresh.isEmpty() ? Map.of() : consumer.committed(fresh);
         for (TopicPartition partition : fresh) {
-            long start = start(partition, stored.get(partition));
-            consumer.seek(partition, start);
-            assigned.put(partition, new Progress(start));
+            startAt(partition, start(partition, stored.get(partition)));
         }
     }
 
-    private long start(TopicPartition partition, @Nullable OffsetAndMetadata stored) {
-        Instant rewindTo = settings.rewindTo();
+    private void startAt(TopicPartition partition, OffsetAndMetadata start) {
+        consumer.seek(partition, start);
+        assigned.put(partition, new Progress(start));
+    }
+
+    private OffsetAndMetadata start(TopicPartition partition, @Nullable OffsetAndMetadata stored) {
         if (stored == null) {
-            return oldest(partition);
-        } else if (!stored.metadata().startsWith("hopmail ")
-                || stored.metadata().equals(note(partition))) {
-            // One without a note was set by an operator.
-            return stored.offset();
-        } else if (!stored.metadata().contains(" " + topicIds.get(partition.topic()) + " ")) {
-            return oldest(partition);
+            return new OffsetAndMetadata(oldest(partition));
+        }
+        Instant rewindTo = settings.rewindTo();
+        Matcher note = NOTE.matcher(stored.metadata());
+        if (!note.matches()) {
+            // It was set by an operator.
+            return new OffsetAndMetadata(stored.offset());
+        } else if (!note.group("topic").equals(String.valueOf(topicIds.get(partition.topic())))) {
+            return new OffsetAndMetadata(oldest(partition));
+        } else if (Long.parseLong(note.group("era")) == bridge.era()) {
+            return new OffsetAndMetadata(
+                    stored.offset(), Optional.ofNullable(note.group("epoch")).map(Integer::valueOf), "");
         } else if (rewindTo == null) {
             throw new HopmailException(
                     Problem.WENT_BACK,
@@ -287,6 +322,12 @@ final class KafkaSession implements ConsumerRebalanceListener {
         }
         OffsetAndTimestamp found = consumer.offsetsForTimes(Map.of(partition, rewindTo.toEpochMilli()))
                 .get(partition);
-        return found == null ? stored.offset() : Math.min(stored.offset(), found.offset());
+        long from = found == null ? stored.offset() : Math.min(stored.offset(), found.offset());
+        if (from > 0 && from <= oldest(partition)) {
+            bridge.deadLetters.gap(
+                    partition.toString(),
+                    "Kafka no longer has the records before offset " + from + ", which the restored cluster may lack");
+        }
+        return new OffsetAndMetadata(from);
     }
 }

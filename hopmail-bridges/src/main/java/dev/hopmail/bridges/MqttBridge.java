@@ -12,7 +12,6 @@ import com.hivemq.client.mqtt.mqtt5.message.subscribe.suback.Mqtt5SubAckReasonCo
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import java.io.IOException;
-import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -58,7 +57,8 @@ public final class MqttBridge {
 
     private final Bridge bridge;
     private final MqttBroker broker;
-    private final List<String> topics;
+    private final DupFlag dup = new DupFlag();
+    private final List<MqttTopicFilter> topics;
     private final Template source;
     private final @Nullable Template position;
     private final @Nullable Template time;
@@ -68,7 +68,7 @@ public final class MqttBridge {
     public MqttBridge(Bridge bridge, MqttBroker broker, Settings settings) {
         this.bridge = bridge;
         this.broker = broker;
-        topics = settings.topics();
+        topics = settings.topics().stream().map(MqttTopicFilter::of).toList();
         source = new Template("--source", settings.source());
         position = settings.position() == null ? null : new Template("--position", settings.position());
         time = settings.time() == null ? null : new Template("--time", settings.time());
@@ -144,7 +144,7 @@ public final class MqttBridge {
                             "session",
                             "The broker had no session for this client id, so it has kept nothing from before now");
                 }
-                for (String topic : topics) {
+                for (MqttTopicFilter topic : topics) {
                     // A retained message is the newest, and would pass all that waits in the session.
                     Mqtt5SubAck granted = await(client.subscribeWith()
                             .topicFilter(topic)
@@ -199,26 +199,35 @@ public final class MqttBridge {
                 freeRoom.run();
                 return;
             }
-            bridge.deliver(inbound, () -> placeOf(inbound), () -> {
+            bridge.deliver(inbound, () -> placeOf(publish, inbound), () -> {
                 freeRoom.run();
                 publish.acknowledge();
             });
         }
 
-        private Bridge.Place placeOf(Inbound inbound) {
-            Instant made = time == null ? null : instant(time.fill(inbound));
+        private Bridge.Place placeOf(Mqtt5Publish publish, Inbound inbound) {
+            if (topics.stream().noneMatch(filter -> mayBring(filter, publish))) {
+                throw new IllegalArgumentException(
+                        "it matches no --topic, but an earlier run with this --client-id subscribed to it");
+            }
+            Instant made = time == null ? null : Stamps.time(time.fill(inbound));
             if (position == null) {
                 return new Bridge.Place(broker.clientId(), Bridge.UNNUMBERED, made, false);
             }
             String name = source.fill(inbound);
-            long number = number(position.fill(inbound));
+            long number = Stamps.position(position.fill(inbound));
             long before = highest.getOrDefault(name, -1L);
             highest.putLast(name, Math.max(before, number));
             if (highest.size() > MOST_REMEMBERED_SOURCES) {
                 highest.pollFirstEntry();
             }
-            return new Bridge.Place(name, number, made, number <= before);
+            return new Bridge.Place(name, number, made, number <= before || !dup.isSet(publish));
         }
+    }
+
+    /** A broker gives its own meaning to a filter that starts with $. */
+    private static boolean mayBring(MqttTopicFilter filter, Mqtt5Publish publish) {
+        return filter.matches(publish.getTopic()) || filter.getLevels().getFirst().startsWith("$");
     }
 
     private static Throwable rootOf(Throwable failure) {
@@ -233,30 +242,11 @@ public final class MqttBridge {
                     .findFirst()
                     .orElse(null);
         }
-        if (name.length() <= 2 && isNumber(name)) {
+        if (name.length() <= 2 && Stamps.isNumber(name)) {
             List<String> levels = publish.getTopic().getLevels();
             int level = Integer.parseInt(name);
             return level >= 1 && level <= levels.size() ? levels.get(level - 1) : null;
         }
         return name.equals("topic") ? publish.getTopic().toString() : null;
-    }
-
-    private static boolean isNumber(String text) {
-        return !text.isEmpty() && text.chars().allMatch(Character::isDigit);
-    }
-
-    private static long number(String text) {
-        return isNumber(text)
-                ? Long.parseLong(text)
-                : TimeUnit.NANOSECONDS.convert(Duration.between(Instant.EPOCH, instant(text)));
-    }
-
-    private static Instant instant(String text) {
-        try {
-            return isNumber(text) ? Instant.ofEpochMilli(Long.parseLong(text)) : Instant.parse(text);
-        } catch (DateTimeException e) {
-            throw new IllegalArgumentException(
-                    text + " is neither a whole number from 0 up nor a time like 2027-01-08T18:30:00Z", e);
-        }
     }
 }

@@ -23,6 +23,27 @@ class InboundTest {
     }
 
     @Test
+    void aNumberNamesOneAgentHoweverItIsWritten() {
+        for (String number : List.of("120", "120.0", "1.2E2", "\"120\"")) {
+            assertThat(of("{\"id\": " + number + "}").text("id")).isEqualTo("120");
+        }
+        assertThat(of("{\"id\": 9007199254740993.0}").text("id")).isEqualTo("9007199254740993");
+        assertThat(of("{\"id\": 1e999999999}").text("id")).isEqualTo("1E+999999999");
+    }
+
+    @Test
+    void anEmptyFieldNamesNothing() {
+        for (String value : List.of("null", "\"\"", "[]")) {
+            assertThatThrownBy(() -> of("{\"id\": " + value + "}").text("id")).hasMessage("the record has no {id}");
+        }
+    }
+
+    @Test
+    void aFieldsNameMayHaveASlash() {
+        assertThat(of("{\"XCBR1/Pos~1\": {\"id\": 7}}").text("XCBR1/Pos~1.id")).isEqualTo("7");
+    }
+
+    @Test
     void spellingDoesNotChangeAMessage() {
         assertThat(of("\uFEFF{\"a\": 1,\r\n\t\"b\"\t: 2}\r\n").payload("A"))
                 .isEqualTo(of("{\"a\":1,\"b\":2}").payload("A"));
@@ -30,7 +51,7 @@ class InboundTest {
 
     @Test
     void onlyOneJsonValueIsAMessage() {
-        for (String text : List.of("", " ", "{} {}", "{\"a\":", "open")) {
+        for (String text : List.of("", " ", "{} {}", "{\"a\":", "open", "\0\0\0\0\7{}", "\0\0\0{xxxx", "{}\0", "[".repeat(9_999))) {
             assertThatThrownBy(() -> of(text).payload("A")).isInstanceOf(IllegalArgumentException.class);
         }
     }

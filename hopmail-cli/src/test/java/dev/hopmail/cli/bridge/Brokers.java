@@ -27,6 +27,9 @@ final class Brokers {
                         "log.dirs=" + home.resolve("kafka-data"),
                         "offsets.topic.replication.factor=1",
                         "offsets.topic.num.partitions=1",
+                        "transaction.state.log.replication.factor=1",
+                        "transaction.state.log.min.isr=1",
+                        "transaction.state.log.num.partitions=1",
                         "auto.create.topics.enable=false",
                         "group.initial.rebalance.delay.ms=0",
                         "group.min.session.timeout.ms=1000"));
@@ -34,9 +37,14 @@ final class Brokers {
                 home.resolve("consumer.properties"), List.of("session.timeout.ms=2000", "heartbeat.interval.ms=200"));
         yard.java("kafka", "kafka.tools.StorageTool format -c kafka.properties --cluster-id=" + Uuid.randomUuid())
                 .waitFor();
+        startKafka(yard);
+        return address;
+    }
+
+    static void startKafka(Yard yard) throws IOException {
+        Files.delete(yard.home.resolve("kafka"));
         yard.java("kafka", "kafka.Kafka kafka.properties");
         yard.awaitText("kafka", "Kafka Server started");
-        return address;
     }
 
     /** It keeps its sessions from one start to the next. */

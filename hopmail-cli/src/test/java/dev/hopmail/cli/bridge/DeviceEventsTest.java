@@ -1,5 +1,7 @@
 package dev.hopmail.cli.bridge;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +16,7 @@ class DeviceEventsTest {
         try (Yard yard = new Yard(home, connectors)) {
             String log = yard.cluster.process("host-1").log().toString();
             yard.awaitText(log, "hopmail allow host-1 --create Sequence");
+            assertThat(yard.text(log)).contains("Event -32768 of host-1/rtu/wrapped was not delivered");
             yard.admin("allow host-1 --create Sequence");
             for (int goal : List.of(100, 600)) {
                 yard.await(log, () -> yard.count("f-relay") > goal);

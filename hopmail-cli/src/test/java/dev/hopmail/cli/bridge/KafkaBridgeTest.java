@@ -3,7 +3,9 @@ package dev.hopmail.cli.bridge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -52,18 +54,22 @@ class KafkaBridgeTest {
         kafka.createTopics(List.of(new NewTopic(name, partitions, (short) 1)))
                 .all()
                 .get();
-        // A producer can lose its place in a partition that has no leader yet.
         for (int i = 0; i < partitions; i++) {
-            Map<TopicPartition, OffsetSpec> end = Map.of(new TopicPartition(name, i), OffsetSpec.latest());
-            yard.await(
-                    "kafka",
-                    () -> kafka.listOffsets(end)
-                            .all()
-                            .toCompletionStage()
-                            .toCompletableFuture()
-                            .handle((_, failure) -> failure == null)
-                            .join());
+            awaitLeader(name, i);
         }
+    }
+
+    /** A producer can lose its place in a partition that has no leader yet. */
+    private static void awaitLeader(String topic, int partition) {
+        Map<TopicPartition, OffsetSpec> end = Map.of(new TopicPartition(topic, partition), OffsetSpec.latest());
+        yard.await(
+                "kafka",
+                () -> kafka.listOffsets(end)
+                        .all()
+                        .toCompletionStage()
+                        .toCompletableFuture()
+                        .handle((_, failure) -> failure == null)
+                        .join());
     }
 
     private static Process bridge(String topic, String more) throws IOException {
@@ -155,13 +161,17 @@ class KafkaBridgeTest {
         produce("back", List.of("a"), 100, 200);
         awaitCommitted("back", 200);
         yard.admin("restore " + yard.home.resolve("backup"));
+        assertThat(yard.exitOf("back", bridge)).as("though its topic is quiet").isOne();
         produce("back", List.of("a"), 200, 300);
-        assertThat(yard.exitOf("back", bridge)).isOne();
         assertThat(yard.exitOf("back", bridge("back", "--group back"))).isOne();
         assertThat(yard.text("back").lines().filter(line -> line.contains("--rewind-to")))
                 .hasSize(2);
+        kafka.deleteRecords(Map.of(new TopicPartition("back", 0), RecordsToDelete.beforeOffset(50)))
+                .all()
+                .get();
         bridge = bridge("back", "--group back --rewind-to 2020-01-01T00:00:00Z");
         yard.awaitExactly("back", "f-back-a", 300);
+        assertThat(yard.text("back.dead")).contains("before offset 50");
         Yard.kill(bridge);
     }
 
@@ -187,7 +197,58 @@ class KafkaBridgeTest {
         produce("anew", List.of("a"), 150, 160);
         bridge = bridge("anew", "--group anew");
         yard.awaitExactly("anew", "f-anew-a", 160);
-        assertThat(yard.text("anew.dead")).contains("no longer has offset 100");
+        assertThat(yard.text("anew.dead")).contains("made anew", "no longer has offset 100");
+        Yard.kill(bridge);
+    }
+
+    @Test
+    void abortedRecordsArePassedAndATombstoneIsKept() throws Exception {
+        createTopic("deal", 1);
+        Process bridge = bridge("deal", "--group deal");
+        try (KafkaProducer<String, String> dealer = new KafkaProducer<>(
+                Map.of("bootstrap.servers", address, "transactional.id", "dealer", "compression.type", "zstd"),
+                new StringSerializer(),
+                new StringSerializer())) {
+            dealer.initTransactions();
+            for (String value : Arrays.asList(Yard.event(0, ""), null, "\uFEFF" + Yard.event(1, "") + "\r\n")) {
+                dealer.beginTransaction();
+                dealer.send(new ProducerRecord<>("deal", "a", value)).get();
+                dealer.commitTransaction();
+                dealer.beginTransaction();
+                dealer.send(new ProducerRecord<>("deal", "a", Yard.event(9, ""))).get();
+                dealer.abortTransaction();
+            }
+        }
+        // The end of each transaction has an offset too.
+        awaitCommitted("deal", 12);
+        yard.awaitExactly("deal", "f-deal-a", 2);
+        assertThat(yard.deadCodes("deal")).containsOnly("invalid");
+        Yard.kill(bridge);
+    }
+
+    @Test
+    void recordsUnderOffsetsThatKafkaUsedAgainAreNotPassed() throws Exception {
+        createTopic("cut", 1);
+        Process bridge = bridge("cut", "--group cut");
+        Path log = yard.home.resolve("kafka-data/cut-0/00000000000000000000.log");
+        produce("cut", List.of("a"), 0, 5);
+        byte[] shorter = Files.readAllBytes(log);
+        produce("cut", List.of("a"), 5, 10);
+        awaitCommitted("cut", 10);
+        Yard.kill(bridge);
+
+        producer.close();
+        yard.stop("kafka");
+        Files.write(log, shorter);
+        Brokers.startKafka(yard);
+        producer = newProducer();
+        awaitLeader("cut", 0);
+        produce("cut", List.of("a"), 10, 11);
+        produce("cut", List.of("b"), 0, 10);
+        bridge = bridge("cut", "--group cut");
+        awaitCommitted("cut", 16);
+        assertThat(yard.deadCodes("cut")).containsOnly("gap", "number-reused");
+        yard.awaitExactly("cut", "f-cut-b", 10);
         Yard.kill(bridge);
     }
 }

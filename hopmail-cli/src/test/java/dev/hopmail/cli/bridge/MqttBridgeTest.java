@@ -151,6 +151,29 @@ class MqttBridgeTest {
     }
 
     @Test
+    void aNewRunKeepsWhatARestartedCounterAndAnOldSubscriptionBring() throws Exception {
+        String options = "--position {seq} --create Sequence";
+        Process bridge = subscribed("anew", options + " --topic other/+");
+        publish("anew/a", events(0, 60, ""));
+        yard.awaitExactly("anew", "f-anew-a", 60);
+        // So that the next run is unlikely to see any of the first life.
+        publish("anew/b", events(0, 1, ""));
+        yard.awaitExactly("anew", "f-anew-b", 1);
+        Yard.kill(bridge);
+        bridge = bridge("anew", options);
+        yard.await("anew", () -> yard.text("anew").split("Bridging", -1).length > 2);
+        publish("anew/a", events(0, 8, ""));
+        publish("anew/a", events(8, 20, "second life"));
+        publish("other/a", events(0, 1, ""));
+        publish("anew/a", events(60, 61, ""));
+        yard.awaitExactly("anew", "f-anew-a", 61);
+        yard.await("anew", () -> yard.deadCodes("anew").size() == 21);
+        assertThat(yard.deadCodes("anew")).containsOnly("repeated", "invalid").containsOnlyOnce("invalid");
+        assertThat(yard.count("f-other-a")).isZero();
+        Yard.kill(bridge);
+    }
+
+    @Test
     void withoutAPositionItStartsOnlyIfAtLeastOnceIsAskedFor() throws Exception {
         assertThat(yard.exitOf("plain", bridge("plain", "--create Sequence"))).isEqualTo(2);
         assertThat(yard.exitOf("plain", bridge("plain", "--position {seq} --topic $share/all/plain/+")))

@@ -20,8 +20,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import tools.jackson.databind.json.JsonMapper;
@@ -37,6 +39,7 @@ final class Yard implements AutoCloseable {
     private final ClusterFolder folder;
     private final Path scada;
     private final List<Process> processes = new ArrayList<>();
+    private final Map<String, Process> latest = new HashMap<>();
 
     Yard(Path home) throws Exception {
         this(home, Map.of());
@@ -70,6 +73,7 @@ final class Yard implements AutoCloseable {
                         ProcessBuilder.Redirect.appendTo(home.resolve(name).toFile()))
                 .start();
         processes.add(process);
+        latest.put(name, process);
         return process;
     }
 
@@ -91,6 +95,13 @@ final class Yard implements AutoCloseable {
                         .formatted(Jvm.MAIN_CLASS, arguments, name, scada));
     }
 
+    /** Lets the latest process of that name shut down. */
+    void stop(String name) {
+        Process process = Objects.requireNonNull(latest.get(name));
+        process.destroy();
+        exitOf(name, process);
+    }
+
     static void kill(Process process) {
         process.destroyForcibly().onExit().join();
     }
@@ -108,7 +119,9 @@ final class Yard implements AutoCloseable {
     }
 
     List<String> deadCodes(String bridge) {
-        return text(bridge + ".dead")
+        String text = text(bridge + ".dead");
+        // The last line may be half written.
+        return text.substring(0, text.lastIndexOf('\n') + 1)
                 .lines()
                 .map(line -> JsonMapper.shared().readTree(line).get("code").stringValue())
                 .toList();

@@ -31,16 +31,27 @@ public final class SourceWriters {
         CompletableFuture<Answer> carry(String agent, AgentRequest.Ingest ingest);
     }
 
+    /** Hears of every receipt, on any thread. */
+    public interface Observer {
+        void ended(String source, SourceRecord record, Receipt receipt);
+    }
+
     record Key(String source, long era, String agent) {}
 
     private final Env env;
     private final Carrier carrier;
     private final ClientPool pool;
     private final Predicate<Runnable> handOver;
+    private final Observer observer;
     private final Map<Key, SourceWriter> writers = new LinkedHashMap<>();
 
     /** {@code handOver} runs a task on the node's thread, or says that the node has closed. */
     SourceWriters(Env env, Carrier carrier, ClientPool pool, Predicate<Runnable> handOver) {
+        this(env, carrier, pool, handOver, (_, _, _) -> {});
+    }
+
+    private SourceWriters(Env env, Carrier carrier, ClientPool pool, Predicate<Runnable> handOver, Observer observer) {
+        this.observer = observer;
         this.env = env;
         this.carrier = carrier;
         this.pool = pool;
@@ -48,8 +59,8 @@ public final class SourceWriters {
     }
 
     /** For a node that is no client. Its records may take that much memory. */
-    public SourceWriters(Env env, Carrier carrier, long mostBytes, Predicate<Runnable> handOver) {
-        this(env, carrier, new ClientPool(), handOver);
+    public SourceWriters(Env env, Carrier carrier, long mostBytes, Predicate<Runnable> handOver, Observer observer) {
+        this(env, carrier, new ClientPool(), handOver, observer);
         pool.limitWaiting(mostBytes);
     }
 
@@ -121,8 +132,10 @@ public final class SourceWriters {
             try {
                 letter = letterOf(record);
             } catch (IllegalArgumentException e) {
-                return CompletableFuture.completedFuture(new Receipt(
-                        Receipt.Status.REFUSED, record.position(), Problem.INVALID, String.valueOf(e.getMessage())));
+                Receipt invalid = new Receipt(
+                        Receipt.Status.REFUSED, record.position(), Problem.INVALID, String.valueOf(e.getMessage()));
+                observer.ended(name, record, invalid);
+                return CompletableFuture.completedFuture(invalid);
             }
             Key key = new Key(name, era, record.agent());
             CompletableFuture<Receipt> receipt = new CompletableFuture<>();
@@ -131,6 +144,7 @@ public final class SourceWriters {
                 if (admitted) {
                     pool.release(letter.payload());
                 }
+                observer.ended(name, record, given);
                 receipt.complete(given);
             });
             Runnable task =

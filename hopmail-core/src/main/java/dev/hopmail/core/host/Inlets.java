@@ -14,7 +14,6 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.client.SourceWriters;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Link;
-import dev.hopmail.core.source.Fate;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -51,6 +50,8 @@ final class Inlets {
     private final SourceWriters sources;
     private @Nullable Link uplink;
     private long calls;
+    private long unlogged;
+    private String lastUnlogged = "";
     private boolean started;
     private boolean ended;
 
@@ -58,7 +59,7 @@ final class Inlets {
         this.env = env;
         this.host = host;
         this.connectors = new TreeMap<>(connectors);
-        this.sources = new SourceWriters(env, this::carry, MOST_WAITING_BYTES, this::handOver);
+        this.sources = new SourceWriters(env, this::carry, MOST_WAITING_BYTES, this::handOver, this::report);
     }
 
     void sessionBegan(@Nullable Link link) {
@@ -106,11 +107,7 @@ final class Inlets {
         env.schedule(
                 PATIENCE_NANOS + PATIENCE_NANOS_A_BYTE * (uplink.backlogBytes() + ingest.bytes()), () -> expire(id));
         uplink.send(new CallFrame.Call(id, new AgentRequest.ToAgent(agent, 0, ingest), null));
-        return answer.whenComplete((given, _) -> {
-            if (given instanceof AgentAnswer.Ingested ingested) {
-                report(agent, ingest, ingested.fates());
-            }
-        });
+        return answer;
     }
 
     void sessionEnded() {
@@ -136,31 +133,35 @@ final class Inlets {
         return true;
     }
 
-    /** Its connector may not look at receipts. */
-    private void report(String agent, AgentRequest.Ingest ingest, List<Fate> fates) {
-        for (int i = 0; i < fates.size(); i++) {
-            String why = switch (fates.get(i)) {
-                case SAVED -> null;
-                case DUPLICATE, PRESUMED_DUPLICATE -> "it has had that one";
-                case REUSED, DOUBTFUL -> "its counter may have started again; see: hopmail sources " + agent;
-                case RETIRED -> "it has retired";
-            };
-            if (why != null) {
-                warn(
-                        ingest.source() + why,
-                        "Event " + ingest.letters().get(i).position() + " of " + ingest.source()
-                                + " was not delivered to " + agent + ": " + why);
-            }
+    /** Its connector may not look at receipts. From any thread. */
+    private void report(String source, SourceRecord event, Receipt receipt) {
+        if (receipt.status() == Receipt.Status.SAVED) {
+            return;
         }
+        boolean compared = receipt.detail().isEmpty();
+        String text = "Event " + event.position() + " of " + source + " was not delivered to " + event.agent() + ": "
+                + (compared ? "it has had that one" : receipt.detail());
+        var _ = handOver(() -> warn(source + " " + receipt.problem() + " " + compared, text));
     }
 
     private void warn(String subject, String text) {
         if (warned.isEmpty()) {
-            env.schedule(WARNING_GAP_NANOS, warned::clear);
+            env.schedule(WARNING_GAP_NANOS, this::endWarningGap);
         }
         if (warned.size() < WARNINGS_A_GAP && warned.add(subject)) {
             LOG.warn("{}", text);
+        } else {
+            unlogged++;
+            lastUnlogged = text;
         }
+    }
+
+    private void endWarningGap() {
+        if (unlogged > 0) {
+            LOG.warn("{} more warnings of events were left out. The last: {}", unlogged, lastUnlogged);
+        }
+        unlogged = 0;
+        warned.clear();
     }
 
     /** On the host's thread, or once that has ended. */
