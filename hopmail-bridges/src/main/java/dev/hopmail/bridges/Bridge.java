@@ -155,7 +155,8 @@ public final class Bridge implements Executor, AutoCloseable {
 
     private void ended(Sent sent, Receipt receipt) {
         boolean unnumbered = sent.place().position() == UNNUMBERED;
-        if (sent.era() != era || (unnumbered && !numbered.containsKey(sent.record().position()))) {
+        if (sent.era() != era
+                || (unnumbered && !numbered.containsKey(sent.record().position()))) {
             return;
         }
         Problem problem = receipt.problem();

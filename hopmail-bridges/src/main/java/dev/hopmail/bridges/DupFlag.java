@@ -15,7 +15,8 @@ final class DupFlag {
 
     private static Field field(String type, String name) {
         try {
-            Field field = Class.forName("com.hivemq.client.internal.mqtt." + type).getDeclaredField(name);
+            Field field =
+                    Class.forName("com.hivemq.client.internal.mqtt." + type).getDeclaredField(name);
             field.setAccessible(true);
             return field;
         } catch (ReflectiveOperationException e) {

@@ -72,7 +72,8 @@ public final class KafkaBridge {
                 session.topicIds().forEach((topic, id) -> {
                     Uuid before = topicIds.put(topic, id);
                     if (before != null && !before.equals(id)) {
-                        bridge.deadLetters.gap(topic, "the topic was made anew, and whatever was unread in the old one is gone");
+                        bridge.deadLetters.gap(
+                                topic, "the topic was made anew, and whatever was unread in the old one is gone");
                     }
                 });
                 if (!ready) {

@@ -51,7 +51,9 @@ final class KafkaSession implements ConsumerRebalanceListener {
     private static final class Progress {
         final SequencedSet<OffsetAndMetadata> unsettled = new LinkedHashSet<>();
         OffsetAndMetadata next;
-        @Nullable OffsetAndMetadata committed;
+
+        @Nullable
+        OffsetAndMetadata committed;
 
         Progress(OffsetAndMetadata next) {
             this.next = next;
@@ -161,7 +163,10 @@ final class KafkaSession implements ConsumerRebalanceListener {
                 partition.toString(), "Kafka no longer has offset " + offset + ", so the bridge goes on from " + from);
         if (from < offset) {
             // Offsets will come again, and must not be settled by the records that had them before.
-            startAt(partition, new OffsetAndMetadata(Math.min(from, progress(partition).safe().offset())));
+            startAt(
+                    partition,
+                    new OffsetAndMetadata(
+                            Math.min(from, progress(partition).safe().offset())));
         } else {
             consumer.seek(partition, from);
             progress(partition).next = new OffsetAndMetadata(from);
@@ -254,8 +259,8 @@ final class KafkaSession implements ConsumerRebalanceListener {
         if (!offsets.isEmpty()) {
             consumer.commitAsync(offsets, (_, failure) -> {
                 if (failure == null) {
-                    offsets.forEach((partition, offset) ->
-                            Objects.requireNonNull(current.get(partition)).committed = offset);
+                    offsets.forEach(
+                            (partition, offset) -> Objects.requireNonNull(current.get(partition)).committed = offset);
                 } else if (!(failure instanceof RebalanceInProgressException)) {
                     bridge.warnings.add("commit", "Offsets were not committed: " + failure.getMessage());
                 }

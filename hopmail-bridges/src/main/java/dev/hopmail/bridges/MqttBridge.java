@@ -227,7 +227,8 @@ public final class MqttBridge {
 
     /** A broker gives its own meaning to a filter that starts with $. */
     private static boolean mayBring(MqttTopicFilter filter, Mqtt5Publish publish) {
-        return filter.matches(publish.getTopic()) || filter.getLevels().getFirst().startsWith("$");
+        return filter.matches(publish.getTopic())
+                || filter.getLevels().getFirst().startsWith("$");
     }
 
     private static Throwable rootOf(Throwable failure) {

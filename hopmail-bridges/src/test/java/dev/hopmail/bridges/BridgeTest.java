@@ -32,7 +32,8 @@ class BridgeTest {
                     case "era" -> CompletableFuture.completedFuture(1L);
                     case "sources" -> CompletableFuture.completedFuture(List.of());
                     case "send" -> {
-                        sent.add(new String(((SourceRecord) arguments[0]).payload().bytes(), StandardCharsets.UTF_8));
+                        sent.add(new String(
+                                ((SourceRecord) arguments[0]).payload().bytes(), StandardCharsets.UTF_8));
                         receipts.add(new CompletableFuture<>());
                         yield receipts.getLast();
                     }

@@ -51,7 +51,8 @@ class InboundTest {
 
     @Test
     void onlyOneJsonValueIsAMessage() {
-        for (String text : List.of("", " ", "{} {}", "{\"a\":", "open", "\0\0\0\0\7{}", "\0\0\0{xxxx", "{}\0", "[".repeat(9_999))) {
+        for (String text : List.of(
+                "", " ", "{} {}", "{\"a\":", "open", "\0\0\0\0\7{}", "\0\0\0{xxxx", "{}\0", "[".repeat(9_999))) {
             assertThatThrownBy(() -> of(text).payload("A")).isInstanceOf(IllegalArgumentException.class);
         }
     }

@@ -12,7 +12,9 @@ class StampsTest {
         assertThat(Stamps.position("9223372036854775807")).isEqualTo(Long.MAX_VALUE);
         assertThat(Stamps.position("1970-01-01T01:00:00.000000007+01:00")).isEqualTo(7);
         for (String text : List.of("18446744073709551615", "9999-12-31T23:59:59Z", "41.5", "-1", "2027-01-08 18:30")) {
-            assertThatIllegalArgumentException().isThrownBy(() -> Stamps.position(text)).withMessageContaining(text);
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> Stamps.position(text))
+                    .withMessageContaining(text);
         }
     }
 
@@ -20,7 +22,9 @@ class StampsTest {
     void aTimeInAnotherUnitIsRefused() {
         assertThat(Stamps.time("1799433000000")).isEqualTo("2027-01-08T18:30:00Z");
         for (String text : List.of("1799433000", "1799433000000000", "1799433000000000000")) {
-            assertThatIllegalArgumentException().isThrownBy(() -> Stamps.time(text)).withMessageContaining("milliseconds");
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> Stamps.time(text))
+                    .withMessageContaining("milliseconds");
         }
     }
 }

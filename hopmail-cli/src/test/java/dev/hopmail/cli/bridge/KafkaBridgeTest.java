@@ -215,7 +215,8 @@ class KafkaBridgeTest {
                 dealer.send(new ProducerRecord<>("deal", "a", value)).get();
                 dealer.commitTransaction();
                 dealer.beginTransaction();
-                dealer.send(new ProducerRecord<>("deal", "a", Yard.event(9, ""))).get();
+                dealer.send(new ProducerRecord<>("deal", "a", Yard.event(9, "")))
+                        .get();
                 dealer.abortTransaction();
             }
         }

@@ -66,12 +66,14 @@ final class Yard implements AutoCloseable {
 
     /** Its output is appended to the file of that name. */
     Process start(String name, List<String> command) throws IOException {
-        Process process = new ProcessBuilder(command)
+        ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(home.toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(
-                        ProcessBuilder.Redirect.appendTo(home.resolve(name).toFile()))
-                .start();
+                        ProcessBuilder.Redirect.appendTo(home.resolve(name).toFile()));
+        // Java would announce them in its output.
+        builder.environment().remove("JAVA_TOOL_OPTIONS");
+        Process process = builder.start();
         processes.add(process);
         latest.put(name, process);
         return process;
