@@ -1,14 +1,15 @@
-"""The judge's lines for sources, feeds and broadcasts, and their plants."""
+"""The judge's lines for sources, feeds, broadcasts and rejections, and their plants."""
 from collections import Counter, defaultdict
 
-SOURCES, REPLAYS, FEEDS, HISTORY, REWOUND, BROADCASTS, FINDS = LINES = [
+SOURCES, REPLAYS, FEEDS, HISTORY, REWOUND, BROADCASTS, FINDS, REJECTS = LINES = [
     "Sources: a record takes effect once, in its source's order",
     "Sources: receipts are true, and a restore is told",
     "Feeds: each record once and in order, or a gap is told",
     "Feeds: each command, creation and retirement has its record",
     "Feeds: a reader is told what a restore took back",
     "Broadcasts reach each match once",
-    "A search by tag has each match, and no other"]
+    "A search by tag has each match, and no other",
+    "Rejections are told and recorded; a hook alone does nothing"]
 SECOND, NEVER, ACKS = 10**9, float("inf"), ("saved", "duplicate")
 EMITS_EVERY = 4  # As in Probe
 
@@ -21,11 +22,17 @@ def slot(row):
     return row["partition"], row["offset"]
 
 
+def reason(turn):
+    return next((out[1] for out in turn["outs"] if out[0] == "reject"), None)
+
+
 def gist(feed, row):
     """What a record says, in the terms of `owed`. None for one that no log shows."""
     topic, details = row["topic"], row["details"]
     if feed == "agents":
         return None if topic == "returned" else ("life", topic)
+    if feed == "rejects":
+        return feed, (row["id"], details["sender"], details["reason"])
     if topic == "recorded":
         return topic, (details["id"], details["connector"], row["device"], f"rtu:{row['id']}" if details["connector"].endswith("rtu") else row["id"])
     return ("outcome of " + details["id"], (topic, details["status"].upper())) if feed == "commands" else (feed, row["id"])
@@ -37,6 +44,8 @@ def owed(feed, agent, history):
         return [("life", "created")] + [("life", "retired")] * (agent[:2] == "m-")
     if feed == "emits":
         return [(feed, f"{e['n']}#{e['nonce']}") for e in history if e["n"] % EMITS_EVERY == 0]
+    if feed == "rejects":
+        return [(feed, (e["id"], e["src"], reason(e))) for e in history if reason(e)]
     records, heard = [("recorded", (out[2], out[3], out[4], out[1])) for e in history for out in e["outs"] if out[0] == "fx"], set()
     for e in (e for e in history if e["kind"] == "outcome"):
         records.append(("outcome of " + e["id"], ("resolved" if e["id"] in heard else "ended", e["src"])))
@@ -106,7 +115,7 @@ class StreamChecks:
         for e in (e for e in pages if e["stored"]):
             readers[e["reader"], e["feed"], e["prefix"]].append(e)
         for (reader, feed, prefix), stored in readers.items():
-            promise = line or (FEEDS if feed == "emits" else HISTORY)
+            promise = line or dict(emits=FEEDS, rejects=REJECTS).get(feed, HISTORY)
             rows, gaps = self.table(promise, stored)
             self.need(promise, not gaps or feed == "emits", lambda: f"{reader} was told of a gap in a feed that is far from full")
             self.need(promise, not line or any(e["code"] == "went-back" for e in stored), lambda: f"{reader} was never told of the restore")
@@ -149,6 +158,16 @@ class StreamChecks:
                 self.need(promise, place > last.get((agent, record[0]), -1), lambda: f"{reader} got a record twice, out of order, or of no committed turn: {row}")
                 last[agent, record[0]] = place
         return list(places)
+
+    def rejections(self):
+        """A rejecting turn is logged as any other, so `mail` holds it to once and in order, and sees what a failed run left."""
+        for e in (e for history in self.history.values() for e in history if any(out[0] == "shrug" for out in e["outs"])):
+            self.need(REJECTS, False, lambda: f"a hook that did not reject was committed: {e}")
+        for e in self.of["told_rejected"] if self.rested else ():
+            self.need(REJECTS, any(reason(turn) and reason(turn) in e["detail"] for turn in self.applied.get(e["id"], [])), lambda: f"a sender was wrongly told rejected: {e}")
+        for e in self.of["reply"]:
+            self.need(REJECTS, not any(map(reason, self.applied.get(e["id"], []))), lambda: f"a sender got a reply in place of a rejection: {e}")
+        self.counts["senders told rejected"] = len(self.of["told_rejected"])
 
     def teams(self):
         """Each stretch in which an agent had a tag: from when it may have, surely had, until when it surely had, and may have."""
@@ -258,6 +277,13 @@ def plant_streams(events, judge, wanted):
     e = next(e for e in judge.of["found"] if judge.matches(e["team"], e["t0"], e["t1"])[0] - judge.doomed.keys())
     events += [dict(e, names=[], via="found-none"), dict(e, names=e["names"] + ["untagged"])]
     wanted["search lacks one"], wanted["search has one more"] = (FINDS, "found-none"), (FINDS, "wrongly has {'untagged'}")
+
+    e = judge.of["told_rejected"][0]
+    events += [dict(e, id="never-rejected"), dict(e, t="reply", via="not-told")]
+    next(pages("rejects"))["rows"].pop()
+    turns[0]["outs"].append(["shrug", "kept-hook"])
+    wanted.update({"false rejection": (REJECTS, "never-rejected"), "rejection not told": (REJECTS, "not-told"),
+                   "rejection off the record": (REJECTS, "rejects was told of"), "hook counts without rejecting": (REJECTS, "kept-hook")})
 
     if judge.after["locks"]:
         events.append(dict(post, t="source_old_era", said=[["old-era", "saved"]], restored=True))

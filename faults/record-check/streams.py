@@ -1,8 +1,8 @@
-"""Bridges that replay a log, readers of feeds, and an operator who broadcasts. They record each call with its answer, and judge nothing."""
+"""Bridges that replay a log, readers of feeds, an operator who broadcasts, and a sender of bad mail. They record each call with its answer, and judge nothing."""
 import itertools, random, time, urllib.parse
 from datetime import datetime, timezone
 from cluster import now
-from load import ACKS, BUSY, op
+from load import ACKS, BUSY, SIFTERS, op
 
 DEAD_LETTERS, TEAMS = ("retired", "invalid", "number-reused", "too-old"), ["red", "blue"]
 
@@ -86,7 +86,7 @@ class Streams:
         self.load, self.c, self.record = load, load.cluster, load.record
         self.sources, self.relay = [Source(load, "journal", creates=True), Source(load, "meters")], Source(load, "relay")
         self.bridges = [Bridge(source, self.random(f"{source.name}{i}")) for source in self.sources for i in range(2)]
-        self.readers = [Reader(load, feed, feed) for feed in ("emits", "commands", "agents")] + [Reader(load, "narrow", "emits", prefix="hot")]
+        self.readers = [Reader(load, feed, feed) for feed in ("emits", "commands", "agents", "rejects")] + [Reader(load, "narrow", "emits", prefix="hot")]
         self.laggard, self.broadcasts = Reader(load, "laggard", "emits", limits=[20]), {}
 
     def random(self, name):
@@ -111,6 +111,7 @@ class Streams:
         loop(3, self.laggard.step)
         loop(0.5, self.count_again, self.random("relay"))
         loop(0.3, self.change_team, self.load.writer("teams"))
+        loop(0.1, self.send_bad, self.load.writer("bad"))
         loop(0.7, self.find, self.random("find"))
         loop(2, self.broadcast, self.random("broadcast"), itertools.count())
 
@@ -142,7 +143,21 @@ class Streams:
 
     def grow(self, source, rng):
         recent = self.load.recent[-3:]
-        source.append(rng, rng.choice(recent if recent and rng.random() < 0.12 else BUSY), self.ops(rng))
+        agent = rng.choice(recent if recent and rng.random() < 0.12 else BUSY)
+        source.append(rng, agent, self.bad_ops(rng) if agent in SIFTERS and rng.random() < 0.3 else self.ops(rng))
+
+    def bad_ops(self, rng):
+        """All counts if the turn rejects, and nothing if it throws."""
+        work = [op("send", rng.choice(BUSY), x=1), op("timer", "bad", x=1)] + [op("fx", "ids", "d2")] * (rng.random() < 0.1)
+        return work + [rng.choice([op("reject"), op("throw", "bad", x=100)])]
+
+    def send_bad(self, writer):
+        rng, agent = writer.random, writer.random.choice(SIFTERS)
+        if rng.random() < 0.3:
+            writer.send(rng.choice(BUSY), [writer.job([op("send", agent, x=2, then=self.bad_ops(rng))])])
+            return
+        jobs = [writer.job(self.bad_ops(rng)), writer.job() | dict(surplus=1), writer.job([op("throw", "flaky", x=10)])]
+        writer.send(agent, rng.sample(jobs, rng.choice([1, 3]))) and writer.reply(agent, 1)
 
     def count_again(self, rng):
         """A device sends an event, restarts, and sends a new one under a position that it has used."""
