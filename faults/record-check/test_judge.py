@@ -4,7 +4,7 @@ Each case makes a record that breaks one promise beside an event that only seems
 with a real excuse, which must pass.
 """
 import unittest
-import judge
+import judge, judge_streams
 from judge import MILLI
 
 CASES = []
@@ -338,6 +338,38 @@ def newest_reply_is_forgotten(excused):
 def refused_skip_acts(excused):
     return (agent("p-0") + opening("p-0") + send("p-0", 1500, "m") + [dict(t="failure", agent="p-0", failure="f", id="m")]
             + order("p-0", "skip", 2000, dict(id="f"), status=504 if excused else 409, detail="f: m"))
+
+
+def replayed(*ids):
+    """A source's records, each acknowledged once and then replayed, and an agent that applied these."""
+    rows = [dict(t="source_row", source="log", creates=False, agent="a-0", position=i, id=f"log-{i}") for i in (1, 2)]
+    posts = [dict(t="source_post", said=[[row["id"], word] for row in rows], **span(1)) for word in ("saved", "duplicate")]
+    return rows + posts + agent("a-0", *(dict(id=mid, src="@log") for mid in ids))
+
+
+@breaks(judge_streams.SOURCES, "applied 2 times")
+def replay_takes_effect(excused):
+    return replayed("log-1", "log-2", *["log-2"] * (not excused))
+
+
+@breaks(judge_streams.SOURCES, "after position 2")
+def record_overtakes(excused):
+    return replayed(*sorted(["log-1", "log-2"], reverse=not excused))
+
+
+@breaks(judge_streams.FEEDS, "told of 0 lost records, and lacks 1")
+def gap_that_a_crash_lost(excused):
+    """The reader crashed before it stored the break, and was not told again."""
+    page = dict(t="page", reader="emits", feed="emits", prefix="", stored=True, rows=[], ranges=[], count=0, code=None)
+    row = dict(partition=0, offset=1, agent="a-0", sequence=2, topic="turns", details={}, id="8#8")
+    return agent("a-0", *[{}] * 7) + [dict(page, stored=excused, code="gap", count=1, ranges=[{"partition": 0, "from": 0, "until": 1}]), dict(page, rows=[row])]
+
+
+@breaks(judge_streams.BROADCASTS, "missed {'a-0'}")
+def broadcast_misses_a_match(excused):
+    """The agent dropped its tag during the call, or just after it."""
+    call = dict(t="broadcast", id="all-0", team="red", status=200, answer={}, **span(2500, 600 if excused else 400))
+    return [call] + agent("a-0", dict(outs=[["tag", "", "red"]]), dict(outs=[["tag", "", ""]]))
 
 
 def verdict(events):
