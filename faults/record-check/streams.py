@@ -93,8 +93,8 @@ class Streams:
         return random.Random(f"{self.load.seed}{name}")
 
     def prepare(self):
-        self.c.admin("POST", "/v1/grants/allow", dict(sender="scada", type="Probe", prefix="m-"))
-        self.c.cli("feeds", "--keep", "emits=1", "--dir", self.c.dir, "--seeds", self.c.seeds(), must=True)  # So that the laggard meets gaps
+        for command in ("allow scada --create Probe --prefix m-", "feeds --keep emits=1"):  # The second makes the laggard meet gaps.
+            self.c.cli(*command.split(), "--dir", self.c.dir, "--seeds", self.c.seeds(), must=True)
         self.take_era()
 
     def take_era(self):
