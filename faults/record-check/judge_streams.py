@@ -94,9 +94,10 @@ class StreamChecks:
                 self.counts[f"{what}: {word}"] += 1
 
     def born_of_source(self, history):
-        """Such an agent's host is Hopmail's choice."""
-        first = next((e["id"] for e in history if e["kind"] == "msg"), None)
-        return self.rows[first]["creates"] if first in self.rows else not first and not self.rested
+        """Whether a source that creates had a record for it, and nobody else's creation won. Its host is then Hopmail's choice."""
+        agent = history[0]["agent"]
+        return (any(row["creates"] and row["agent"] == agent for row in self.rows.values())
+                and agent not in self.created_at and not any(e["id"] in self.firsts for e in history))
 
     def feeds(self):
         self.feeds_in(self, self.of["page"], None)
@@ -264,7 +265,8 @@ def plant_streams(events, judge, wanted):
         gap.update(ranges=[], count=0)
         wanted["gap not told"] = (FEEDS, "laggard was told of")
     next(pages("commands", lambda row: row["topic"] == "ended"))["rows"][0]["details"]["status"] = "wrong-status"
-    next(pages("agents", lambda row: row["topic"] == "retired" and row["agent"] in judge.history))["rows"].pop(0)
+    rows, row = next((e["rows"], row) for e in pages("agents") for row in e["rows"] if row["topic"] == "retired" and row["agent"] in judge.history)
+    rows.remove(row)
     events.append(dict(judge.of["device"][0], tag="a-0#1#unrecorded#0"))
     wanted.update({"wrong outcome on record": (HISTORY, "wrong-status"), "no record of a retirement": (HISTORY, "agents was told of"), "no record of an action": (HISTORY, "#unrecorded#")})
 
