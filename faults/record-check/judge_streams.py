@@ -274,7 +274,7 @@ def plant_streams(events, judge, wanted):
             and e["agent"] in judge.matches(calls[0]["team"], calls[0]["t0"], e["seen"])[0])
     lose("broadcast misses one", BROADCASTS, e := next(told), f"{e['id'].partition('/')[0]} missed {{")
     double("broadcast twice", BROADCASTS, e := next(told), f"{e['id'].partition('/')[0]} reached an agent twice")
-    next(other for other in judge.history["ledger-0"] if other["id"].startswith("trim"))["id"] = e["id"].partition("/")[0] + "/ledger-0"
+    next(other for other in reversed(judge.history["ledger-0"]) if other["id"].startswith("trim"))["id"] = e["id"].partition("/")[0] + "/ledger-0"
     wanted["broadcast to no match"] = (BROADCASTS, "wrongly reached {'ledger-0'}")
     e = next(e for e in judge.of["found"] if judge.matches(e["team"], e["t0"], e["t1"])[0] - judge.doomed.keys())
     events += [dict(e, names=[], via="found-none"), dict(e, names=e["names"] + ["untagged"])]
