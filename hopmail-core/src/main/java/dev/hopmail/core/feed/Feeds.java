@@ -15,6 +15,9 @@ import java.util.stream.Stream;
 
 /** A home's part of every feed. */
 public final class Feeds {
+    private static final int RETRY_TICKS = 25;
+    private static final int RETRIED_PAGES = 32;
+
     private record Unwritten(Feed feed, Partition.Page page, boolean sealed) {}
 
     private final SpillFile file;
@@ -24,6 +27,7 @@ public final class Feeds {
     private final ArrayDeque<Unwritten> unwritten = new ArrayDeque<>();
 
     private int snapshots;
+    private long ticks;
 
     public Feeds(SpillDisk disk) {
         file = new SpillFile(disk);
@@ -117,6 +121,9 @@ public final class Feeds {
 
     public void tidy() {
         file.tidy();
+        if (++ticks % RETRY_TICKS == 0) {
+            partitions.values().forEach(partition -> partition.spillRefused(RETRIED_PAGES));
+        }
     }
 
     public long footprint() {

@@ -5,6 +5,7 @@ import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.store.Footprint;
 import dev.hopmail.core.store.SpillFile;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -13,7 +14,7 @@ import java.util.zip.CRC32C;
 
 /**
  * One home's part of one feed: numbered records, in pages, of which the oldest makes way for the newest. Every member
- * has the same pages. A sealed one lies in the spill file, or in the heap if the disk has refused it.
+ * has the same pages. A sealed one lies in the spill file, or in the heap while the disk refuses it.
  */
 public final class Partition {
     private static final int PAGE_BYTES = 32 << 10;
@@ -28,6 +29,9 @@ public final class Partition {
     private final Feed feed;
     private final SpillFile file;
     private final TreeMap<Long, Page> sealed = new TreeMap<>();
+    /** The offsets of those that lie in the heap, oldest first. */
+    private final ArrayDeque<Long> refused = new ArrayDeque<>();
+
     private final CRC32C crc = new CRC32C();
     private final Out open = new Out(256);
     private long openOffset;
@@ -79,6 +83,9 @@ public final class Partition {
         int run = file.write(open.array(), 0, open.size());
         byte[] inHeap = run == SpillFile.NONE ? open.toBytes() : new byte[0];
         sealed.put(openOffset, new Page(openOffset, openCheck, openMicros, open.size(), run, inHeap));
+        if (run == SpillFile.NONE) {
+            refused.add(openOffset);
+        }
         open.clear();
         openOffset = end;
         openCheck = check;
@@ -91,6 +98,23 @@ public final class Partition {
             bytes -= oldest.length();
             trimmedMicros = Math.max(trimmedMicros, oldest.latestMicros());
             release(oldest);
+            if (oldest.run() == SpillFile.NONE) {
+                refused.remove();
+            }
+        }
+    }
+
+    /** Offers the disk up to so many of the pages that it has refused. */
+    void spillRefused(int pages) {
+        for (int left = Math.min(pages, refused.size()); left > 0; left--) {
+            Page page = pageOf(refused.element());
+            int run = file.write(page.inHeap(), 0, page.length());
+            if (run == SpillFile.NONE) {
+                return;
+            }
+            sealed.put(
+                    refused.remove(),
+                    new Page(page.offset(), page.check(), page.latestMicros(), page.length(), run, new byte[0]));
         }
     }
 

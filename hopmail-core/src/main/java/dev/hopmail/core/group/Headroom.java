@@ -63,12 +63,14 @@ public final class Headroom {
         List<String> members = context.topology().members(context.group());
         long mine = held.getAsLong();
         SpillDisk spill = context.env().spill();
+        // It takes from the quota, and so leaves the least one. As use, it would hold work back for good.
+        long kept = spill.keptBytes();
         own = new GroupFrame.MemoryUse(
                 budget.bytes(),
                 budget.report(context.group(), mine),
                 mine,
-                Math.clamp(spill.quotaBytes(), Math.min(LEAST_QUOTA_BYTES, budget.bytes() / 4), Long.MAX_VALUE / 2),
-                spill.usedBytes(),
+                Math.clamp(spill.quotaBytes() - kept, Math.min(LEAST_QUOTA_BYTES, budget.bytes() / 4), Long.MAX_VALUE / 2),
+                Math.max(0, spill.usedBytes() - kept),
                 context.env().micros());
         boolean report = now - reportAt >= 0
                 || Math.abs(own.others() - reported.others()) + Math.abs(mine - reported.own()) > budget.bytes() / 64

@@ -52,6 +52,11 @@ public interface SpillDisk {
         return 0;
     }
 
+    /** The part of {@link #usedBytes} that is no mail, and so never drains: homes' history and retired names. */
+    default long keptBytes() {
+        return 0;
+    }
+
     /**
      * What {@link #usedBytes} may reach if the log and the snapshots, which hold the same mail, are to fit too. It is for holding
      * back new work. No write is refused for it.

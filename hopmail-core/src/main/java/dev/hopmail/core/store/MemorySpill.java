@@ -15,6 +15,7 @@ public final class MemorySpill {
     private Runnable onAccess = () -> {};
     private long quotaBytes = Long.MAX_VALUE;
     private long usedBytes;
+    private long keptBytes;
     private long reads;
     private boolean full;
     private boolean damaged;
@@ -22,9 +23,11 @@ public final class MemorySpill {
     /** One member's. */
     public final class Disk implements SpillDisk {
         private final Sizes sizes;
+        private final boolean holdsMail;
 
-        private Disk(Sizes sizes) {
+        private Disk(Sizes sizes, boolean holdsMail) {
             this.sizes = sizes;
+            this.holdsMail = holdsMail;
         }
 
         @Override
@@ -42,6 +45,16 @@ public final class MemorySpill {
         @Override
         public long usedBytes() {
             return usedBytes;
+        }
+
+        @Override
+        public long keptBytes() {
+            return keptBytes;
+        }
+
+        private void grew(long bytes) {
+            usedBytes += bytes;
+            keptBytes += holdsMail ? 0 : bytes;
         }
 
         @Override
@@ -78,7 +91,7 @@ public final class MemorySpill {
             }
             System.arraycopy(bytes, from, contents, size, length);
             size += length;
-            usedBytes += length;
+            owner.grew(length);
             return true;
         }
 
@@ -94,12 +107,16 @@ public final class MemorySpill {
         @Override
         public void delete() {
             Invariant.check(pieces.remove(this), "a segment is deleted once");
-            usedBytes -= size;
+            owner.grew(-size);
         }
     }
 
     public Disk disk(SpillDisk.Sizes sizes) {
-        return new Disk(sizes);
+        return disk(sizes, true);
+    }
+
+    public Disk disk(SpillDisk.Sizes sizes, boolean holdsMail) {
+        return new Disk(sizes, holdsMail);
     }
 
     /** While set, every write is refused. */

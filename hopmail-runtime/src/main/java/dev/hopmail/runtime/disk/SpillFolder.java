@@ -54,6 +54,7 @@ public final class SpillFolder implements Closeable {
     private final AtomicInteger caching = new AtomicInteger();
 
     private final AtomicLong usedBytes = new AtomicLong();
+    private final AtomicLong keptBytes = new AtomicLong();
     private final ScheduledExecutorService housekeeper = new ScheduledThreadPoolExecutor(
             1,
             Thread.ofPlatform().name("spill-housekeeper").daemon().factory(),
@@ -184,6 +185,16 @@ public final class SpillFolder implements Closeable {
         }
 
         @Override
+        public long keptBytes() {
+            return keptBytes.get();
+        }
+
+        private void grew(long bytes) {
+            usedBytes.addAndGet(bytes);
+            keptBytes.addAndGet(holdsMail ? 0 : bytes);
+        }
+
+        @Override
         public long quotaBytes() {
             return quotaBytes;
         }
@@ -231,7 +242,7 @@ public final class SpillFolder implements Closeable {
                 return false;
             }
             size += length;
-            usedBytes.addAndGet(length);
+            share.grew(length);
             return true;
         }
 
@@ -276,7 +287,7 @@ public final class SpillFolder implements Closeable {
         @Override
         public void delete() {
             if (share.files.remove(this)) {
-                usedBytes.addAndGet(-size);
+                share.grew(-size);
                 housekeeper.execute(() -> FileStorage.attempt("delete a spill file", () -> {
                     channel.close();
                     Files.deleteIfExists(path);

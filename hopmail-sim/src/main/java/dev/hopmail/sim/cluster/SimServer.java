@@ -232,7 +232,7 @@ public final class SimServer {
             long seed = thread.nanos() + group.id();
             MemorySpill.Disk disk = spill.disk(SimSpill.sizes(
                     seed,
-                    memory.mailCacheBytes() / Math.max(1, topology.depots().size())));
+                    memory.mailCacheBytes() / Math.max(1, topology.depots().size())), group.kind() == ClusterMap.Kind.DEPOT);
             spilled.put(group.id(), disk);
             thread.spillTo(disk);
             List<Service<R>> made = new ArrayList<>();

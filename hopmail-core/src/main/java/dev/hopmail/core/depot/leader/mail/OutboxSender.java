@@ -11,6 +11,7 @@ import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.mail.StoredEntry;
+import dev.hopmail.core.node.FeedAddress;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
@@ -33,6 +34,7 @@ public final class OutboxSender {
     // A killed leader is usually replaced sooner.
     private static final long OUTAGE_NANOS = 300_000_000;
     private static final long ALERT_NANOS = 1_000_000_000;
+    private static final long LATE_HISTORY_MICROS = 2_000_000;
     private static final int ALERTS = 20;
 
     private final GroupContext<DepotRecord> context;
@@ -481,6 +483,11 @@ public final class OutboxSender {
                         "mail-held",
                         "group-" + channel.group,
                         channel.waiting.size() + " queues of mail wait, because " + channel.waiting.reason.get()));
+            } else if (hasLateHistory(channel)) {
+                alerts.add(new DepotStatus.Alert(
+                        "mail-held",
+                        "group-" + channel.group,
+                        "agents' history waits for their home: " + channel.unanswered.reason.get()));
             }
         }
         waitlists.addAlerts(alerts, ALERTS);
@@ -490,6 +497,17 @@ public final class OutboxSender {
                     "group-" + context.group(),
                     shares.sendersHeld() + " agents' timers wait, because too much of their mail cannot be sent yet"));
         }
+    }
+
+    private boolean hasLateHistory(Channel channel) {
+        long late = context.env().micros() - LATE_HISTORY_MICROS;
+        boolean toHome = context.topology().homes().contains(channel.group);
+        for (Transmission sent = toHome ? channel.unanswered.first() : null; sent != null; sent = sent.after) {
+            if (FeedAddress.is(sent.queue.receiver()) && sent.queue.oldestMicros() < late) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private final class Queued implements LoneLetters.Queues {
