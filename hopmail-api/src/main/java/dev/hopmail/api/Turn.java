@@ -171,7 +171,8 @@ public interface Turn {
 
     /**
      * Says why this turn does what it does from here on. The reason follows its mail, timers, hops, reads and commands
-     * into the turns that they set off, and history shows it with each command and emit among those.
+     * into the turns that they set off, and history shows it with each command and emit among those. Any text will do:
+     * history keeps its first 200 characters, on one line.
      */
     void because(String reason);
 

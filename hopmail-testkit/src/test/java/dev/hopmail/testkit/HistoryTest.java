@@ -90,9 +90,17 @@ class HistoryTest {
         }
     }
 
+    public static final class Quoter implements Agent {
+        @Override
+        public void onMessage(Turn turn, Message message) {
+            turn.because(message.as(String.class));
+            turn.effect(Effect.of("gear", "s1", "open"));
+        }
+    }
+
     private final FakeDevice gear = FakeDevice.storingIds();
     private final TestCluster cluster = TestCluster.builder()
-            .agents(Crew.class, Heart.class)
+            .agents(Crew.class, Heart.class, Quoter.class)
             .connector("gear", gear)
             .start();
 
@@ -159,6 +167,18 @@ class HistoryTest {
                 .startsWith(1L, 54L)
                 .endsWith(64L);
         assertThat(beats.subList(64, beats.size())).isNotEmpty().allMatch(beat -> beat.cause() == null);
+    }
+
+    @Test
+    void noTextOfAReasonStopsItsCommand() {
+        cluster.create("quoter", Quoter.class);
+        List.of("", "two\nlines\tand a tab", "x" + "😀".repeat(200)).forEach(text -> cluster.send("quoter", text));
+        cluster.advance(Duration.ofSeconds(1));
+
+        assertThat(gear.actions()).hasSize(3);
+        assertThat(cluster.feed(FeedQuery.of("commands").topic("recorded")))
+                .map(command -> command.cause().steps().getFirst().reason())
+                .containsExactly("no reason given", "two lines and a tab", "x" + "😀".repeat(99) + "…");
     }
 
     @Test

@@ -565,7 +565,7 @@ final class LiveTurn implements Turn {
     @Override
     public void because(String reason) {
         checkLive();
-        cause = new TurnCause(guest, step, now(), Limits.checkText("a reason's", reason), cause);
+        cause = new TurnCause(guest, step, now(), Causes.fitReason(reason), cause);
     }
 
     /** The cause of the action that is about to be recorded. */

@@ -30,7 +30,21 @@ public final class Causes {
     private static final Pattern STEP =
             Pattern.compile("\\n(\\d{1,15})\\t(\\d{1,15})\\t([^\\t]*)\\t([^\\t]*)\\t([^\\n]*)");
 
+    private static final Pattern UNPRINTABLE = Pattern.compile("[\\p{Cc}\\p{Cs}]");
+
     private Causes() {}
+
+    /** Any text as a step's reason. It often quotes a message or an error, and refusing that would stop the turn's command. */
+    public static String fitReason(@Nullable String text) {
+        if (text == null || text.isEmpty()) {
+            return "no reason given";
+        }
+        int last = Limits.NAME_CHARS - 1;
+        String cut = text.length() <= Limits.NAME_CHARS
+                ? text
+                : text.substring(0, Character.isLowSurrogate(text.charAt(last)) ? last - 1 : last) + "…";
+        return UNPRINTABLE.matcher(cut).replaceAll(" ");
+    }
 
     public static @Nullable String traceparent(@Nullable String cause) {
         int end = cause == null ? -1 : cause.indexOf('\n');
