@@ -454,7 +454,12 @@ public final class ClientNode implements Node, Client {
 
     @Override
     public CompletableFuture<List<FeedInfo>> feeds() {
-        return submit(() -> FeedSizes.describe(calls));
+        return feedsAt("");
+    }
+
+    /** As {@link #feeds}, of only the partitions at that agent's home unless the name is empty. */
+    public CompletableFuture<List<FeedInfo>> feedsAt(String agent) {
+        return submit(() -> FeedSizes.describe(calls, agent));
     }
 
     /** Sets what each partition of a feed keeps. */

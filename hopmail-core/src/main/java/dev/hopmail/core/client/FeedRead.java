@@ -78,7 +78,7 @@ final class FeedRead {
 
     CompletableFuture<FeedPage> read() {
         then(calls.anyTopology(), topology -> {
-            List<Integer> homes = query.agent().isEmpty() ? topology.homes() : List.of(topology.homeOf(query.agent()));
+            List<Integer> homes = FeedSizes.homes(topology, query.agent());
             if (given != null && given.size() != homes.size()) {
                 throw new HopmailException(Problem.INVALID, "the cursor is from another cluster");
             }

@@ -2,6 +2,7 @@ package dev.hopmail.core.client;
 
 import dev.hopmail.client.FeedInfo;
 import dev.hopmail.core.call.Request;
+import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.feed.Feed;
 import dev.hopmail.core.feed.FeedAnswer;
 import dev.hopmail.core.feed.FeedPart;
@@ -19,8 +20,13 @@ import java.util.stream.Collectors;
 final class FeedSizes {
     private FeedSizes() {}
 
-    static CompletableFuture<List<FeedInfo>> describe(Calls calls) {
-        return atEachHome(calls, home -> sizes(calls, home))
+    /** Those that have that agent's records, or any agent's for an empty name. */
+    static List<Integer> homes(Topology topology, String agent) {
+        return agent.isEmpty() ? topology.homes() : List.of(topology.homeOf(agent));
+    }
+
+    static CompletableFuture<List<FeedInfo>> describe(Calls calls, String agent) {
+        return atEachHome(calls, agent, home -> sizes(calls, home))
                 .thenApply(homes -> homes.stream()
                         .flatMap(List::stream)
                         .collect(Collectors.groupingBy(size -> size.head().feed(), TreeMap::new, Collectors.toList()))
@@ -33,6 +39,7 @@ final class FeedSizes {
     static CompletableFuture<Void> keep(Calls calls, Feed feed, long bytes) {
         return atEachHome(
                         calls,
+                        "",
                         home -> sizes(calls, home).thenCompose(sizes -> {
                             // A home whose level lacks the feed says so.
                             long resizes = feed.ordinal() < sizes.size()
@@ -50,10 +57,10 @@ final class FeedSizes {
     }
 
     private static <T> CompletableFuture<List<T>> atEachHome(
-            Calls calls, Function<Integer, CompletableFuture<T>> call) {
+            Calls calls, String agent, Function<Integer, CompletableFuture<T>> call) {
         return calls.anyTopology().thenCompose(topology -> {
             List<CompletableFuture<T>> started =
-                    topology.homes().stream().map(call).toList();
+                    homes(topology, agent).stream().map(call).toList();
             return CompletableFuture.allOf(started.toArray(CompletableFuture<?>[]::new))
                     .thenApply(
                             _ -> started.stream().map(CompletableFuture::join).toList());

@@ -12,6 +12,7 @@ import dev.hopmail.client.FeedRecord;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.client.LateHistory;
 import dev.hopmail.core.feed.Feed;
 import dev.hopmail.core.feed.FeedCursor;
 import dev.hopmail.core.feed.FeedRequest;
@@ -111,6 +112,27 @@ class FeedsTest {
         rig.until(() -> rig.copies() == 0);
 
         assertThat(values(FeedPage.START)).containsExactly("one", "two");
+    }
+
+    @Test
+    void aSearchLearnsOfRecordsThatWaitInAnOutboxOrAtASilentDepot() {
+        Runnable heal = cutOffHistory();
+        emit("late");
+        rig.runSeconds(2);
+        assertThat(rig.await(LateHistory.reason(rig.client, "a"))).get().asString().contains("to a home waits");
+
+        heal.run();
+        rig.until(() -> rig.sum(DepotStatus::outbox) == 0);
+        assertThat(rig.await(LateHistory.reason(rig.client, ""))).isEmpty();
+
+        SimMachine leader = rig.leaderOf(rig.depotOf("host-1")).machine();
+        var _ = rig.network.partition(
+                List.of(leader),
+                rig.cluster.machines().stream()
+                        .filter(other -> !other.name().startsWith("server"))
+                        .toList(),
+                true);
+        assertThat(rig.await(LateHistory.reason(rig.client, ""))).get().asString().contains("no leader");
     }
 
     @Test
