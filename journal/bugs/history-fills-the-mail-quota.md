@@ -8,6 +8,7 @@ History that a full disk had refused also stayed in the heap after the disk had 
 **Cause.** All of the spill folder counted as waiting mail. Holding producers back drains mail, but no history.
 
 **Fix.** What homes spill comes off the quota, as any other use of the disk does, so the least quota stays for mail. Refused pages are offered to the disk again four times a second.
+`feeds --keep` is refused a size that the disks have no room for.
 
 **Test.** `HistoryStopsNothingTest`.
 

@@ -3,6 +3,9 @@ package dev.hopmail.cli.agent;
 import dev.hopmail.cli.Table;
 import dev.hopmail.client.FeedInfo;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.feed.Feed;
+import dev.hopmail.core.roster.RosterRequest;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +35,16 @@ public final class FeedsCommand extends ClientCommand {
 
     @Override
     protected void run(ClientNode client) {
-        keep.forEach((feed, mebibytes) ->
-                client.keepFeed(feed, (long) mebibytes * MIB).join());
+        keep.forEach((feed, mebibytes) -> {
+            // First, since an order that fails may have trimmed some partitions.
+            String asked = "asked each partition to keep " + mebibytes + " MiB";
+            client.call(
+                            ClusterMap.ROSTER,
+                            new RosterRequest.Note(
+                                    "resize feed", Feed.named(feed).word(), asked))
+                    .join();
+            client.keepFeed(feed, (long) mebibytes * MIB).join();
+        });
         List<FeedInfo> feeds = client.feeds().join();
         Table table = new Table("FEED", "RECORDS", "MIB", "KEEPS", "TRIMMED", "WHOLE SINCE");
         for (FeedInfo feed : feeds) {

@@ -16,7 +16,8 @@ public final class LateHistory {
 
     /** Why some of that agent's may be, or of any agent's for an empty name. */
     public static CompletableFuture<Optional<String>> reason(ClientNode client, String agent) {
-        return client.status().thenCombine(client.topology(), (accounts, topology) -> reason(accounts, topology, agent));
+        return client.status()
+                .thenCombine(client.topology(), (accounts, topology) -> reason(accounts, topology, agent));
     }
 
     private static Optional<String> reason(List<MemberStatus> accounts, Topology topology, String agent) {

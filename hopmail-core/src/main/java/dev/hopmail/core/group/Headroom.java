@@ -69,7 +69,8 @@ public final class Headroom {
                 budget.bytes(),
                 budget.report(context.group(), mine),
                 mine,
-                Math.clamp(spill.quotaBytes() - kept, Math.min(LEAST_QUOTA_BYTES, budget.bytes() / 4), Long.MAX_VALUE / 2),
+                Math.clamp(
+                        spill.quotaBytes() - kept, Math.min(LEAST_QUOTA_BYTES, budget.bytes() / 4), Long.MAX_VALUE / 2),
                 Math.max(0, spill.usedBytes() - kept),
                 context.env().micros());
         boolean report = now - reportAt >= 0

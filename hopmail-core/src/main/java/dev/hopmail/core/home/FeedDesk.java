@@ -78,10 +78,28 @@ final class FeedDesk {
         }
     }
 
+    /** Nothing holds history back once it is allowed, and each of a server's homes gets the same order. */
+    private boolean outgrowsDisk(FeedRequest.Keep order) {
+        FeedAnswer.Size size = feeds.of(order.feed()).size();
+        long homes = context.topology().homes().stream()
+                .filter(home -> context.topology().members(home).contains(context.server()))
+                .count();
+        return order.bytes() > size.head().keepBytes()
+                && homes * (order.bytes() - size.bytes())
+                        > context.headroom().disk().roomAbove(4);
+    }
+
     private void keep(FeedRequest.Keep order, Identity caller, Consumer<Answer> answer) {
         String refusal = order.refusal();
         if (refusal != null) {
             answer.accept(new ServerAnswer.Refused(Problem.INVALID, refusal));
+            return;
+        }
+        if (outgrowsDisk(order)) {
+            answer.accept(new ServerAnswer.Refused(
+                    Problem.CONFLICT,
+                    "a server of home " + context.group()
+                            + " has too little disk to keep so much; add some, or keep less"));
             return;
         }
         context.propose(new HomeRecord.Keep(order));

@@ -21,7 +21,17 @@ class HistorySearchTest {
 
     private void add(String feed, String topic, String id, long second) {
         records.add(new FeedRecord(
-                feed, 1, records.size(), "a", second, Instant.ofEpochSecond(second), topic, "s1", Map.of("id", id, "status", "confirmed"), null, null));
+                feed,
+                1,
+                records.size(),
+                "a",
+                second,
+                Instant.ofEpochSecond(second),
+                topic,
+                "s1",
+                Map.of("id", id, "status", "confirmed"),
+                null,
+                null));
     }
 
     private CompletableFuture<FeedPage> page(FeedQuery query, String cursor) {

@@ -230,9 +230,12 @@ public final class SimServer {
                 ClusterMap.Group group, Topology topology, Function<GroupContext<R>, Service<R>> services) {
             SimNode thread = process.newNode(group.id());
             long seed = thread.nanos() + group.id();
-            MemorySpill.Disk disk = spill.disk(SimSpill.sizes(
-                    seed,
-                    memory.mailCacheBytes() / Math.max(1, topology.depots().size())), group.kind() == ClusterMap.Kind.DEPOT);
+            MemorySpill.Disk disk = spill.disk(
+                    SimSpill.sizes(
+                            seed,
+                            memory.mailCacheBytes()
+                                    / Math.max(1, topology.depots().size())),
+                    group.kind() == ClusterMap.Kind.DEPOT);
             spilled.put(group.id(), disk);
             thread.spillTo(disk);
             List<Service<R>> made = new ArrayList<>();

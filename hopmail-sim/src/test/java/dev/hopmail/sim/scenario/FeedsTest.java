@@ -119,7 +119,10 @@ class FeedsTest {
         Runnable heal = cutOffHistory();
         emit("late");
         rig.runSeconds(2);
-        assertThat(rig.await(LateHistory.reason(rig.client, "a"))).get().asString().contains("to a home waits");
+        assertThat(rig.await(LateHistory.reason(rig.client, "a")))
+                .get()
+                .asString()
+                .contains("to a home waits");
 
         heal.run();
         rig.until(() -> rig.sum(DepotStatus::outbox) == 0);
@@ -132,7 +135,10 @@ class FeedsTest {
                         .filter(other -> !other.name().startsWith("server"))
                         .toList(),
                 true);
-        assertThat(rig.await(LateHistory.reason(rig.client, ""))).get().asString().contains("no leader");
+        assertThat(rig.await(LateHistory.reason(rig.client, "")))
+                .get()
+                .asString()
+                .contains("no leader");
     }
 
     @Test

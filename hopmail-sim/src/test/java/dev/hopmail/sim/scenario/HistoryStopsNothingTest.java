@@ -1,6 +1,7 @@
 package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.Effect;
 import dev.hopmail.client.FeedPage;
@@ -40,7 +41,9 @@ class HistoryStopsNothingTest {
         rig.runSeconds(5);
 
         assertThat(rig.leaderOf(rig.home()).spill().usedBytes()).isGreaterThan(50 * 60_000);
-        assertThat(rig.await(rig.client.feed(FeedQuery.of("emits"), FeedPage.START)).records()).hasSize(50);
+        assertThat(rig.await(rig.client.feed(FeedQuery.of("emits"), FeedPage.START))
+                        .records())
+                .hasSize(50);
     }
 
     @Test
@@ -49,7 +52,8 @@ class HistoryStopsNothingTest {
         List<String> lost = wide.cluster.founding().members(wide.home()).subList(0, 2);
         String host = Rig.numbered("host-", 6).stream()
                 .filter(name -> wide.cluster.founding().host(name) != null)
-                .filter(name -> Collections.disjoint(lost, wide.cluster.founding().members(wide.depotOf(name))))
+                .filter(name ->
+                        Collections.disjoint(lost, wide.cluster.founding().members(wide.depotOf(name))))
                 .findFirst()
                 .orElseThrow();
         wide.create("a", host);
@@ -75,6 +79,19 @@ class HistoryStopsNothingTest {
                 .map(alert -> alert.kind() + " " + alert.subject())
                 .contains("mail-held group-" + wide.home());
         wide.until(() -> wide.breakerActions.size() >= 50);
+    }
+
+    @Test
+    void aFeedIsNotEnlargedPastItsServersDisks() {
+        rig.cluster.servers().forEach(server -> server.quota(200 << 20));
+        rig.runSeconds(3);
+
+        assertThatThrownBy(() -> rig.await(rig.client.keepFeed("emits", 1 << 30)))
+                .hasMessageContaining("disk");
+        rig.await(rig.client.keepFeed("emits", 100 << 20));
+        rig.cluster.servers().forEach(server -> server.quota(0));
+        rig.runSeconds(3);
+        rig.await(rig.client.keepFeed("emits", 90 << 20));
     }
 
     @Test
