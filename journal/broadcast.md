@@ -59,7 +59,7 @@ Broadcasts to 400,000 that followed a first one, and so could use hints and avoi
 The last two runs cannot be compared with the first: another test cluster shared their three cores, and a bystander was emitting. In them, searches took up to 5.5 s and lookups up to 7.5 s, and one depot changed its leader five times and twice.
 Each message was still handled once, by the agents' own counts.
 
-One run with 400,000 counted only once, 5 s after the broadcast was done, and was 82 short. Its cluster was not kept. Later runs counted until they were whole, and all were: one was 54 short at 5 s, and whole at 8 s.
+One run with 400,000 counted only once, 5 s after the broadcast was done, and was 82 short. Its cluster was not kept. Later runs counted until they were whole, and all were: one was 54 short at 5 s, and whole at 8 s. Two more, on two cores, were whole at their first count.
 "Done" means saved, and not handled. Four broadcasts and 19 searches among 250,000, while a host changed district with its agents, missed none.
 
 ## The mutants

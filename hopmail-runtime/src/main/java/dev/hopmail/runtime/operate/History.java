@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -150,7 +151,7 @@ public final class History {
     }
 
     /** Keeps one more than the limit, which tells that there are earlier ones. */
-    private void keep(TreeSet<FeedRecord> latest, FeedRecord record) {
+    private void keep(NavigableSet<FeedRecord> latest, FeedRecord record) {
         latest.add(record);
         if (latest.size() - 1 > limit) {
             latest.pollFirst();
