@@ -38,3 +38,23 @@ Plain mail gains no byte. Each frame costs a volatile read and a few comparisons
 | A new client's request is queued before the greeting is answered | The server judges it. The label and the call's id can be read without knowing the request |
 | A label of 0 was the first choice, but a piece of a backlog with no mailbox entries begins with 0 | The label is 255, with which no tag, count or length begins |
 | A jar is refused only for having been compiled against the new release | `deploy` reads the classes' constant pools, and goes by what they name |
+
+## Runs
+
+`faults/operations/rolling-upgrade` ran with three servers and four hosts, all on three cores of a busy machine. The first two runs began on a provisional freeze, and the last two on
+`4fb8dbdc`, with tests running on the same cores. The figures are the longest that an old Java client waited for a reply, in milliseconds. Every message was applied once and in order.
+
+| Run | Messages | Half upgraded | Taken back | All upgraded | Finalising | Afterwards |
+|---|---|---|---|---|---|---|
+| No kills | 38,069 | 740 | 655 | 680 | 74 | 192 |
+| Kills | 41,727 | 6,509 | 4,974 | 5,117 | 668 | 4,549 |
+| No kills | 58,722 | 1,042 | 640 | 1,110 | 103 | 204 |
+| Kills | 57,546 | 5,661 | 5,366 | 1,044 | 139 | 8,460 |
+
+With kills, two of the three servers are sometimes down at once. Finalising has not been timed on a fleet.
+
+`hopmail verify --upgrade-from` held every promise with `--rate 20 --faults KILL,POWER_CUT`, in 489 s. At its default rate, and restarting one process at a time, it overloaded the three
+cores and was stopped after ten minutes without a verdict. So it is no fault script.
+
+In the simulator, two runs of 300 seeds had one failure, on a seed with no upgrade: a group did not shrink from six members to four. The first run with levels also moved a seed
+onto [an older bug](bugs/empty-recall-splits-members.md).
