@@ -33,7 +33,7 @@ The part that needs no new format was built.
 Together they gave 26.5 µs against 27.6, in one pair of clusters side by side. Each alone is too small to measure. A turn is still scanned when it arrives and parsed when it is applied,
 and followers trust no more than before. `ActionsTest` fuzzes that check, and `FrameBlocksTest` the blocks.
 
-[Two beats](two-beats.md) then saved 5 to 10%, and [a shorter tail](clocked-loop.md#busy-followers-do-not-share) cost about as much.
+[Two beats](two-beats.md) then saved 5 to 10%, and [a shorter tail](clocked-loop.md#busy-followers-do-not-share) cost about 15%.
 
 ## What failed
 
@@ -61,6 +61,8 @@ A 32-core AMD EPYC virtual machine ran `scripts/measure`, with default settings 
 | Its p99.9, ms | | 15.8; 16.3; 19.8 | 22.4; 23.6; 42.9 | | |
 | `chains.toml`, noisy: µs | `a023a828` | 31.7; 34.1; 38.2 | 31.5; 32.7; 36.2 | 0.96 | 0.67 |
 | Its p99.9, which followed the noise | | 32; 76; 75 | 81; 59; 1,019 | | |
+| `chains.toml`, side by side, logs in memory, the second pair noisy: µs | `2d8e9448` | 29.2; 31.0 | 28.0; 30.1 | **0.96** | 0.67 |
+| Its p99.9 | | 16.8; 92.6 | 20.9; 87.8 | | |
 | Half of `steady.toml`, noisy, and both fell behind: µs | `1cbd6e2f` | 82.9 | 71.2 | 0.86 | 0.7 |
 | Its disk bytes | | 2,752 | 2,431 | 0.88 | [0.75](disk-bytes.md) |
 | All of `steady.toml`, **logs in memory**: p99, p99.9, ms | `1cbd6e2f` | 9,519, 12,435 | 59.5, 86 | | Keeps up |
@@ -69,7 +71,7 @@ A 32-core AMD EPYC virtual machine ran `scripts/measure`, with default settings 
 | Half of `peak-kill.toml`, logs in memory: recovery, and the worst wait, ms | `2f2b0fb7` | 294, 661 | 359, 330 | | No worse |
 | Three times `chains.toml`, logs in memory, side by side, noisy: thousands applied a second | `a023a828` | 248 | 249 | | No worse |
 
-Each commit was measured shortly before it was rebased. 0.4.0's run of half of `steady.toml` failed check 5, since its backlog outlasted `settle`. All other checks held.
+Most commits were measured shortly before they were rebased. 0.4.0's run of half of `steady.toml` failed check 5, since its backlog outlasted `settle`. All other checks held.
 
 Kafka Streams, synced, peaked at 277,000 a second on the same cores and disk as the first row. There Hopmail had a p99 of 19 ms at 269,000 and of 160 at 405,000, with a median of 13.
 So its rate within 25 ms is between 0.97 and 1.46 of that peak, and the target of 1.5 is not shown.

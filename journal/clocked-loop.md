@@ -68,7 +68,8 @@ Now a member that applies over 12 MB a second keeps its own thread (`group/LogRa
 | Sharing with half the tick: one run on another machine, logs in memory | 25.0 | 9.4 | 16.2 | 20.7 |
 | **Their own threads**, beside that | 27.1 | 8.3 | 14.6 | 18.0 |
 
-The tail comes before CPU. A later run of the choice [beside 0.4.0](blocks.md#beside-040) was too noisy to confirm it.
+The tail comes before CPU. [Side by side with 0.4.0](blocks.md#beside-040), one quiet pair then had a p99 of 15.9 ms against 13.0, and a p99.9 of 20.9 against 16.8. So it wins back only about half of the tail, for most of the CPU that sharing saved.
+The exchange's own clock, which mail between servers meets twice, is the suspect for the rest. It was not timed alone.
 
 ## A leader's own sync waits a tick
 
