@@ -84,16 +84,20 @@ class MqttBridgeTest {
                             LockSupport.parkNanos(200_000);
                             return Yard.event(published.getAndIncrement(), note);
                         })));
+        int earlierOutput = 0;
         for (int kills = 0; kills < 4; kills++) {
             long goal = yard.count("f-kill-a") + 1_000;
             yard.await("kill", () -> yard.count("f-kill-a") > goal);
             Yard.kill(bridge);
+            earlierOutput = yard.text("kill").length();
             bridge = bridge("kill", options);
         }
         flowing.set(false);
         device.join();
         yard.awaitExactly("kill", "f-kill-a", published.get());
-        yard.await("kill", () -> yard.text("kill").split("Bridging", -1).length > 5);
+        // A run that was killed in its backlog may never have said so.
+        int lastRun = earlierOutput;
+        yard.await("kill", () -> yard.text("kill").indexOf("Bridging", lastRun) >= 0);
 
         mosquitto.destroy();
         mosquitto.waitFor();
