@@ -40,6 +40,8 @@ final class Succession {
     private @Nullable Report counted;
     private int streak;
     private int slowScore;
+    /** Since it last took office, those in a row in which nobody outclassed it. Once there are enough, that stands. */
+    private int soundReviews;
     private boolean hasLeft;
     private long leftAt;
     private long restNanos;
@@ -61,16 +63,22 @@ final class Succession {
      */
     List<String> relief(List<String> members, Slowness own, @Nullable Slowness typical, int ownHosts, long now) {
         reports.values().removeIf(report -> now - report.at() > REPORT_LIFE_NANOS);
-        List<String> better = members.stream()
+        List<String> quicker = members.stream()
                 .filter(member -> {
                     GroupFrame.Hearing other = hearingOf(member);
                     return other != null
-                            && other.resting().isEmpty()
                             && ownHosts <= withMargin(other.hosts())
                             && (outclasses(other, own) || (typical != null && typical.outclassedBy(other.typical())));
                 })
                 .toList();
-        int weight = stallsGrossly(own) ? GROSS_WEIGHT : SLOW_WEIGHT;
+        if (soundReviews < RETURN_PATIENCE) {
+            soundReviews = quicker.isEmpty() ? soundReviews + 1 : 0;
+        }
+        boolean gross = stallsGrossly(own);
+        List<String> rested = quicker.stream().filter(member -> Objects.requireNonNull(hearingOf(member)).resting().isEmpty()).toList();
+        // Rests keep a load that starves any leader from going round. A leader that has borne its load is starved by something else.
+        List<String> better = rested.isEmpty() && gross && soundReviews == RETURN_PATIENCE ? quicker : rested;
+        int weight = gross ? GROSS_WEIGHT : SLOW_WEIGHT;
         slowScore = Math.clamp(slowScore + (better.isEmpty() ? -1L : weight), 0, SLOW_PATIENCE * SLOW_WEIGHT);
         return slowScore == SLOW_PATIENCE * SLOW_WEIGHT ? better : List.of();
     }
@@ -144,6 +152,7 @@ final class Succession {
     /** What was true of a follower says little of a leader. */
     void tookOffice() {
         slowScore = 0;
+        soundReviews = 0;
         streak = 0;
     }
 

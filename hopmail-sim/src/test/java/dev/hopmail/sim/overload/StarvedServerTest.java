@@ -8,6 +8,7 @@ import dev.hopmail.sim.world.Capacity;
 import dev.hopmail.sim.world.World;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -151,6 +152,40 @@ class StarvedServerTest {
             fleet.runTo(second);
             assertThat(ledBy(slow)).doesNotContain(home);
         }
+    }
+
+    /** By the end, both of the others are resting for having been slow twice. */
+    @Test
+    void aDepotLeavesEachServerAsTheyAreStarvedInTurn() {
+        load(100);
+        fleet.start();
+        int depot = fleet.depotOf("host-1");
+
+        for (int second = 0; second < 8 * 18; second += 18) {
+            SimServer leader = fleet.cluster.leadingServer(depot).orElseThrow();
+            Runnable mend = starve(leader, 0.9);
+            fleet.runTo(second + 5);
+            assertThat(ledBy(leader)).as("at %d s", second).doesNotContain(depot);
+            fleet.runTo(second + 14);
+            mend.run();
+            fleet.runTo(second + 18);
+        }
+    }
+
+    @Test
+    void aDepotThatStarvesWhoeverLeadsItSoonStopsMoving() {
+        load(100);
+        fleet.start();
+        int depot = fleet.depotOf("host-1");
+        long term = termOf(depot);
+
+        for (int second = 1; second <= 120; second++) {
+            Optional<Runnable> mend = fleet.cluster.leadingServer(depot).map(leader -> starve(leader, 0.9));
+            fleet.runTo(second);
+            mend.ifPresent(Runnable::run);
+        }
+
+        assertThat(termOf(depot) - term).isBetween(1L, 9L);
     }
 
     /** Each return waits longer than the last, so spells that outlast one return cost few elections too. */

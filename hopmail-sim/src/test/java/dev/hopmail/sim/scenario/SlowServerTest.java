@@ -139,7 +139,7 @@ final class SlowServerTest {
         SimServer slow = rig.leaderOf(depot);
         rig.network.bandwidth(List.of(slow.machine()), 5 * MBIT / 2);
         Set<Long> itsTerms = new HashSet<>();
-        for (int tenths = 0; tenths < 1_500; tenths++) {
+        for (int tenths = 0; tenths < 3_000; tenths++) {
             rig.runSeconds(0.1);
             Member<?> member = slow.members().get(depot).member();
             if (member.leading()) {
