@@ -8,8 +8,10 @@ import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,7 +45,7 @@ class QuietHostTest {
 
     @ParameterizedTest
     @ValueSource(doubles = {0, 0.05, 0.1, 0.15, 0.2, 0.25, 0.3, 0.35})
-    void aLeaderThatLosesAThirdOfItsHostsHandsOverBeforeItGivesUpMostOfThem(double phase) {
+    void aLeaderThatLosesAThirdOfItsHostsHandsOverBeforeItGivesUpAny(double phase) {
         rig.runSeconds(phase);
         SimServer deaf = rig.leaderOf(depot);
         rig.network.partition(List.of(deaf.machine()), aThird, true);
@@ -51,7 +53,7 @@ class QuietHostTest {
 
         assertThat(rig.leaderOf(depot)).isNotEqualTo(deaf);
         rig.runSeconds(5);
-        assertThat(rig.count(Counter.HOSTS_FAILED)).isLessThan(aThird.size() / 2);
+        assertThat(rig.count(Counter.HOSTS_FAILED)).isZero();
     }
 
     @Test
@@ -74,6 +76,36 @@ class QuietHostTest {
 
         assertThat(rig.count(Counter.HOSTS_FAILED)).isEqualTo(aThird.size());
         rig.runSeconds(10);
+        assertThat(rig.count(Counter.HOSTS_FAILED)).isEqualTo(aThird.size());
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.45, 0.9, 1.35, 1.8, 2.25, 2.7, 3.15})
+    void distantHostsThatTheOldLeaderAnsweredThroughALongElectionAreNotGivenUp(double phase) {
+        aThird.forEach(host -> rig.network.lengthen(host, 300 * World.MILLI));
+        rig.runSeconds(10 + phase);
+        SimServer old = rig.leaderOf(depot);
+        List<SimMachine> others = rig.cluster.servers().stream().filter(server -> !server.equals(old)).map(SimServer::machine).toList();
+
+        rig.network.partition(List.of(old.machine()), others, true);
+        Runnable heal = rig.network.partition(others.subList(0, 1), others.subList(1, 3), true);
+        rig.runSeconds(1.2);
+        heal.run();
+
+        rig.runSeconds(10);
+        assertThat(rig.leaderOf(depot)).isNotEqualTo(old);
+        assertThat(rig.count(Counter.HOSTS_FAILED)).isZero();
+    }
+
+    @Test
+    void starvedServersMissSilentHostsInTimeAndNoOthers() {
+        rig.cluster.servers().forEach(server -> Objects.requireNonNull(server.machine().process()).starve(0.8));
+        rig.runSeconds(20);
+        assertThat(rig.count(Counter.HOSTS_FAILED)).isZero();
+
+        aThird.forEach(rig::isolate);
+
+        rig.runSeconds(3);
         assertThat(rig.count(Counter.HOSTS_FAILED)).isEqualTo(aThird.size());
     }
 

@@ -28,6 +28,7 @@ public final class Uplinks {
     private static final int BEATS_PER_ANSWER = 3;
     // Several times the longest wait of a host that dials again.
     private static final int RIVAL_TICKS = 300;
+    private static final int USUAL_ELECTION_TICKS = 70;
 
     /** One host's link, kept after it has closed. */
     public static final class Uplink {
@@ -225,9 +226,12 @@ public final class Uplinks {
         return uplink != null && uplink.link.equals(link) ? uplink : null;
     }
 
-    /** This member leads now. A live host stopped resting when the last leader fell silent, so silence counts from then. */
+    /**
+     * This member leads now. A live host stopped resting when the last leader fell silent, so silence counts from then. That leader
+     * may have been silent only to its followers, though, so each host keeps time to answer its welcome.
+     */
     public void endRests() {
-        long leaderless = context.leaderlessNanos() / GroupContext.TICK_NANOS;
+        long leaderless = Math.min(context.leaderlessNanos() / GroupContext.TICK_NANOS, USUAL_ELECTION_TICKS);
         for (Uplink uplink : byHost.values()) {
             if (uplink.resting && uplink.open) {
                 uplink.silentTicks = Math.clamp(leaderless, uplink.silentTicks, uplink.silentTicks + RESTING_TICKS);
