@@ -42,6 +42,7 @@ final class Succession {
     private int slowScore;
     /** Since it last took office, those in a row in which nobody outclassed it. Once there are enough, that stands. */
     private int soundReviews;
+
     private boolean hasLeft;
     private long leftAt;
     private long restNanos;
@@ -75,8 +76,12 @@ final class Succession {
             soundReviews = quicker.isEmpty() ? soundReviews + 1 : 0;
         }
         boolean gross = stallsGrossly(own);
-        List<String> rested = quicker.stream().filter(member -> Objects.requireNonNull(hearingOf(member)).resting().isEmpty()).toList();
-        // Rests keep a load that starves any leader from going round. A leader that has borne its load is starved by something else.
+        List<String> rested = quicker.stream()
+                .filter(member ->
+                        Objects.requireNonNull(hearingOf(member)).resting().isEmpty())
+                .toList();
+        // Rests keep a load that starves any leader from going round. A leader that has borne its load is starved by
+        // something else.
         List<String> better = rested.isEmpty() && gross && soundReviews == RETURN_PATIENCE ? quicker : rested;
         int weight = gross ? GROSS_WEIGHT : SLOW_WEIGHT;
         slowScore = Math.clamp(slowScore + (better.isEmpty() ? -1L : weight), 0, SLOW_PATIENCE * SLOW_WEIGHT);

@@ -85,7 +85,10 @@ class QuietHostTest {
         aThird.forEach(host -> rig.network.lengthen(host, 300 * World.MILLI));
         rig.runSeconds(10 + phase);
         SimServer old = rig.leaderOf(depot);
-        List<SimMachine> others = rig.cluster.servers().stream().filter(server -> !server.equals(old)).map(SimServer::machine).toList();
+        List<SimMachine> others = rig.cluster.servers().stream()
+                .filter(server -> !server.equals(old))
+                .map(SimServer::machine)
+                .toList();
 
         rig.network.partition(List.of(old.machine()), others, true);
         Runnable heal = rig.network.partition(others.subList(0, 1), others.subList(1, 3), true);
@@ -99,7 +102,10 @@ class QuietHostTest {
 
     @Test
     void starvedServersMissSilentHostsInTimeAndNoOthers() {
-        rig.cluster.servers().forEach(server -> Objects.requireNonNull(server.machine().process()).starve(0.8));
+        rig.cluster
+                .servers()
+                .forEach(server ->
+                        Objects.requireNonNull(server.machine().process()).starve(0.8));
         rig.runSeconds(20);
         assertThat(rig.count(Counter.HOSTS_FAILED)).isZero();
 

@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.leader.hop;
 
 import dev.hopmail.api.Arrival;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
@@ -24,6 +25,7 @@ final class Destinations {
     private static final int SPARE_AGENTS = 64;
 
     private static final int HOST_DRAWS = 16;
+    private static final int SURVIVORS_TICKS = 50;
     private static final int SHUNNED_TICKS = 3_000;
 
     /** A move that has begun. */
@@ -45,6 +47,10 @@ final class Destinations {
     private final Map<Integer, LineRoom> lines = new HashMap<>();
     private final Map<String, Long> shunnedUntil = new HashMap<>();
     private final List<ClusterMap.Host> live = new ArrayList<>();
+    private List<ClusterMap.Host> survivors = List.of();
+    private long survivorsVersion;
+    private long survivorsUntil;
+    private int downHere;
     private boolean roomHere;
     private int meanAgents;
     private long ticks;
@@ -62,10 +68,13 @@ final class Destinations {
         shunnedUntil.values().removeIf(until -> until < ticks);
         List<ClusterMap.Host> district = context.topology().district(context.group());
         live.clear();
+        downHere = 0;
         int agents = 0;
         for (ClusterMap.Host host : district) {
-            agents += hosts.session(host.name()).agents.size();
-            if (hosts.session(host.name()).inSession() && !host.draining()) {
+            HostSession session = hosts.session(host.name());
+            agents += session.agents.size();
+            downHere += session.shunned() ? 1 : 0;
+            if (session.inSession() && !host.draining()) {
                 live.add(host);
             }
         }
@@ -76,6 +85,10 @@ final class Destinations {
     /** Whether half of the district's hosts can take agents. */
     boolean roomHere() {
         return roomHere;
+    }
+
+    int downHere() {
+        return downHere;
     }
 
     /** Null if there is none just now. An agent whose host is {@code down} takes any that there is. */
@@ -125,7 +138,7 @@ final class Destinations {
     }
 
     ClusterMap.@Nullable Host anywhereBut(Resident agent, List<String> tried) {
-        List<ClusterMap.Host> fleet = context.topology().map().hosts();
+        List<ClusterMap.Host> fleet = candidates();
         ClusterMap.Host first = null;
         ClusterMap.Host lastResort = null;
         ClusterMap.Host widest = null;
@@ -148,6 +161,23 @@ final class Destinations {
             return first;
         }
         return widest != null && mustTry(lineTo(widest), agent) ? widest : lastResort;
+    }
+
+    /** The whole fleet, unless so few of it run that the draws would mostly miss them. */
+    private List<ClusterMap.Host> candidates() {
+        ClusterMap map = context.topology().map();
+        if (HOST_DRAWS * (map.hosts().size() - downHere - context.reportedDown() + 1)
+                >= map.hosts().size()) {
+            return map.hosts();
+        }
+        if (ticks >= survivorsUntil || survivorsVersion != map.version()) {
+            survivorsUntil = ticks + SURVIVORS_TICKS;
+            survivorsVersion = map.version();
+            survivors = map.hosts().stream()
+                    .filter(host -> !departures.isDown(host))
+                    .toList();
+        }
+        return survivors;
     }
 
     /** No line may have had the chance to show that it takes so large an agent. The widest gets it, once any has shown something. */

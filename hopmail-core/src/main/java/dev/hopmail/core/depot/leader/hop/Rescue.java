@@ -158,9 +158,8 @@ public final class Rescue {
         if (destinations.roomHere() && !outage.unsettled()) {
             outage.over();
         } else {
-            int downHere = (int) district.stream().filter(departures::isDown).count();
             outage.observe(
-                    downHere + context.reportedDown(),
+                    destinations.downHere() + context.reportedDown(),
                     context.topology().map().hosts().size());
         }
         List<String> down = new ArrayList<>();
@@ -168,7 +167,7 @@ public final class Rescue {
         List<HostSession> draining = new ArrayList<>();
         List<HostSession> missing = new ArrayList<>();
         for (HostSession session : List.copyOf(hosts.sessions())) {
-            ClusterMap.Host host = context.topology().host(session.host);
+            ClusterMap.Host host = session.inMap();
             if (host == null && !context.topology().removedHost(session.host)) {
                 // It is newer than this map, and cannot connect until the map has caught up.
                 session.unknownAt = ticks;
@@ -218,7 +217,7 @@ public final class Rescue {
     }
 
     private boolean isDraining(HostSession session) {
-        ClusterMap.Host host = context.topology().host(session.host);
+        ClusterMap.Host host = session.inMap();
         // Some agents of a host that is moving are counted by neither depot.
         return host != null && host.draining() && host.move() == null;
     }

@@ -1,6 +1,7 @@
 package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.depot.state.Traits;
@@ -54,6 +55,8 @@ public final class HostSession {
     int releases;
 
     private final GroupContext<?> context;
+    private ClusterMap.@Nullable Host inMap;
+    private long lookedUpAt = -1;
     // This session's turns, by weight.
     long turnsReceived;
     long turnsPulsed;
@@ -70,9 +73,19 @@ public final class HostSession {
         return down || missing;
     }
 
+    /** As the map has it, or null. Every tick asks this of every host, so it is looked up once for each map. */
+    public ClusterMap.@Nullable Host inMap() {
+        Topology topology = context.topology();
+        if (lookedUpAt != topology.map().version()) {
+            lookedUpAt = topology.map().version();
+            inMap = topology.host(host);
+        }
+        return inMap;
+    }
+
     /** Whether it is changing district, so that more of its agents may come. */
     public boolean moving() {
-        ClusterMap.Host known = context.topology().host(host);
+        ClusterMap.Host known = inMap();
         return known != null && known.move() != null;
     }
 
