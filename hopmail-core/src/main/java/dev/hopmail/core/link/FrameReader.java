@@ -116,7 +116,7 @@ public final class FrameReader {
             return false;
         }
         passRecord(borrowed, length);
-        undecoded.at(bytes, from, length);
+        undecoded.at(bytes, from, length).in().useFormat(Codec.FIRST_LEVEL);
         return true;
     }
 

@@ -1,5 +1,7 @@
 package dev.hopmail.core.link;
 
+import dev.hopmail.core.codec.Labelled;
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.codec.Codec;
@@ -84,5 +86,19 @@ class FrameBlocksTest {
 
     private static String hex(In in) {
         return HexFormat.of().formatHex(in.array(), in.position(), in.position() + in.remaining());
+    }
+
+    @Test
+    void aLabelHoldsOnlyForItsOwnFrame() {
+        byte[] turn = Wire.FRAMES.encode(new HostFrame.Turned(1, 1, Input.timer("t"), List.of()));
+        reader.append(new byte[] {0, (byte) (2 + turn.length), (byte) Labelled.MARK, Codec.FORMAT});
+        reader.append(turn);
+        reader.append(new byte[] {0, (byte) turn.length});
+        reader.append(turn);
+
+        FrameBytes block = (FrameBytes) Objects.requireNonNull(reader.next(Frame.MAX_BYTES));
+        assertThat(block.in().format()).isEqualTo(Codec.FORMAT);
+        assertThat(block.next()).isTrue();
+        assertThat(block.in().format()).isEqualTo(Codec.FIRST_LEVEL);
     }
 }
