@@ -26,6 +26,8 @@ final class LogCopy {
     }
 
     private static final long KEEP_AGAIN_NANOS = 2_000_000_000L;
+    // A snapshot that is being written would leave the least to copy, but a hung disk never finishes it.
+    private static final long SNAPSHOT_WAIT_NANOS = 10_000_000_000L;
     private static final long UNKNOWN = -1;
     private static final long POLL_NANOS = 200_000_000;
     private static final long HURRIED_POLL_NANOS = 20_000_000;
@@ -109,7 +111,7 @@ final class LogCopy {
             if (extent == null) {
                 describe();
             } else if (mode == Mode.CUT_FIRST) {
-                keep(source.server());
+                keep(source.server(), session.env.nanos());
             } else {
                 base = extent.snapshot();
                 last = base;
@@ -118,7 +120,7 @@ final class LogCopy {
         });
     }
 
-    private void keep(String member) {
+    private void keep(String member, long since) {
         ask(member, new BackupRequest.KeepLog(), this::describe, answer -> {
             advancedAt = session.env.nanos();
             if (answer instanceof BackupAnswer.Extent extent) {
@@ -127,8 +129,11 @@ final class LogCopy {
                 ready = true;
                 parked = () -> begin(member);
                 keepUntilBegun(member);
+            } else if (advancedAt - since < SNAPSHOT_WAIT_NANOS) {
+                later(POLL_NANOS, () -> keep(member, since));
             } else {
-                later(POLL_NANOS, () -> keep(member));
+                source.fail(member);
+                describe();
             }
         });
     }

@@ -17,9 +17,8 @@ final class Source {
     private static final long MOST_PATIENCE_NANOS = 64_000_000_000L;
     private static final long SHUNNED_NANOS = 30_000_000_000L;
     private static final long STRAGGLER_NANOS = 500_000_000;
-    private static final Comparator<BackupAnswer.Extent> FITNESS = Comparator.comparing(
-                    (BackupAnswer.Extent extent) -> !extent.leading())
-            .thenComparingLong(extent -> extent.snapshot().index());
+    private static final Comparator<BackupAnswer.Extent> FOLLOWING = Comparator.comparing(extent -> !extent.leading());
+    private static final Comparator<BackupAnswer.Extent> SNAPSHOT = Comparator.comparingLong(extent -> extent.snapshot().index());
 
     private final Session session;
     private final int group;
@@ -40,8 +39,8 @@ final class Source {
     }
 
     /**
-     * Turns to the follower with the newest snapshot, since that leaves the least log to copy, and will last longest. It
-     * gives that member's answer, or null if none has come in time.
+     * Turns to the follower with the newest snapshot, since that leaves the least log to copy, and will last longest. One
+     * that has failed lately comes after the others. It gives that member's answer, or null if none has come in time.
      */
     void choose(Consumer<BackupAnswer.@Nullable Extent> chosen) {
         List<String> all = members.get().reversed();
@@ -52,7 +51,7 @@ final class Source {
                 ended[0] = true;
                 server = all.stream()
                         .filter(heard::containsKey)
-                        .max(Comparator.comparing(heard::get, FITNESS))
+                        .max(Comparator.<String, BackupAnswer.Extent>comparing(heard::get, FOLLOWING).thenComparingLong(this::nanosSinceFailure).thenComparing(heard::get, SNAPSHOT))
                         .orElse(server);
                 chosen.accept(heard.get(server));
             }
@@ -109,12 +108,17 @@ final class Source {
 
     /** Turns from a member that leads to one that has not failed lately, if there is one. */
     void spare(String leader) {
-        long now = session.env.nanos();
         for (String other : members.get().reversed()) {
-            if (!other.equals(leader) && now - failedAt.getOrDefault(other, now - SHUNNED_NANOS) >= SHUNNED_NANOS) {
+            if (!other.equals(leader) && nanosSinceFailure(other) == SHUNNED_NANOS) {
                 server = other;
                 return;
             }
         }
+    }
+
+    /** At most {@link #SHUNNED_NANOS}, after which a failure is forgotten. */
+    private long nanosSinceFailure(String member) {
+        Long at = failedAt.get(member);
+        return at == null ? SHUNNED_NANOS : Math.min(SHUNNED_NANOS, session.env.nanos() - at);
     }
 }

@@ -1,5 +1,7 @@
 package dev.hopmail.sim.scenario;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -413,5 +415,23 @@ final class BackupTest {
                 .isInstanceOf(BackupException.class)
                 .hasMessage("no cut was taken, since depot " + depot + " has no leader that answers");
         assertThat(store.names()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aFollowerWhoseDiskHangsDuringASnapshotIsPassedOver(int follower) {
+        rig.create("a", "host-1");
+        int depot = rig.depotOf("host-1");
+        List<SimServer> followers = new ArrayList<>(rig.cluster.servers());
+        followers.remove(rig.leaderOf(depot));
+        var disk = followers.get(follower).folder().disks().get(depot);
+        disk.syncDelay(3_600 * World.SECOND, 3_600 * World.SECOND);
+        disk.snapshotEvery(1);
+        rig.runSeconds(1);
+        rig.await(rig.sender.ask("a", "acknowledged"));
+
+        var _ = backUp();
+
+        assertThat(turnsInTheCut()).containsEntry("a", 2L);
     }
 }
