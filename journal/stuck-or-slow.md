@@ -129,7 +129,7 @@ Each hop copies the mailbox through two logs, so an agent that hops for every fe
 | **Hold its hop until it has worked off what it brought** | A later request has always replaced a hop that waits, so it needs no new rule for agents. It applies from 128 messages, for at most 5 s |
 
 In `RestlessAgentsTest`, 3,001 messages each ask for a hop. In three simulated seconds the agent handled 467 before, and 842 with the hold alone, since its host still waited a commit's time behind each request.
-With the host told how far it may run, it handles all, in under ten hops. A command for the destination still ends the hold, since it must act there.
+With the host told how far it may run, it handles all, in under ten hops. A command for the destination ends the hold, since it must act there, so the host [stops at a hop that follows any effect](bugs/backlog-outruns-blame.md) until that has committed.
 
 A backup now also [takes its cut when a copy is outrun](backup-cuts.md#smaller-decisions). These are single runs of `hopmail verify --seed 11` with both changes, in the default layout, on three cores of a busy machine. The old code was not run beside them.
 

@@ -18,7 +18,8 @@ final class Source {
     private static final long SHUNNED_NANOS = 30_000_000_000L;
     private static final long STRAGGLER_NANOS = 500_000_000;
     private static final Comparator<BackupAnswer.Extent> FOLLOWING = Comparator.comparing(extent -> !extent.leading());
-    private static final Comparator<BackupAnswer.Extent> SNAPSHOT = Comparator.comparingLong(extent -> extent.snapshot().index());
+    private static final Comparator<BackupAnswer.Extent> SNAPSHOT =
+            Comparator.comparingLong(extent -> extent.snapshot().index());
 
     private final Session session;
     private final int group;
@@ -51,7 +52,9 @@ final class Source {
                 ended[0] = true;
                 server = all.stream()
                         .filter(heard::containsKey)
-                        .max(Comparator.<String, BackupAnswer.Extent>comparing(heard::get, FOLLOWING).thenComparingLong(this::nanosSinceFailure).thenComparing(heard::get, SNAPSHOT))
+                        .max(Comparator.<String, BackupAnswer.Extent>comparing(heard::get, FOLLOWING)
+                                .thenComparingLong(this::nanosSinceFailure)
+                                .thenComparing(heard::get, SNAPSHOT))
                         .orElse(server);
                 chosen.accept(heard.get(server));
             }

@@ -31,6 +31,8 @@ final class Guest {
     boolean hopAsked;
     /** The last turn of this copy that asked for a hop, or 0. */
     long hopTurn;
+    /** The last that recorded an effect, or 0. */
+    long effectTurn;
 
     @Nullable
     Arrival arrival;
@@ -56,8 +58,11 @@ final class Guest {
     /** Evicted or failed: nothing that it runs will count. */
     volatile boolean dropped;
 
-    /** Its depot does not expect to move it within this many turns. */
+    /** Its depot has committed this many turns, and not moved it. */
     volatile long turnsStayed;
+
+    /** Its depot does not expect to move it within this many turns, unless one records an effect. */
+    volatile long turnsForeseen;
 
     Caution caution;
     /** It has a job, or waits before repeating one. */
@@ -128,7 +133,8 @@ final class Guest {
      * host would be held against nobody.
      */
     boolean awaitsHop() {
-        return hopTurn > turnsStayed;
+        long stayed = turnsStayed;
+        return hopTurn > stayed && (effectTurn > stayed || hopTurn > turnsForeseen);
     }
 
     void file(Step mail) {

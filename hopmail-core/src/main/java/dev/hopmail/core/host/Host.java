@@ -325,10 +325,10 @@ public final class Host implements Node {
                     drop(guest);
                 }
             }
-            case DepotFrame.HopWaits(long attachment, long turns) -> {
+            case DepotFrame.HopWaits(long attachment, long turns, long ahead) -> {
                 Guest guest = guests.get(attachment);
                 if (guest != null) {
-                    scheduler.hopWaits(guest, turns);
+                    scheduler.hopWaits(guest, turns, ahead);
                 }
             }
             case DepotFrame.Deliver mail -> deliver(mail);

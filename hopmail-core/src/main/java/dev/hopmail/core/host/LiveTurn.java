@@ -153,6 +153,9 @@ final class LiveTurn implements Turn {
         if (timersChanged || retire) {
             guest.findNextTimer();
         }
+        if (effects > 0) {
+            guest.effectTurn = guest.turns + 1;
+        }
         guest.effects += effects;
         guest.unfinishedEffects += effects;
         number = ++guest.turns;

@@ -304,7 +304,9 @@ final class Scheduler implements Job.Listener {
     }
 
     /** Its depot has not moved it, so it runs on here. */
-    void hopWaits(Guest guest, long turns) {
+    void hopWaits(Guest guest, long turns, long ahead) {
+        // In this order, since its job may be running.
+        guest.turnsForeseen = turns + ahead;
         guest.turnsStayed = turns;
         wake(guest);
     }

@@ -1,6 +1,7 @@
 package dev.hopmail.core.uplink;
 
 import dev.hopmail.core.cluster.District;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.mail.Entry;
@@ -120,9 +121,16 @@ public sealed interface DepotFrame extends Frame {
         }
     }
 
-    /** The agent is not expected to leave within that many turns, counted from its first. So it may run on behind a hop among them. */
+    /**
+     * The agent has not left after that many turns, counted from its first. So it may run on behind a hop among them.
+     *
+     * @param ahead for how many more turns it is expected to stay, unless one of them records an effect
+     */
     @Tag(103)
-    record HopWaits(long attachment, long turns) implements DepotFrame {
+    record HopWaits(
+            long attachment, long turns, @Since(AHEAD_LEVEL) long ahead) implements DepotFrame {
+        public static final int AHEAD_LEVEL = 6;
+
         @Override
         public long orderKey() {
             return attachment;

@@ -1,11 +1,10 @@
 package dev.hopmail.core.link;
 
-import dev.hopmail.core.codec.Labelled;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.In;
+import dev.hopmail.core.codec.Labelled;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.FrameBytes;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 

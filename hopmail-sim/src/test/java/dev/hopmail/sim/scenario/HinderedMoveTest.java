@@ -10,6 +10,7 @@ import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.DistrictFrame;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.cluster.Administrator;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
@@ -140,6 +141,32 @@ class HinderedMoveTest {
         rig.runSeconds(20);
 
         assertThat(arrivals).isEmpty();
+        assertAnswers("a");
+    }
+
+    @Test
+    void aDepotThatNeverHadAHostCannotTakeItOnceItsMoveIsCalledOff() {
+        rig.create("a", HOST);
+        Runnable passClaims = rig.drop(frame -> bare(frame) instanceof DistrictFrame.Claim);
+        order();
+        rig.runSeconds(1);
+        Runnable passNews = rig.drop(DepotFrame.Redistricted.class::isInstance);
+        List<Frame> greetings = new ArrayList<>();
+        rig.network.tap((from, _, frame, _) -> {
+            if (frame instanceof DepotFrame.Welcome
+                    || (frame instanceof HostFrame.Offer && from.name().equals(HOST))) {
+                greetings.add(frame);
+            }
+            return true;
+        });
+        rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.MoveHosts(List.of(HOST), oldDepot)));
+        rig.runSeconds(1);
+
+        assertThat(greetings).isNotEmpty().noneMatch(HostFrame.Offer.class::isInstance);
+        assertAnswers("a");
+        passClaims.run();
+        passNews.run();
+        rig.until(() -> moving().isEmpty());
         assertAnswers("a");
     }
 

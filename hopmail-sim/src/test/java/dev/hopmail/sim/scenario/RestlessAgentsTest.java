@@ -3,12 +3,19 @@ package dev.hopmail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Effect;
+import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Turn;
 import dev.hopmail.sim.world.Fiber;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An agent that keeps hopping still finishes work that takes longer than its stays. */
 class RestlessAgentsTest {
@@ -111,5 +118,65 @@ class RestlessAgentsTest {
     @Test
     void aShortBacklogHoldsNoHop() {
         assertThat(hopsToWorkOff(5)).isEqualTo(5);
+    }
+
+    /** It brings them all to host-3. */
+    private static void bring(Substations grid, List<Consumer<Turn>> backlog) {
+        grid.cluster.hosts().forEach(host -> host.allowBlocking(true));
+        grid.await(grid.client.pause(Substations.CREW));
+        grid.run(turn -> turn.hop("host-3"));
+        backlog.forEach(grid::run);
+        grid.runSeconds(2);
+        grid.await(grid.client.resume(Substations.CREW));
+    }
+
+    @Test
+    void aBacklogDoesNotKeepACommandWaitingForItsHost() {
+        Substations grid = new Substations(1, 2);
+        List<Consumer<Turn>> backlog = new ArrayList<>();
+        backlog.add(turn -> {
+            turn.hop("host-5");
+            turn.effect(Effect.of(Substations.UNIT, "breaker", "open")
+                    .at("host-5")
+                    .before(turn.now().plusSeconds(2)));
+        });
+        backlog.addAll(Collections.nCopies(200, _ -> Fiber.sleep(50 * World.MILLI)));
+        bring(grid, backlog);
+        grid.runSeconds(20);
+
+        assertThat(grid.statuses()).containsExactly(Outcome.Status.CONFIRMED);
+        assertThat(grid.operated).containsExactly("open@host-5");
+    }
+
+    /** Had the last message ended a host that its agent had left, nobody would have been blamed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMessageBehindABacklogOfErrandsRunsOnlyWhereTheyEnd(boolean inOneTurn) {
+        Substations grid = new Substations(1, 2);
+        Effect open = Effect.of(Substations.UNIT, "breaker", "open");
+        List<Consumer<Turn>> backlog = new ArrayList<>();
+        List<String> expected = new ArrayList<>();
+        for (int i = 0; i < 12; i++) {
+            String host = "host-" + (1 + i % 6);
+            expected.add("open@" + host);
+            backlog.add(turn -> {
+                turn.hop(host);
+                if (inOneTurn) {
+                    turn.effect(open.at(host));
+                }
+            });
+            if (!inOneTurn) {
+                backlog.add(turn -> turn.effect(open));
+            }
+        }
+        backlog.add(turn -> turn.hop("host-1"));
+        backlog.addAll(Collections.nCopies(130, _ -> {}));
+        List<String> ranOn = new ArrayList<>();
+        backlog.add(turn -> ranOn.add(turn.host()));
+        bring(grid, backlog);
+        grid.runSeconds(4);
+
+        assertThat(grid.operated).isEqualTo(expected);
+        assertThat(ranOn).containsExactly("host-6");
     }
 }

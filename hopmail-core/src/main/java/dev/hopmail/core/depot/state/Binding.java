@@ -127,6 +127,15 @@ public final class Binding {
         return !effect.unknown() && (host.isEmpty() ? fragile : host.equals(agent.host));
     }
 
+    /** Whether an effect waits for the agent to arrive at the host that it wants to go to. */
+    public static boolean hasErrand(Resident agent) {
+        return agent.effects.size() > 0
+                && agent.effects
+                        .headStream()
+                        .anyMatch(effect -> awaitsOtherHost(agent, effect)
+                                && hostOf(agent, effect).equals(agent.wantedHost));
+    }
+
     /** Whether the effect is bound to a host that the agent is not on. */
     public static boolean awaitsOtherHost(Resident agent, Effects.Pending effect) {
         String host = hostOf(agent, effect);

@@ -54,10 +54,7 @@ final class PutOffRules {
         return !actions.isEmpty()
                 && actions.getLast() instanceof Action.Hop(String host, String _)
                 && !host.equals(agent.wantedHost)
-                && agent.effects
-                        .headStream()
-                        .anyMatch(effect -> Binding.awaitsOtherHost(agent, effect)
-                                && Binding.hostOf(agent, effect).equals(agent.wantedHost));
+                && Binding.hasErrand(agent);
     }
 
     /** Whether it records yet another effect, when only those from after the request still hold the hop. */

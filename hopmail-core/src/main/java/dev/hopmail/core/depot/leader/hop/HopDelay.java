@@ -3,6 +3,7 @@ package dev.hopmail.core.depot.leader.hop;
 import dev.hopmail.core.depot.leader.effect.EffectDispatcher;
 import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.HostSession;
+import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.Effects;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.uplink.Action;
@@ -116,9 +117,11 @@ public final class HopDelay {
         return mailStarved || timerStarved;
     }
 
-    /** How many more messages it is to handle before a hop of its own may go. */
+    /** How many more messages it is to handle before a hop of its own may go. None if a command waits for that hop. */
     long backlogLeft(Resident agent, long now) {
-        return mailThrough - mailFrom >= BACKLOG_MESSAGES && now - loadedNanos < BACKLOG_NANOS
+        return mailThrough - mailFrom >= BACKLOG_MESSAGES
+                        && now - loadedNanos < BACKLOG_NANOS
+                        && !Binding.hasErrand(agent)
                 ? Math.clamp(
                         mailThrough - agent.mailbox().taken(),
                         0,
