@@ -12,6 +12,8 @@ import dev.hopmail.sim.cluster.SimServer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What each depot may take of a server adds up to no more than that server has. */
 class SharedServerTest {
@@ -81,14 +83,16 @@ class SharedServerTest {
         awaitValues(rig, absent);
     }
 
-    @Test
-    void depotsLeaveRoomForEachOtherOnAServerThatIsDown() {
+    /** Growth stops just past the line or just short of it, by how the depots' turns fall. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.074})
+    void depotsLeaveRoomForEachOtherOnAServerThatIsDown(double phase) {
         int budget = 40 * MIB;
         Rig rig = new Rig(9, 9, 1, Tuning.DEFAULT);
         rig.cluster.servers().forEach(server -> server.memory(budget));
         rig.cluster.servers().forEach(server -> server.machine().kill());
         rig.cluster.servers().forEach(server -> rig.cluster.restart(server.machine()));
-        rig.runSeconds(10);
+        rig.runSeconds(10 + phase);
         Pair pair = depotsThatShareOneServer(rig.cluster.founding());
         rig.on("grow", (turn, _) -> turn.set(StateKey.bytes("page " + turn.get(Rig.COUNT, 0)), new byte[MIB / 2]));
         pair.hosts().forEach(host -> rig.create(host, host));

@@ -212,10 +212,15 @@ public final class HeldTurns {
 
     /** @param again whether it has waited. Without a margin then, each flicker of room would reload every held agent */
     private boolean fits(Hold hold, boolean again) {
-        long heapMargin = again ? context.headroom().budget() / 32 : 0;
+        long heapMargin = again ? heapMargin(context.headroom()) : 0;
         return stateFits(hold, heapMargin)
                 && queueFits(hold, heapMargin)
                 && mailFits(hold, again ? memory.margin() : 0);
+    }
+
+    /** What must be spare, beyond its growth, before a held turn runs again. */
+    public static long heapMargin(Headroom headroom) {
+        return headroom.budget() / 32;
     }
 
     /** A queue takes heap, which a message that is consumed from disk does not free. */

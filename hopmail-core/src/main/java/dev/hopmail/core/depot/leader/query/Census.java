@@ -174,7 +174,8 @@ public final class Census {
         List<DepotStatus.Alert> alerts = new ArrayList<>(heldBack);
         ofAgents.survey.seeAllIfFew();
         HoldAlerts.addForDisk(context, ofAgents.survey.largest(), alerts);
-        MemoryAlerts.addForDepot(context, state, ofAgents.survey.largest(), alerts);
+        MemoryAlerts.addForDepot(
+                context, state, ofAgents.survey.largest(), ofAgents.alerts.containsKey("memory-held"), alerts);
         List<DepotStatus.HostStatus> described = new ArrayList<>();
         for (ClusterMap.Host host : context.topology().districtAndLeavers(context.group())) {
             HostSession session = hosts.session(host.name());

@@ -1,6 +1,7 @@
 package dev.hopmail.core.depot.leader.query;
 
 import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.depot.leader.host.HeldTurns;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.KeptReplies;
 import dev.hopmail.core.depot.state.Resident;
@@ -25,8 +26,13 @@ final class MemoryAlerts {
     }
 
     static void addForDepot(
-            GroupContext<?> context, DepotState state, List<Resident> largest, List<DepotStatus.Alert> alerts) {
-        if (context.headroom().spare() < 0) {
+            GroupContext<?> context,
+            DepotState state,
+            List<Resident> largest,
+            boolean anyHeld,
+            List<DepotStatus.Alert> alerts) {
+        // Large turns are held before the last of the room is used.
+        if (context.headroom().spare() < (anyHeld ? HeldTurns.heapMargin(context.headroom()) : 0)) {
             String holders = largest.stream()
                     .map(agent -> "; " + agent.name + " has " + size(agent.footprint()) + mostly(agent))
                     .collect(Collectors.joining());
