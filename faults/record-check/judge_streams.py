@@ -267,8 +267,8 @@ def plant_streams(events, judge, wanted):
     next(pages("commands", lambda row: row["topic"] == "ended"))["rows"][0]["details"]["status"] = "wrong-status"
     rows, row = next((e["rows"], row) for e in pages("agents") for row in e["rows"] if row["topic"] == "retired" and row["agent"] in judge.history)
     rows.remove(row)
-    events.append(dict(judge.of["device"][0], tag="a-0#1#unrecorded#0"))
-    wanted.update({"wrong outcome on record": (HISTORY, "wrong-status"), "no record of a retirement": (HISTORY, "agents was told of"), "no record of an action": (HISTORY, "#unrecorded#")})
+    events.append(dict(judge.of["device"][0], tag="unrecorded"))
+    wanted.update({"wrong outcome on record": (HISTORY, "wrong-status"), "no record of a retirement": (HISTORY, "agents was told of"), "no record of an action": (HISTORY, "unrecorded")})
 
     told = (e for e in turns if e["id"].startswith("all-") and (calls := judge.calls[e["id"].partition("/")[0]])
             and e["agent"] in judge.matches(calls[0]["team"], calls[0]["t0"], e["seen"])[0])
