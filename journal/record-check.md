@@ -107,3 +107,30 @@ Each ran once, on eight cores of a busy machine. The 116 s, of 120 allowed, were
 A hop carries its agent's mail through the log, and one server was seen to write 190 MB a second after the load had stopped. The run was stopped after four more minutes, when they still had 4,199 and 2,639 messages, so loss was not judged.
 
 Shorter runs, with `--faults POWER_CUT_EVERYTHING,OLD_DISK --duration 30s`, held every promise: one with four members (18,860 saved) and one with six (25,189). No run with three was made for comparison.
+
+## Sources, feeds, broadcasts and rejections
+
+A model that had written none of the code added eight lines to the judge, from the recipes and the OpenAPI file alone. They have 25 plants, and each line has at least one.
+
+| Promise | What is done | What it is held against |
+|---|---|---|
+| Sources | Two bridges send each log at once. They crash, go back by up to 700 records, and overtake themselves. A relay reuses its positions. After the restore all rewind | The agents' logs |
+| Feeds | Every fourth turn emits its nonce. Readers lose a tenth of their pages before they store them. One has a filter, and one lags behind a feed of 1 MiB | The logs and the devices' calls. Rows and gaps must add up exactly, also after the restore |
+| Broadcasts and searches | Tags change, and agents hop and retire. Callers give up, repeat, and reuse ids | When each agent surely had its tag, and when it may have. The broadcast's own counts |
+| Rejections | Three agents reject bad and unreadable mail. Their hook also writes without rejecting | The logs, the replies and the feed |
+
+It found one promise that said too much. A source's record created an agent, and mail that had waited for that name was handled ahead of it, though "the message that creates an agent is ahead of all others".
+A source creates its agent with no first message by design, since that would have no position. The manual now says so, and the system is unchanged.
+Status also showed several `rejected` alerts, with different counts, for one agent that hopped.
+
+Each run had six cores, which builds and other tests also used, on a machine with a load of 60 to 95.
+
+| Seed | Commit | Layout | Episodes | Result | Acknowledged | Sources' records | Slowest recovery |
+|---|---|---|---|---|---|---|---|
+| 6101 | `732dec3b` | `default` | 12 from the deck, before these additions | Passed | 120,861 | | 41 s |
+| 6102 | A draft of `26f95dce` | `default` | None | **Did not start.** The check's own grant lacked `If-Match` | | | |
+| 6103 | The same | `default` | `kill_majority`, `isolate`, `kill_leader` | **Failed** on the creating record above, and one plant found no place. The mended judge passes that record | 19,290 | 2,412 | 14 s |
+| 6104 | `9aed0a73` | `district1` | None | **Did not start.** That commit had no `turn.reject` | | | |
+| 6104 | A draft of `26f95dce` | `district1` | `move_hosts`, `silent_kill` | All held, and then **a plant crashed the judge**. The mended one catches all 90 in that record | 73,594 | 8,276 | 111 s |
+| 6105 | `f86e9955` | `four` | `stop_leader`, `power_cut` | **Stalled**, so loss and the restore were not judged. All else held | 42,804 | 6,481 | Over 120 s |
+| 6106 | `f86e9955` | `short` | `long_outage`, `mid_hop`, `drain`, `stop_leader` | Passed | 76,630 | 9,321 | 66 s |
