@@ -27,5 +27,17 @@ A status asked each member over a link of its own: 1,600 handshakes at this size
 Depots still list their hosts to the caller, since drains are followed by them. The HTTP status keeps its list for existing programs, and the console reads a brief form:
 64 kB against 5 MB at 30,000 hosts.
 
-**A second was not reached at 30,000 hosts.** With 129 groups on six servers that shared three busy cores, and all but three hosts only in the map, the idle servers filled those cores and some groups stalled.
-A brief status took 2.7 to 3.9 s, and the command 20 s. That run was not profiled. The likely costs are the leaders' pass over their 250 hosts at each tick, and 16,000 announcements a second.
+**At 30,000 hosts the API answers within a second, and the command does not.** These are of 127 groups on six servers that shared six cores of a busy machine, with all but three hosts only in the map.
+Each column is one cluster.
+
+| | At first | With a host looked up once for each map |
+|---|---|---|
+| An idle server's share of a core | 66% | 48% |
+| A brief status, in s | 0.12 to 0.33 | 0.24 to 0.51 |
+| The whole status, and the metrics | 0.40 and 0.35 | |
+| `hopmail status` | 1.6 to 1.9 | 1.6 to 2.1 |
+
+`hopmail --version` alone took 0.8 s there. Of the command's samples, a third were in connecting and a fifth in summing up.
+Half of an idle server's work had been its leaders' pass over their 250 hosts at each tick, and mostly looking each up in the map.
+
+On three cores, before that change, the idle servers filled them and some groups stalled. A brief status then took 2.7 to 3.9 s, and the command 20 s.
