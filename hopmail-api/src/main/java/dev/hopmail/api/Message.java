@@ -1,5 +1,6 @@
 package dev.hopmail.api;
 
+import java.lang.reflect.Type;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -30,7 +31,7 @@ public record Message(
     /** Throws {@link UnreadableMessage} if it does not fit the type. */
     public <T> T as(Class<T> type) {
         try {
-            return payload.as(type);
+            return present(payload.as(type), type);
         } catch (JacksonException | IllegalArgumentException e) {
             throw blamed(e);
         }
@@ -38,10 +39,18 @@ public record Message(
 
     public <T> T as(ValueType<T> type) {
         try {
-            return payload.as(type);
+            return present(payload.as(type), type.type());
         } catch (JacksonException | IllegalArgumentException e) {
             throw blamed(e);
         }
+    }
+
+    /** Any JSON fits an {@code Object}. */
+    private static <T> T present(T value, Type type) {
+        if (value == null && !type.equals(Object.class)) {
+            throw new IllegalArgumentException("the message is null, and not a " + type.getTypeName());
+        }
+        return value;
     }
 
     /** A class that no message could fit is the code's fault. */

@@ -11,8 +11,8 @@ public interface Sender {
 
     /**
      * Sends a message and waits for its turn to commit. Empty if the turn gave no reply. A message that may be saved fails
-     * with {@code TIMEOUT}, and one that is saved also with {@code CONFLICT}, {@code SKIPPED} or {@code TOO_OLD}. Any
-     * other problem is a refusal.
+     * with {@code TIMEOUT}, and one that is saved also with {@code CONFLICT}, {@code REJECTED}, {@code SKIPPED} or
+     * {@code TOO_OLD}. Any other problem is a refusal.
      */
     CompletableFuture<Optional<Payload>> ask(String agent, Object message);
 

@@ -16,6 +16,7 @@ import dev.hopmail.client.FeedRecord;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Source;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -105,6 +106,15 @@ public class RejectionTest {
             assertThat(record.detail("reason")).contains("phase");
         });
         assertThat(cluster.await(cluster.client().diagnose("a")).skipped()).isEmpty();
+    }
+
+    @Test
+    void aMessageThatIsOnlyNullIsUnreadable() {
+        cluster.create("a", Lenient.class);
+
+        cluster.send("a", new Payload("Reading", "null".getBytes(StandardCharsets.UTF_8)));
+
+        assertThat(cluster.rejected()).singleElement().satisfies(record -> assertThat(record.detail("reason")).contains("null"));
     }
 
     @Test
