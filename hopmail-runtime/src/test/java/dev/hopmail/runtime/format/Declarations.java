@@ -75,8 +75,9 @@ final class Declarations {
             lines.add(name + " is coded by hand"
                     + (CONTENTS.containsKey(type) ? ", and holds " + visit(CONTENTS.get(type)) : ""));
         } else if (type.isEnum()) {
+            // A constant is written as its position, so a later one that is not last changes those behind it.
             lines.add(name
-                    + had(constantsOf(type).stream()).map(Field::getName).collect(Collectors.joining(", ", " {", "}")));
+                    + constantsOf(type).stream().takeWhile(constant -> since(constant) <= level).map(Field::getName).collect(Collectors.joining(", ", " {", "}")));
         } else if (type.isRecord()) {
             lines.add(name
                     + had(Stream.of(type.getRecordComponents()))

@@ -112,6 +112,21 @@ class FrozenFormatsTest {
                 .isEmpty();
     }
 
+    private enum Misplaced {
+        FIRST,
+        @Since(Codec.FORMAT)
+        NEW,
+        SECOND
+    }
+
+    @Test
+    void aNewConstantThatRenumbersAnOldOneChangesTheListing() {
+        assertThat(new Declarations(Codec.FORMAT - 1, List.of(Misplaced.class)).lines())
+                .singleElement()
+                .asString()
+                .doesNotContain("{FIRST, SECOND}");
+    }
+
     @Test
     void eachCodecThatIsWrittenByHandHasASample() {
         assertThat(new Declarations(Codec.FORMAT, ROOTS).types())
@@ -121,7 +136,7 @@ class FrozenFormatsTest {
 
     @Test
     void whatNamesNoFormatGainsNoComponent() {
-        assertThat(new Declarations(Codec.FIRST_LEVEL, UNLABELLED)
+        assertThat(new Declarations(Codec.FORMAT, UNLABELLED)
                         .types().stream()
                                 .filter(Class::isRecord)
                                 .flatMap(type -> Stream.of(type.getRecordComponents())))
