@@ -1,12 +1,18 @@
 package dev.hopmail.core.link;
 
 import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Node;
 
 /** A node's thread, as its links see it. */
 public interface LinkOwner extends Env {
     Node node();
+
+    /** What its links state. It lags its process's for a moment. */
+    default Era era() {
+        return Era.NONE;
+    }
 
     /** As {@link Node#readsInPlace}. */
     default boolean readsInPlace(int tag) {

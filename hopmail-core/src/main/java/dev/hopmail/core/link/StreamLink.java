@@ -70,8 +70,8 @@ public abstract class StreamLink implements Link {
             return;
         }
         boolean first = queue.bytes() == 0;
-        // Read once, so that the frame needs no more than the peer has been told.
-        int known = levels.known();
+        // Read once, so that the frame needs no more than the peer has been told. A link keeps its era's level.
+        int known = Math.max(levels.known(), levelTold);
         if (known != levelTold && !tell(known)) {
             return;
         }
@@ -132,7 +132,7 @@ public abstract class StreamLink implements Link {
             case LinkLevel.Reached _ when peer().role() != Identity.Role.SERVER -> {}
             case LinkLevel.Reached(int level) when level > levels.release().newest() -> outpaced(level);
             case LinkLevel.Reached(int level) -> {
-                levels.learn(level);
+                levels.heard(level, owner.era());
                 levelHeard = level;
             }
         }

@@ -7,7 +7,8 @@ import java.util.function.IntConsumer;
 
 /**
  * One process's release, and the cluster's level as far as it knows: the newest format that may be written or sent. Only
- * the roster decides on a level. It spreads over every link ahead of whatever rests on it, and never falls. Thread-safe.
+ * the roster decides on a level. It spreads over every link ahead of whatever rests on it, and never falls within an era.
+ * Thread-safe.
  */
 public final class Levels {
     private static final int MOST_REFUSED = 1_000;
@@ -15,6 +16,7 @@ public final class Levels {
     private final Release release;
     private final Map<Identity, Release> refused = new LinkedHashMap<>();
     private IntConsumer save = _ -> {};
+    private Era era = Era.NONE;
     private volatile int known;
 
     public Levels(Release release) {
@@ -32,6 +34,21 @@ public final class Levels {
             keep.accept(known);
         }
         known = Math.max(known, saved);
+    }
+
+    /** A restored cluster has its backup's level, whatever its servers had, so a process that leaves an era must be told anew. */
+    public synchronized void entered(Era next) {
+        if (!era.none()) {
+            known = 0;
+        }
+        era = next;
+    }
+
+    /** As {@link #learn}, unless the word comes over a link of an era that the process has left. */
+    public synchronized void heard(int level, Era ofLink) {
+        if (ofLink.none() || ofLink.number() >= era.number()) {
+            learn(level);
+        }
     }
 
     /** It is 0 until the process has been told. */

@@ -30,6 +30,21 @@ class LevelsTest {
     }
 
     @Test
+    void aLevelEndsWithItsEra() {
+        Era first = new Era(1, false);
+        Era restored = new Era(2, true);
+        levels.heard(LEVEL, Era.NONE);
+        levels.entered(first);
+        assertThat(levels.known()).isEqualTo(LEVEL);
+
+        levels.entered(restored);
+        levels.heard(LEVEL, first);
+        levels.heard(LEVEL - 1, restored);
+
+        assertThat(levels.known()).isEqualTo(LEVEL - 1);
+    }
+
+    @Test
     void aServerWithAnEmptyDiskCannotFinaliseItsCluster() {
         Levels blank = new Levels(AFTER_NEXT);
         blank.met(blank.current());

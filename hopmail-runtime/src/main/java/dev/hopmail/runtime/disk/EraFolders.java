@@ -20,7 +20,7 @@ public final class EraFolders {
     private static final String CLEARED = "cleared";
     private static final String STAGED = "restore-";
     private static final String KEPT = "before-";
-    private static final Set<String> COPIED = Set.of("format", "identity", "level");
+    private static final Set<String> COPIED = Set.of("format", "identity");
     private static final Set<String> LEFT = Set.of("lock", "lost+found", SpillFolder.NAME);
 
     private EraFolders() {}

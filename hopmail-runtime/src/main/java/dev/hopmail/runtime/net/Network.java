@@ -67,6 +67,7 @@ public final class Network implements AutoCloseable {
         this.hook = hooks.linkHook();
         this.exchange = new Exchange(credentials.identity().name());
         this.eras = new Eras(credentials.identity().role());
+        eras.onEntered(levels::entered);
         eras.onEntered(era -> loops.forEach(loop -> loop.execute(() -> loop.enter(era))));
         this.revokedServers =
                 credentials.identity().role() == Identity.Role.SERVER ? null : new RevokedServers(credentials.folder());

@@ -168,7 +168,8 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
         return network.levels();
     }
 
-    Era era() {
+    @Override
+    public Era era() {
         return era;
     }
 

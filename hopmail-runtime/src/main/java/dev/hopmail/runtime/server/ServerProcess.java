@@ -103,8 +103,8 @@ public final class ServerProcess implements AutoCloseable {
         MapFile maps = new MapFile(settings.data(), settings.seed().cluster(), name);
         // Only now, since a folder of an earlier release names its server nowhere but in the map.
         files.adopt(eraOf(files, maps.load()));
-        network.levels().resume(LevelFile.read(settings.data()), level -> LevelFile.write(settings.data(), level));
         eras.enter(files.identity().era());
+        network.levels().resume(LevelFile.read(settings.data()), level -> LevelFile.write(settings.data(), level));
         network.awaitNodes();
         eras.heard(files.identity().next());
         Seen seen = SeenFile.open(settings.data());

@@ -141,7 +141,6 @@ public final class SimServer {
         Folder staged = folder.staged.get(folder.next.number());
         if (staged != null) {
             staged.era = folder.next;
-            staged.level = folder.level;
             staged.staged.putAll(folder.staged);
             folder = staged;
             cluster.world().reach("a server switches to another era's folder");

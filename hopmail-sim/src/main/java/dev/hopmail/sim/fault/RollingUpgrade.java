@@ -28,6 +28,7 @@ public final class RollingUpgrade {
     private final boolean due;
     private List<SimMachine> stragglers = List.of();
     private long settleAt;
+    private long finalisedEra;
     private boolean ordered;
     private boolean done;
 
@@ -60,6 +61,11 @@ public final class RollingUpgrade {
 
     /** Runs a healed cluster until every process has the new release and the new level. */
     public void finish() {
+        if (done && newestEra() != finalisedEra) {
+            // A restore may have taken it back.
+            done = false;
+            world.repeat(World.SECOND, () -> !done, this::step);
+        }
         if (due && !world.runUntil(() -> done, PATIENCE_NANOS)) {
             throw new Violation("Progress", "a healed cluster does not finalise its upgrade");
         }
@@ -77,6 +83,7 @@ public final class RollingUpgrade {
         } else if (cluster.servers().stream().allMatch(RollingUpgrade::hasNewestLevel)) {
             world.reach("an upgrade was finalised");
             stragglers.forEach(host -> install(host, Release.CURRENT));
+            finalisedEra = newestEra();
             done = true;
         } else if (cluster.administrator().idle()) {
             ordered = true;
@@ -86,6 +93,10 @@ public final class RollingUpgrade {
         if (!ordered && cluster.servers().stream().anyMatch(RollingUpgrade::hasNewestLevel)) {
             world.fail(new Violation("Levels", "a server has the new level, and nobody has asked to finalise"));
         }
+    }
+
+    private long newestEra() {
+        return cluster.servers().stream().mapToLong(server -> server.era().number()).max().orElseThrow();
     }
 
     private static boolean hasNewestLevel(SimServer server) {

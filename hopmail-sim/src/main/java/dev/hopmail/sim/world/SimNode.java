@@ -95,8 +95,8 @@ public final class SimNode implements LinkOwner {
         return process.levels();
     }
 
-    /** What its links state. */
-    Era era() {
+    @Override
+    public Era era() {
         return era;
     }
 

@@ -36,6 +36,7 @@ public final class SimProcess {
         exchange = new Exchange(identity.name());
         levels = new Levels(machine.release());
         eras = new Eras(identity.role());
+        eras.onEntered(levels::entered);
         eras.enter(era);
         eras.onEntered(next -> nodes.values().forEach(node -> node.execute(() -> node.enter(next))));
         if (identity.role() == Identity.Role.SERVER) {

@@ -9,6 +9,9 @@ import dev.hopmail.client.FeedPage;
 import dev.hopmail.client.FeedQuery;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
+import dev.hopmail.core.backup.Backup;
+import dev.hopmail.core.backup.BackupJob;
+import dev.hopmail.core.backup.MemoryStore;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.Request;
@@ -19,6 +22,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.core.node.Tuning;
+import dev.hopmail.core.restore.Remains;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.core.roster.StagingRequest;
@@ -26,6 +30,7 @@ import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Actions;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.cluster.SimHost;
+import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.fault.RollingUpgrade;
 import dev.hopmail.sim.world.SimMachine;
@@ -88,6 +93,19 @@ class RollingUpgradeTest {
                 .hasMessageContaining("it is bad")
                 .isInstanceOfSatisfying(
                         HopmailException.class, e -> assertThat(e.problem()).isEqualTo(told));
+    }
+
+    private MemoryStore backUp() {
+        MemoryStore store = new MemoryStore();
+        var _ = rig.await(BackupJob.start(rig.newClient(), store, BackupJob.Settings.once("ours"), BackupJob.Listener.NONE));
+        return store;
+    }
+
+    private void restore(MemoryStore store) {
+        var _ = new SimRestore(rig.cluster).run(Remains.of(Backup.open(store)));
+        // The first call of a client that was idle fails, as it hears of the new era.
+        var _ = rig.client.call(ClusterMap.ROSTER, new RosterRequest.ReadUpgrade());
+        rig.runSeconds(10);
     }
 
     private List<String> rosterAlerts() {
@@ -218,6 +236,47 @@ class RollingUpgradeTest {
 
         assertThatThrownBy(() -> rig.await(rig.client.callServer(map.servers().getFirst(), Link.SUPERVISOR, begin)))
                 .hasMessageContaining("cannot read data of level " + NEW.newest());
+    }
+
+    @Test
+    void aRestoreOntoEmptyServersOfTheNewReleaseFinalisesNothing() {
+        upgradeAllBut("host-1");
+        rig.create("a", "host-1");
+        MemoryStore store = backUp();
+        rig.cluster.servers().forEach(server -> server.machine().kill());
+        rig.cluster.servers().forEach(server -> server.swapFolder(server.folder().empty()));
+        rig.cluster.servers().forEach(server -> rig.cluster.restart(server.machine()));
+        rig.runSeconds(10);
+
+        restore(store);
+
+        assertThat(progress().level()).isEqualTo(OLD.newest());
+        assertThat(rig.cluster.hosts()).allMatch(SimHost::ready);
+    }
+
+    @Test
+    void aRestoreFromBeforeFinalisingLetsServersGoBackUnderHostsAndClientsThatRunOn() {
+        upgradeAllBut();
+        MemoryStore store = backUp();
+        finalise();
+
+        restore(store);
+
+        rig.cluster.servers().forEach(server -> install(server.machine(), OLD));
+        rig.runSeconds(10);
+        assertThat(progress().level()).isEqualTo(OLD.newest());
+        assertThat(rig.cluster.hosts()).allMatch(SimHost::ready);
+    }
+
+    @Test
+    void aRestoreFromAfterFinalisingKeepsTheLevel() {
+        upgradeAllBut();
+        finalise();
+        createRejecter("host-1");
+
+        restore(backUp());
+
+        assertRejects(rig.client, Problem.REJECTED);
     }
 
     @Test
