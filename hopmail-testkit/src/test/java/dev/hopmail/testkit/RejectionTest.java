@@ -114,7 +114,9 @@ public class RejectionTest {
 
         cluster.send("a", new Payload("Reading", "null".getBytes(StandardCharsets.UTF_8)));
 
-        assertThat(cluster.rejected()).singleElement().satisfies(record -> assertThat(record.detail("reason")).contains("null"));
+        assertThat(cluster.rejected())
+                .singleElement()
+                .satisfies(record -> assertThat(record.detail("reason")).contains("null"));
     }
 
     @Test

@@ -130,7 +130,8 @@ public final class RestoreCommand implements Callable<Integer> {
                 restore(client, site, Remains.of(backup), credentials, () -> {});
             }
         } catch (BackupException | MalformedException e) {
-            throw new IOException("cannot restore " + (source == null ? "the servers' logs" : source) + ": " + e.getMessage(), e);
+            throw new IOException(
+                    "cannot restore " + (source == null ? "the servers' logs" : source) + ": " + e.getMessage(), e);
         }
         return 0;
     }

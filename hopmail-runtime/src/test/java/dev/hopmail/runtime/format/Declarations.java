@@ -77,7 +77,10 @@ final class Declarations {
         } else if (type.isEnum()) {
             // A constant is written as its position, so a later one that is not last changes those behind it.
             lines.add(name
-                    + constantsOf(type).stream().takeWhile(constant -> since(constant) <= level).map(Field::getName).collect(Collectors.joining(", ", " {", "}")));
+                    + constantsOf(type).stream()
+                            .takeWhile(constant -> since(constant) <= level)
+                            .map(Field::getName)
+                            .collect(Collectors.joining(", ", " {", "}")));
         } else if (type.isRecord()) {
             lines.add(name
                     + had(Stream.of(type.getRecordComponents()))

@@ -1,5 +1,6 @@
 package dev.hopmail.sim.fault;
 
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.sim.check.Violation;
 import dev.hopmail.sim.cluster.SimCluster;
@@ -87,16 +88,29 @@ public final class RollingUpgrade {
             done = true;
         } else if (cluster.administrator().idle()) {
             ordered = true;
-            cluster.administrator()
-                    .finalise(stragglers.stream().map(SimMachine::name).toList());
+            cluster.administrator().finalise(leftOut());
         }
         if (!ordered && cluster.servers().stream().anyMatch(RollingUpgrade::hasNewestLevel)) {
             world.fail(new Violation("Levels", "a server has the new level, and nobody has asked to finalise"));
         }
     }
 
+    /** A restore may bring back a server that was added and never started, or that has since been switched off. */
+    private List<String> leftOut() {
+        List<String> present = machines().stream().map(SimMachine::name).toList();
+        return Stream.concat(
+                        stragglers.stream().map(SimMachine::name),
+                        cluster.topology().map().servers().stream()
+                                .map(ClusterMap.Server::name)
+                                .filter(name -> !present.contains(name)))
+                .toList();
+    }
+
     private long newestEra() {
-        return cluster.servers().stream().mapToLong(server -> server.era().number()).max().orElseThrow();
+        return cluster.servers().stream()
+                .mapToLong(server -> server.era().number())
+                .max()
+                .orElseThrow();
     }
 
     private static boolean hasNewestLevel(SimServer server) {

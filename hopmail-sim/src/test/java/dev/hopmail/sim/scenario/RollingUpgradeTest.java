@@ -97,7 +97,8 @@ class RollingUpgradeTest {
 
     private MemoryStore backUp() {
         MemoryStore store = new MemoryStore();
-        var _ = rig.await(BackupJob.start(rig.newClient(), store, BackupJob.Settings.once("ours"), BackupJob.Listener.NONE));
+        var _ = rig.await(
+                BackupJob.start(rig.newClient(), store, BackupJob.Settings.once("ours"), BackupJob.Listener.NONE));
         return store;
     }
 
@@ -244,7 +245,9 @@ class RollingUpgradeTest {
         rig.create("a", "host-1");
         MemoryStore store = backUp();
         rig.cluster.servers().forEach(server -> server.machine().kill());
-        rig.cluster.servers().forEach(server -> server.swapFolder(server.folder().empty()));
+        rig.cluster
+                .servers()
+                .forEach(server -> server.swapFolder(server.folder().empty()));
         rig.cluster.servers().forEach(server -> rig.cluster.restart(server.machine()));
         rig.runSeconds(10);
 
