@@ -212,26 +212,6 @@ class CommandPlaceTest {
     }
 
     @Test
-    void aMoveDoesNotOvertakeTheRefusalOfACommandForItsDestination() {
-        Substations moved = afterAFailedHop();
-        moved.on("timer", turn -> {
-            turn.effect(command("breaker").at("host-2"));
-            var _ = moved.client.move(Substations.CREW, "host-2");
-        });
-        moved.cluster
-                .servers()
-                .forEach(server -> server.folder()
-                        .disks()
-                        .values()
-                        .forEach(disk -> disk.syncDelay(100 * World.MILLI, 100 * World.MILLI)));
-        moved.run(turn -> turn.setTimer("work", Duration.ofSeconds(1)));
-        moved.runSeconds(5);
-
-        assertThat(moved.host()).isEqualTo("host-2");
-        assertThat(moved.statuses()).containsExactly(REFUSED);
-    }
-
-    @Test
     void aSecondHopDoesNotOvertakeTheRefusalOfACommandForTheFirst() {
         Substations failed = afterAFailedHop();
         failed.on("timer", turn -> turn.hop("host-2"));

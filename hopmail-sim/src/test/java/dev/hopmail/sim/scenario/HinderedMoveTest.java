@@ -145,6 +145,20 @@ class HinderedMoveTest {
     }
 
     @Test
+    void aHostWhoseMoveWaitsIsServedByItsOldDepotsNextLeader() {
+        rig.create("a", HOST);
+        rig.drop(frame -> bare(frame) instanceof DistrictFrame.Claim);
+        order();
+        rig.runSeconds(1);
+        rig.leaderOf(oldDepot).machine().kill();
+        rig.runSeconds(3);
+
+        assertAnswers("a");
+        assertThat(rig.hostOf("a")).isEqualTo(HOST);
+        assertThat(moving()).extracting(ClusterMap.Host::depot).containsExactly(newDepot);
+    }
+
+    @Test
     void aDepotThatNeverHadAHostCannotTakeItOnceItsMoveIsCalledOff() {
         rig.create("a", HOST);
         Runnable passClaims = rig.drop(frame -> bare(frame) instanceof DistrictFrame.Claim);
