@@ -40,7 +40,8 @@ public abstract class StreamLink implements Link {
         levels = owner.levels();
         reader = new FrameReader(
                 owner::readsInPlace,
-                () -> Math.min(levels.current(), peerRelease().newest()));
+                () -> Math.min(
+                        Math.max(levels.current(), level()), peerRelease().newest()));
         queue = new FrameQueue(owner.fragmentBytes());
         receiptAt = owner.nanos() - RECEIPT_NANOS;
     }
