@@ -32,6 +32,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [The map travels as edits](map-edits.md) |
 | | [Rolling upgrades](rolling-upgrades.md) |
 | | [Each agent keeps each source's position](sources.md) |
+| | [Rejecting a message](rejecting-messages.md) |
 | | [The control plane](control-plane.md) |
 | **Trade-offs, measured on both sides** | [District size](district-size.md) |
 | | [Spreading load over servers](load-spreading.md) |
@@ -52,6 +53,7 @@ are as they were measured at the time. [The manual](../docs/performance.md) has 
 | | [What idle hosts and groups cost](idle-cost.md) |
 | | [Failover, drains and rescues with 400,000 agents in a depot](large-depots.md) |
 | | [Two beats for a busy leader](two-beats.md) |
+| | [Blocks through the leader, and why a message's cost did not halve](blocks.md) |
 | | [What a host costs](host-cost.md) |
 | | [A turn's path through a busy host](host-path.md) |
 | | [The optimising compiler on a small host](host-compiler.md) |

@@ -33,7 +33,7 @@ The part that needs no new format was built.
 Together they gave 26.5 µs against 27.6, in one pair of clusters side by side. Each alone is too small to measure. A turn is still scanned when it arrives and parsed when it is applied,
 and followers trust no more than before. `ActionsTest` fuzzes that check, and `FrameBlocksTest` the blocks.
 
-[Two beats](two-beats.md) then saved 5 to 10%, and [a shorter tail](clocked-loop.md#busy-followers-do-not-share) cost about 15%.
+[Two beats](two-beats.md) then saved 5 to 10%, and [threads for busy followers](clocked-loop.md#should-busy-followers-share) cost about 15%. Those were taken out again, so the first row below is nearest to the product.
 
 ## What failed
 
@@ -61,7 +61,7 @@ A 32-core AMD EPYC virtual machine ran `scripts/measure`, with default settings 
 | Its p99.9, ms | | 15.8; 16.3; 19.8 | 22.4; 23.6; 42.9 | | |
 | `chains.toml`, noisy: µs | `a023a828` | 31.7; 34.1; 38.2 | 31.5; 32.7; 36.2 | 0.96 | 0.67 |
 | Its p99.9, which followed the noise | | 32; 76; 75 | 81; 59; 1,019 | | |
-| `chains.toml`, side by side, logs in memory, the second pair noisy: µs | `2d8e9448` | 29.2; 31.0 | 28.0; 30.1 | **0.96** | 0.67 |
+| `chains.toml`, side by side, logs in memory, the second pair noisy: µs | `2d8e9448` | 29.2; 31.0 | 28.0; 30.1 | 0.96 | 0.67 |
 | Its p99.9 | | 16.8; 92.6 | 20.9; 87.8 | | |
 | Half of `steady.toml`, noisy, and both fell behind: µs | `1cbd6e2f` | 82.9 | 71.2 | 0.86 | 0.7 |
 | Its disk bytes | | 2,752 | 2,431 | 0.88 | [0.75](disk-bytes.md) |

@@ -56,20 +56,31 @@ Three servers and six hosts carried 4,800 messages a second on five cores of a b
 
 The price is one to four milliseconds at the median, since a message waits for about seven ticks.
 
-## Busy followers do not share
+## Should busy followers share?
 
 With six depots, those of `chains.toml` are small enough to share after all. A follower's commit then waits for two ticks, and for its neighbours' applying. That had made the p99 18.8 ms, against 0.4.0's 13.6.
-Now a member that applies over 12 MB a second keeps its own thread (`group/LogRate`). By arithmetic, a depot of the whole fleet has half that.
+With `experiments/speed/busy-followers-apart.patch`, a member that applies over 12 MB a second keeps its own thread. By arithmetic, a depot of the whole fleet has half that.
 
 | `chains.toml` | µs a message | p50, ms | p99 | p99.9 |
 |---|---|---|---|---|
 | 0.4.0, the median of three runs on disk | 28.8 | 8.7 | 13.6 | 16.3 |
 | Sharing, in turn with those | 23.7 | 10.9 | 18.8 | 23.6 |
 | Sharing with half the tick: one run on another machine, logs in memory | 25.0 | 9.4 | 16.2 | 20.7 |
-| **Their own threads**, beside that | 27.1 | 8.3 | 14.6 | 18.0 |
+| Their own threads, beside that | 27.1 | 8.3 | 14.6 | 18.0 |
 
-The tail comes before CPU. [Side by side with 0.4.0](blocks.md#beside-040), one quiet pair then had a p99 of 15.9 ms against 13.0, and a p99.9 of 20.9 against 16.8. So it wins back only about half of the tail, for most of the CPU that sharing saved.
+[Side by side with 0.4.0](blocks.md#beside-040), one quiet pair then had a p99 of 15.9 ms against 13.0, and a p99.9 of 20.9 against 16.8. So it wins back only about half of the tail, for most of the CPU that sharing saved.
 The exchange's own clock, which mail between servers meets twice, is the suspect for the rest. It was not timed alone.
+
+Both then ran alternately at `969fa446`, three times each. Two clusters had 16 cores each, so the machine was fuller than above. The first pair was noisy.
+
+| | Their own threads | **Sharing** |
+|---|---|---|
+| 270,000 a second, on disk: µs | 34.7, 34.2, 34.9 | 33.4, 30.6, 30.8 |
+| Its p99.9, ms | 42.5, 40.4, 39.2 | 31.5, 29.6, 30.8 |
+| 420,000 a second, logs in memory: µs | 25.2 while catching up, 27.2, 27.1 | 27.5, 25.6, 26.5 |
+| Its p99.9 | 5,190, 53, 68 | 57, 323, 93 |
+
+So their own threads shortened the tail in one pair with cores to spare, and lengthened it in three without. Near saturation sharing was worse in two pairs of three. Sharing stays, since it is cheaper and needs no further rule.
 
 ## A leader's own sync waits a tick
 

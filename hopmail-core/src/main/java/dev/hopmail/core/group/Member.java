@@ -60,7 +60,6 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final SteadyClock steadyClock;
     private final Tenure tenure;
     private final LongSteps longSteps;
-    private final LogRate logRate = new LogRate();
     private final long[] counters = new long[Counter.values().length];
     private final Service<R> service;
     private final GroupState state;
@@ -172,7 +171,6 @@ public final class Member<R> implements Node, GroupContext<R> {
 
     private void tick() {
         longSteps.tick();
-        logRate.tick();
         freeze.tick();
         peers.tick(this::closed);
         batches.tick();
@@ -449,8 +447,7 @@ public final class Member<R> implements Node, GroupContext<R> {
 
     @Override
     public boolean mayShareThread() {
-        boolean light = service.agents() <= MOST_AGENTS_TO_SHARE && !logRate.heavy();
-        return light || !topology.depots().contains(group);
+        return service.agents() <= MOST_AGENTS_TO_SHARE || !topology.depots().contains(group);
     }
 
     @Override
@@ -682,7 +679,6 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final class Machine implements StateMachine {
         @Override
         public void apply(Slice entry) {
-            logRate.applied(entry.length());
             batches.apply(entry);
             env.levels().met(state.format());
         }

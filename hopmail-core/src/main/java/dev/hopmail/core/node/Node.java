@@ -36,7 +36,7 @@ public interface Node {
     /** Follows each burst of frames, timers and tasks, just before what was sent goes out. The place to batch. */
     default void flush() {}
 
-    /** False if it would hold up nodes on the same thread, by one very long step or in every round. */
+    /** False if one of its steps may take so long that nodes on the same thread would be given up for dead. */
     default boolean mayShareThread() {
         return true;
     }
