@@ -134,7 +134,7 @@ Each run had six cores, which builds and other tests also used, on a machine wit
 | 6104 | A draft of `26f95dce` | `district1` | `move_hosts`, `silent_kill` | All held, and then **a plant crashed the judge**. The mended one catches all 90 in that record | 73,594 | 8,276 | 111 s |
 | 6105 | `f86e9955` | `four` | `stop_leader`, `power_cut` | **Stalled**, so loss and the restore were not judged. All else held | 42,804 | 6,481 | Over 120 s |
 | 6106 | `f86e9955` | `short` | `long_outage`, `mid_hop`, `drain`, `stop_leader` | Passed | 76,630 | 9,321 | 66 s |
-| 6107 | `f86e9955` | `four` | `power_cut` | Passed | 48,413 | 5,413 | About 60 s |
+| 6107 | `f86e9955` | `four` | `power_cut` | Passed | 48,413 | 5,413 | 45 s |
 | 6108 | `22fbecfa` | `default` | `drain`, `kill_leader`, `old_disk` | Passed | 37,938 | 4,232 | 51 s |
 
 In 6105 every group had a leader, and agents ran and hopped, but one had 1,531 messages waiting. Other work alone filled those cores just afterwards, so the likely cause is too little CPU, as in earlier stalls.
