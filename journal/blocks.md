@@ -33,7 +33,7 @@ The part that needs no new format was built.
 Together they gave 26.5 µs against 27.6, in one pair of clusters side by side. Each alone is too small to measure. A turn is still scanned when it arrives and parsed when it is applied,
 and followers trust no more than before. `ActionsTest` fuzzes that check, and `FrameBlocksTest` the blocks.
 
-[Two beats](two-beats.md) then saved 5 to 10%, and [threads for busy followers](clocked-loop.md#should-busy-followers-share) cost about 15%. Those were taken out again, so the first row below is nearest to the product.
+[Two beats](two-beats.md) then saved 5 to 10%, and [threads for busy followers](clocked-loop.md#should-busy-followers-share) cost about 15%. Those were taken out again.
 
 ## What failed
 
@@ -63,6 +63,8 @@ A 32-core AMD EPYC virtual machine ran `scripts/measure`, with default settings 
 | Its p99.9, which followed the noise | | 32; 76; 75 | 81; 59; 1,019 | | |
 | `chains.toml`, side by side, logs in memory, the second pair noisy: µs | `2d8e9448` | 29.2; 31.0 | 28.0; 30.1 | 0.96 | 0.67 |
 | Its p99.9 | | 16.8; 92.6 | 20.9; 87.8 | | |
+| **`chains.toml`, sharing again**, with some noise in 0.4.0's first two runs and the second of these: µs | `47ee7abb` | 35.6; 32.8; 28.8 | 26.6; 27.3; 25.0 | **0.81**, or 0.87 in the quiet pair | 0.67 |
+| Its p99.9 | | 41.8; 19.3; 16.1 | 30.6; 28.8; 46.2 | | |
 | Half of `steady.toml`, noisy, and both fell behind: µs | `1cbd6e2f` | 82.9 | 71.2 | 0.86 | 0.7 |
 | Its disk bytes | | 2,752 | 2,431 | 0.88 | [0.75](disk-bytes.md) |
 | All of `steady.toml`, **logs in memory**: p99, p99.9, ms | `1cbd6e2f` | 9,519, 12,435 | 59.5, 86 | | Keeps up |

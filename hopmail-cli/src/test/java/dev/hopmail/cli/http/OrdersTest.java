@@ -42,8 +42,16 @@ class OrdersTest {
     /** So that a new route cannot be left out by mistake. */
     @Test
     void everyChangeNeedsATagUnlessALateCopyIsHarmless() {
-        List<String> exempt =
-                List.of("createAgent", "openLane", "closeLane", "send", "sendBatch", "revoke", "retryAgents");
+        List<String> exempt = List.of(
+                "createAgent",
+                "openLane",
+                "closeLane",
+                "send",
+                "sendBatch",
+                "revoke",
+                "retryAgents",
+                "broadcast",
+                "sendRecords");
         Json.MAPPER
                 .readTree(Contract.TEXT)
                 .get("paths")
