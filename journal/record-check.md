@@ -139,3 +139,5 @@ Each run had six cores, which builds and other tests also used, on a machine wit
 
 In 6105 every group had a leader, and agents ran and hopped, but one had 1,531 messages waiting. Other work alone filled those cores just afterwards, so the likely cause is too little CPU, as in earlier stalls.
 That is not proved. Run 6107 was made to see whether a group of four always stalls after a power cut, and does not cancel that failure. The layouts `wide` and `five` were not run, nor were 17 of the 39 episodes.
+
+`hopmail verify --group-size 4` ran once with every fault at `47ee7abb`, on eight cores of its own, with seed 45683. Every promise held, and its agents came to rest in 6 s.
