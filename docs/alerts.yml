@@ -1,4 +1,4 @@
-# Example Prometheus rules for one cluster. docs/monitoring.md explains the metrics.
+# Example Prometheus rules for one cluster. docs/operating/monitoring.md explains the metrics.
 groups:
   - name: hopmail
     rules:

@@ -1,7 +1,7 @@
 # Journal
 
 One file for each key decision: the problem, the options with their numbers, the choice, and what went wrong. Figures here
-are as they were measured at the time. [The manual](../docs/performance.md) has the current ones.
+are as they were measured at the time. [The manual](../docs/measurements/performance.md) has the current ones.
 
 | Subject | Entry |
 |---|---|

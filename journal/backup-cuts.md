@@ -31,7 +31,7 @@ restoring them lost mail in silence. The goal was one consistent cut at full loa
 
 ## What went wrong
 
-Each figure is one run of `chains.toml` at 270,000 messages a second, as [the manual](../docs/backup.md#how-long-it-takes) describes. Compare only within a row.
+Each figure is one run of `chains.toml` at 270,000 messages a second, as [the manual](../docs/operating/backup.md#how-long-it-takes) describes. Compare only within a row.
 
 | Version | None: p99, worst | One backup | `--follow` |
 |---|---|---|---|

@@ -3,7 +3,7 @@
 The tag `baseline`, commit `a65ffca31efa01df3c4e9af7b0777c7062119a29`, is the system before the work on speed. Mail
 between districts took three commits.
 
-These figures are from the first changes for speed. [The manual](../docs/performance.md) has the latest comparison.
+These figures are from the first changes for speed. [The manual](../docs/measurements/performance.md) has the latest comparison.
 
 ## Method
 

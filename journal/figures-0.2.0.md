@@ -1,12 +1,12 @@
 # The figures of 0.2.0
 
-These runs describe 0.2.0 and the commits that led to it. [Performance](../docs/performance.md) and [Faults](../docs/faults.md)
+These runs describe 0.2.0 and the commits that led to it. [Performance](../docs/measurements/performance.md) and [Faults](../docs/measurements/faults.md)
 have the current ones.
 
 ## Performance on one machine
 
 Every figure has three synced replicas on one disk, mutual TLS, the load generator on the same cores, and every message
-checked. Latency runs from a message's due time to the commit of the turn that handles it. [The fleet](../docs/fleet.md) and
+checked. Latency runs from a message's due time to the commit of the turn that handles it. [The fleet](../docs/measurements/fleet.md) and
 [the second part](#fault-workloads-on-several-machines) have the figures on many machines.
 
 Figures are of full-length runs on a 32-core AMD EPYC (family 26) virtual machine with a shared disk, and the five checks held in all.
@@ -153,7 +153,7 @@ bound of their file, and the others missed a time, in bold below. The storm and 
 ./hopmail bench workloads/chase.toml --machines LIST --cluster cluster --index N --work /data --listen-all --seed 11
 ```
 
-Each run had machines of its own, of the kind in [fleet.md](../docs/fleet.md), with the default JVM flags
+Each run had machines of its own, of the kind in [fleet.md](../docs/measurements/fleet.md), with the default JVM flags
 and tuning. A cell gives the three seeds in order. Times are in ms unless marked.
 
 | Workload | Messages a second | Servers | Host machines | Driver | Depots: default, size 1 |

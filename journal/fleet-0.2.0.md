@@ -6,7 +6,7 @@ With that commit's defaults it met every bound but one: **p99 on the WAN was 120
 `--tuning pointerTtlMillis=30000` it met them all. That setting's shorter hints have since become the default, which has
 met every bound at 1,000 hosts and has not run at 5,000.
 
-[faults.md](../docs/faults.md) has the smaller fault workloads, and [the journal](scale.md#earlier-runs) has earlier runs.
+[faults.md](../docs/measurements/faults.md) has the smaller fault workloads, and [the journal](scale.md#earlier-runs) has earlier runs.
 On starved machines, those missed the latency bounds by far.
 
 ## Method and hardware
@@ -16,7 +16,7 @@ by a factor of two. Their traffic passes through user-space tunnels on their own
 no CPU.
 
 Of 160 machines, ranked by a short CPU loop, the quickest drove, the next 75 ran a server each, 75 ran 67 hosts each, and the
-nine slowest were left out. That gives 75 depots and 75 homes. [bench.md](../docs/bench.md#several-machines) has the machine list
+nine slowest were left out. That gives 75 depots and 75 homes. [bench.md](../docs/internals/bench.md#several-machines) has the machine list
 and the checks.
 
 ```sh
@@ -134,7 +134,7 @@ had a p99 of 26.5 ms. Three servers at 20,000 messages a second each [recovered 
 
 The extrapolated rows multiply the run on 75 servers, and say nothing of latency. One cost does not scale that way: a
 depot's leader keeps a link to every other leader. With 750 depots and 750 homes that is 1,500 links for each, and nearly
-every frame has a packet of its own. Each heir keeps as many idle links, which the measured runs did not yet have. The [simulator](../docs/testing.md#a-large-fleet) has run 50,000 hosts in 401 groups.
+every frame has a packet of its own. Each heir keeps as many idle links, which the measured runs did not yet have. The [simulator](../docs/internals/testing.md#a-large-fleet) has run 50,000 hosts in 401 groups.
 
 ## Why 0.3.0 is slower at 1,000 hosts is not known
 

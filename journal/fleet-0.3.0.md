@@ -4,7 +4,7 @@
 1,000-host drain and a WAN. The five checks held in every run below, and every run settled. **The bounds on p99 were missed, except for nearly all those of
 the outages.** On these machines the bare round trip alone has a p99 above 25 ms under load.
 
-[faults.md](../docs/faults.md) has the smaller fault workloads. The journal has [the runs of 0.2.0](fleet-0.2.0.md), [later ones](fleet-before-gathering.md)
+[faults.md](../docs/measurements/faults.md) has the smaller fault workloads. The journal has [the runs of 0.2.0](fleet-0.2.0.md), [later ones](fleet-before-gathering.md)
 and [where the packets go](packets.md). The reconnection of all hosts has not run on this version.
 
 ## Method and hardware
@@ -22,7 +22,7 @@ crosses the network eight times. The bench adds the WAN's delay on top.
 ./hopmail bench FILE --machines LIST --cluster cluster --index N --work /data --listen-all
 ```
 
-[bench.md](../docs/bench.md#several-machines) has the machine list and the checks.
+[bench.md](../docs/internals/bench.md#several-machines) has the machine list and the checks.
 
 ## Crashes, a drain and a WAN
 
@@ -113,4 +113,4 @@ The last row's latencies, and each p50, are medians over the seconds before the 
 - Measure the bare round trip under load. On a flat network, a message's p99 was five to seven times the probe's. Add servers until that is near its idle value.
 
 Nothing above 5,000 hosts has run on real machines. Each pair of servers has a link, so a server's packets to the others grow with their number, until nearly every message has its own. The
-[simulator](../docs/testing.md#a-large-fleet) has run 50,000 hosts in 401 groups.
+[simulator](../docs/internals/testing.md#a-large-fleet) has run 50,000 hosts in 401 groups.

@@ -1,6 +1,6 @@
 # The fleet before frames gathered
 
-These single runs preceded [gathering](packets.md), on the machines and by the method of [the manual](../docs/fleet.md). The bench still gave
+These single runs preceded [gathering](packets.md), on the machines and by the method of [the manual](../docs/measurements/fleet.md). The bench still gave
 each machine a block of neighbouring hosts. Bold misses its bound, and times are in ms. The five checks held in every run. Before `0b88ef6`, hosts had the JVM flags that then became `warm-host`.
 
 ## Crashes, a drain and a WAN

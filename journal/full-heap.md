@@ -9,7 +9,7 @@ No process ended by itself, and after each trial all 803 agents answered. Each r
 | Trial | What was seen | Until all had answered |
 |---|---|---|
 | The host of 1.7 GiB of agents is killed, and is back after 5 s | | 37 s |
-| The host of the outboxes is drained for 60 s | No agent left, since [large agents wait](../docs/memory.md#when-room-is-short) for room to change district | 100 s |
+| The host of the outboxes is drained for 60 s | No agent left, since [large agents wait](../docs/operating/memory.md#when-room-is-short) for room to change district | 100 s |
 | Each small agent rewrites 60 KiB for 60 s, 1,000 a second in all | Snapshots were written meanwhile | 83 s |
 | 64 callers read 296 states, a third of them of 22 to 60 MiB | 207 were answered, and 89 got 429 | 16 s |
 | 100 slow agents each ask for 8 readings of 3 MiB | | 53 s |

@@ -1,6 +1,6 @@
 # What one host's key can do
 
-[security.md](../docs/security.md#a-hosts-key) lists what it can and cannot do. A model, as tester, found that the second
+[security.md](../docs/operating/security.md#a-hosts-key) lists what it can and cannot do. A model, as tester, found that the second
 list holds, except that [the limit on drains was loose](bugs/drain-limit-allows-twenty.md). This is why the first list stays.
 
 ## It acts as its agents

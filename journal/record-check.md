@@ -71,7 +71,7 @@ The seed was chosen once, and each layout ran once, on `c7b9cf35`, on a busy mac
 The first three each restored their last cut. It lacked nothing that had been acknowledged, no device was operated again, and all 63 plants were caught. No run halted a group, or locked a device before its restore. `five` was not run.
 
 In `district1` an agent asked for a host that was down, heard that the hop had failed, and had three commands refused for that. Three seconds later it recorded a command and a read, just as a drain took it
-to that very host. Both were performed there. That is the host that they were bound to, and their outcomes were true, but [the manual](../docs/devices.md#where-a-command-acts) says that they are refused. It [has since been fixed](bugs/hop-overtakes-refusal.md).
+to that very host. Both were performed there. That is the host that they were bound to, and their outcomes were true, but [the manual](../docs/developing/devices.md#where-a-command-acts) says that they are refused. It [has since been fixed](bugs/hop-overtakes-refusal.md).
 
 In `wide` five servers and six hosts shared four cores. The first agent that the stall named was running and hopping about once a second, with 1,932 messages waiting, like [earlier stalls](bugs/record-check-passes-broken-records.md#stalls).
 The judge also called one creation's host unasked for. That was its own mistake: the run had ended three turns before the creator's was read. It now passes over such a creation in a stalled run.

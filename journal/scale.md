@@ -1,6 +1,6 @@
 # Climbing to 5,000 hosts
 
-The machines and the latest figures are in [docs/fleet.md](../docs/fleet.md), and [earlier runs](#earlier-runs) are at
+The machines and the latest figures are in [docs/measurements/fleet.md](../docs/measurements/fleet.md), and [earlier runs](#earlier-runs) are at
 the end. Every comparison here is of single runs, and several changed more than one thing, so causes are likely and not
 proved.
 
@@ -228,7 +228,7 @@ runs met those two.
 ### Real power cuts and partitions
 
 A bench run ends if it loses a participant, so these used `hopmail init`, `hopmail start` and
-[`hopmail verify`](../docs/verification.md): 100 hosts on four machines, and five servers in five regions. The load was far below
+[`hopmail verify`](../docs/internals/verification.md): 100 hosts on four machines, and five servers in five regions. The load was far below
 the fleet's: 1,100 outside messages a second, and those of about 50 agents.
 
 In two minutes, power was cut (processes killed, unsynced writes dropped) to a server machine, to a machine of 25 hosts, and

@@ -1,6 +1,6 @@
 # The outside check of 0.2.0
 
-These runs are of [`hopmail verify`](../docs/verification.md) as it was then, without overload.
+These runs are of [`hopmail verify`](../docs/internals/verification.md) as it was then, without overload.
 
 ## Results
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only a handshake looked at the expiry, and nothing acted on the other two.
 
-**Fix.** Each link looks at its peer's certificate every second. A depot's leader closes revoked senders' lanes (`RevokedLanes`). A server that has heard of its own removal hangs up on HTTP. One that has not heard, or a thief with its key, still passes an HTTP client's checks: only lists of revoked certificates at each client could end that, so `docs/security.md` keeps its advice to take the address away.
+**Fix.** Each link looks at its peer's certificate every second. A depot's leader closes revoked senders' lanes (`RevokedLanes`). A server that has heard of its own removal hangs up on HTTP. One that has not heard, or a thief with its key, still passes an HTTP client's checks: only lists of revoked certificates at each client could end that, so `docs/operating/security.md` keeps its advice to take the address away.
 
 **Test.** `NetworkTest.neitherALinkNorASessionOutlivesItsCertificate`, `RevocationTest.aRevokedSendersLanesCloseAndItsSavedMailIsHandled`. Only the script covers the removed server.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A group took a gateway's word for its caller, and checked only the role.
 
-**Fix.** `Member` refuses a caller that its map revokes. The roster checks against its committed map as it decides, so of two admins who revoke each other at once, one remains. A depot whose leader has yet to hear of the revocation still obeys, as `docs/security.md` says.
+**Fix.** `Member` refuses a caller that its map revokes. The roster checks against its committed map as it decides, so of two admins who revoke each other at once, one remains. A depot whose leader has yet to hear of the revocation still obeys, as `docs/operating/security.md` says.
 
 **Test.** `RevocationTest`.
 

@@ -165,7 +165,7 @@ class ProcessesTest {
         }
     }
 
-    /** The steps of "Restoring" in docs/backup.md. */
+    /** The steps of "Restoring" in docs/operating/backup.md. */
     @Test
     void aBackupIsRestoredAsTheManualSays() throws Exception {
         ClusterMap map = plan(Layout.DEFAULT);

@@ -15,11 +15,11 @@ import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the commands of docs/api.md in order, and expects exactly the output that it shows. */
+/** Runs the commands of docs/developing/api.md in order, and expects exactly the output that it shows. */
 class ManualTest {
     @Test
     void theCurlExamplesPrintWhatTheManualSays(@TempDir Path home) throws Exception {
-        String manual = Files.readString(Path.of("../docs/api.md"));
+        String manual = Files.readString(Path.of("../docs/developing/api.md"));
         List<String> transcript = blocks(manual, "console").lines().toList();
         String commands = transcript.stream()
                 .filter(line -> line.startsWith("$ "))

@@ -173,7 +173,7 @@ public record ClusterStatus(
                                             "halted",
                                             group.label(),
                                             halt
-                                                    + ". It serves nothing until hopmail restore: see \"When a group halts\" in docs/backup.md")));
+                                                    + ". It serves nothing until hopmail restore: see \"When a group halts\" in docs/operating/backup.md")));
             for (MemberStatus member : members) {
                 String why = whyOut(member, leader);
                 if (!why.isEmpty() && state(member, leader) == State.BEHIND) {

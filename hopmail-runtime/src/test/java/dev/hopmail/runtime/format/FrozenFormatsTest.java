@@ -107,7 +107,7 @@ class FrozenFormatsTest {
                 now.stream().filter(line -> !listed.contains(line)).map(line -> "\n+ " + line));
         assertThat(changes)
                 .as(
-                        "Level %d has changed. If it is frozen, see docs/formats.md. If not, run: scripts/formats %d",
+                        "Level %d has changed. If it is frozen, see docs/internals/formats.md. If not, run: scripts/formats %d",
                         level, level)
                 .isEmpty();
     }

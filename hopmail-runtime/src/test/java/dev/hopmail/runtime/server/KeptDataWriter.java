@@ -39,7 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Writes a release's fixture for {@link KeptDataTest}. docs/formats.md has the command. */
+/** Writes a release's fixture for {@link KeptDataTest}. docs/internals/formats.md has the command. */
 @EnabledIfSystemProperty(named = "release", matches = ".+")
 class KeptDataWriter {
     @Test

@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
-/** Failures that other systems have had with disks. The numbers are those of docs/testing.md. */
+/** Failures that other systems have had with disks. The numbers are those of docs/internals/testing.md. */
 class DiskScenariosTest {
     private final Rig rig = new Rig();
 

@@ -35,7 +35,7 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
-/** Failures that other systems have had with moving actors. The numbers are those of docs/testing.md. */
+/** Failures that other systems have had with moving actors. The numbers are those of docs/internals/testing.md. */
 class HopScenariosTest {
     private final Rig rig = new Rig();
 

@@ -32,7 +32,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Failures that other systems have had with duplicates and timers. The numbers are those of docs/testing.md. */
+/** Failures that other systems have had with duplicates and timers. The numbers are those of docs/internals/testing.md. */
 class MailScenariosTest {
     private final Rig rig = Rig.brisk();
 

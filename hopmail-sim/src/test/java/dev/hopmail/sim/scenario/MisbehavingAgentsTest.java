@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** One bad agent costs itself, and not its mail or its neighbours. The numbers are those of docs/testing.md. */
+/** One bad agent costs itself, and not its mail or its neighbours. The numbers are those of docs/internals/testing.md. */
 class MisbehavingAgentsTest {
     private final Rig rig = Rig.brisk();
 
