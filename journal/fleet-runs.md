@@ -105,3 +105,15 @@ depots left slow servers in four minutes, six of them at 14 ms or less.
 | 228 at the end | A third to a half on the server with the second slowest line |
 
 Mail that such a machine sends late is not in those shares. During the blackout the rescued agents' mail waited up to 6 s, so p99.9 over the whole run was 3,416 ms.
+
+## Fourth question: does the whole grid hold?
+
+The quarter had the grid's load on each machine, but not its number of peers. At full size each server has 199 of them and not 49, so it batches less and pings more. Each depot
+hears of four times as many hops, and remembers a quarter as large a share of the agents. A blackout takes 40 leaders and 4,000 hosts at once. Do the five checks hold at a
+million messages a second, and which bounds do those differences break?
+
+The simulator counts frames at this size, but not their cost. `grid-agents.toml` has the agents, but neither the hosts nor the servers. 20,000 hosts alone need 2.2 TiB and 590 cores. So this is
+`grid.toml` by the manual's sizing: 200 servers of 4 cores and 150 hosts' machines of 8.
+
+Two changes shorten the time for which the machines are held. Start caches are made once and copied, which was unsafe while [they held machine code](bugs/start-cache-holds-machine-code.md). And servers' machines check the record,
+since hosts' machines would have needed 30,000 network paths that nothing else uses.

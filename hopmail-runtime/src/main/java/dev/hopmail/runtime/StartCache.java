@@ -70,7 +70,13 @@ public enum StartCache {
                     .orElseThrow(() -> new IOException("no " + stem + " left a recording"));
         }
         Path draft = file().resolveSibling(stem + ".draft");
-        String failure = failureOf("-XX:AOTMode=create", "-XX:AOTConfiguration=" + recording, "-XX:AOTCache=" + draft);
+        String failure = failureOf(
+                "-XX:AOTMode=create",
+                "-XX:AOTConfiguration=" + recording,
+                "-XX:AOTCache=" + draft,
+                // Adapters are machine code, which JDK 25 would run unchecked on a processor that lacks its instructions.
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:-AOTAdapterCaching");
         if (failure != null) {
             throw new IOException("the JVM could not make " + file() + ": " + failure);
         }

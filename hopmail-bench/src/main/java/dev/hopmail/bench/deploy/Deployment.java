@@ -184,9 +184,9 @@ public record Deployment(Workload workload, DeploymentChoices choices, List<Benc
         return sites.size() == 1 ? everyone() : withRole(BenchMachine.Role.SERVER, BenchMachine.Role.SPARE);
     }
 
-    /** The participants among which the record is split. */
+    /** The participants among which the record is split. Servers' machines already have paths to each other. */
     public List<Integer> checkers() {
-        return sites.size() == 1 ? everyone() : withRole(BenchMachine.Role.HOST);
+        return sites.size() == 1 ? everyone() : withRole(BenchMachine.Role.SERVER);
     }
 
     public int buckets() {
