@@ -74,7 +74,8 @@ public enum StartCache {
                 "-XX:AOTMode=create",
                 "-XX:AOTConfiguration=" + recording,
                 "-XX:AOTCache=" + draft,
-                // Adapters are machine code, which JDK 25 would run unchecked on a processor that lacks its instructions.
+                // Adapters are machine code, which JDK 25 would run unchecked on a processor that lacks its
+                // instructions.
                 "-XX:+UnlockDiagnosticVMOptions",
                 "-XX:-AOTAdapterCaching");
         if (failure != null) {
