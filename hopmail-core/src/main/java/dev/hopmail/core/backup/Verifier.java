@@ -14,21 +14,18 @@ import dev.hopmail.core.home.HomeItem;
 import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.node.SpillDisk;
 import dev.hopmail.core.parcel.Cargo;
-import dev.hopmail.core.parcel.Inbound;
+import dev.hopmail.core.parcel.ChannelEnds;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.roster.Roster;
 import dev.hopmail.core.roster.RosterView;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Replays a cut, and checks that its groups agree. It holds one group's state at a time, and every agent's name. */
@@ -48,20 +45,17 @@ public final class Verifier {
     public record Summary(
             long agents, long moving, long retired, long messages, long commands, int bundles, String digest) {}
 
-    private record Channel(int source, int target) {}
-
     /** What is kept of an agent. {@code ended} ones wait for their home to know of it. */
     private record Found(String place, long incarnation, boolean ended, long messages, long commands) {}
 
-    private record Shipped(Channel channel, long number, String agent, Found found) {}
+    private record Shipped(int source, Parcel.Id id, String agent, Found found) {}
 
     private final Manifest manifest;
     private final Map<Integer, String> labels = new HashMap<>();
     private final Map<String, Found> agents = new HashMap<>();
     private final List<HomeItem.Name> names = new ArrayList<>();
     private final List<Shipped> parcels = new ArrayList<>();
-    private final Map<Channel, Long> issued = new HashMap<>();
-    private final Map<Channel, Inbound.Landed> landed = new HashMap<>();
+    private final ChannelEnds ends = new ChannelEnds();
     private final List<String> faults = new ArrayList<>();
     private final long[] digest = new long[2];
     private int bundles;
@@ -115,7 +109,7 @@ public final class Verifier {
                         names.add(name);
                         addToDigest(HOME_ITEMS.encode(name));
                     } else if (item instanceof HomeItem.Issued(Map<Integer, Long> numbers)) {
-                        addIssued(group, numbers);
+                        ends.issued(group, numbers);
                     } else if (item instanceof HomeItem.Shipping(Parcel parcel)) {
                         add(group, parcel, null);
                     }
@@ -123,9 +117,9 @@ public final class Verifier {
     }
 
     private void add(int group, DepotState depot) {
-        addIssued(group, depot.outbound.issued());
+        ends.issued(group, depot.outbound.issued());
         depot.outbound.parcels().forEach(parcel -> add(group, parcel, depot.outbound.backlog(parcel.id())));
-        depot.inbound.landed().forEach(each -> landed.put(new Channel(each.source(), group), each));
+        ends.landed(group, depot.inbound.landed());
         String place = label(group);
         depot.agents().forEach(agent -> place(agent.name, found(place, agent)));
     }
@@ -140,14 +134,10 @@ public final class Verifier {
                 agent.effects.size());
     }
 
-    private void addIssued(int source, Map<Integer, Long> numbers) {
-        numbers.forEach((target, last) -> issued.put(new Channel(source, target), last));
-    }
-
     private void add(int source, Parcel parcel, @Nullable Backlog backlog) {
         Found found = found("a parcel of " + label(source), parcel.cargo(), backlog);
-        Channel channel = new Channel(source, parcel.id().group());
-        parcels.add(new Shipped(channel, parcel.id().number(), parcel.cargo().name(), found));
+        ends.kept(source, parcel.id());
+        parcels.add(new Shipped(source, parcel.id(), parcel.cargo().name(), found));
     }
 
     private Found found(String place, Cargo cargo, @Nullable Backlog backlog) {
@@ -200,39 +190,17 @@ public final class Verifier {
 
     /** Each parcel that was issued has landed or is kept, and no other has landed. Returns how many have yet to. */
     private long checkChannels() {
-        Map<Channel, Set<Long>> travelling = new HashMap<>();
-        for (Shipped parcel : parcels) {
-            if (!hasLanded(parcel.channel(), parcel.number())) {
-                travelling
-                        .computeIfAbsent(parcel.channel(), _ -> new HashSet<>())
-                        .add(parcel.number());
-                place(parcel.agent(), parcel.found());
-            }
+        List<Shipped> travelling = parcels.stream()
+                .filter(parcel -> !ends.hasLanded(parcel.source(), parcel.id()))
+                .toList();
+        travelling.forEach(parcel -> place(parcel.agent(), parcel.found()));
+        for (ChannelEnds.Channel channel : ends.withUnsent()) {
+            faults.add(label(channel.target()) + " has a parcel that " + label(channel.source()) + " has not sent");
         }
-        landed.forEach((channel, taken) -> {
-            long highest = taken.above().stream().reduce(taken.low(), Math::max);
-            if (highest > issued.getOrDefault(channel, 0L)) {
-                faults.add(label(channel.target()) + " has a parcel that " + label(channel.source()) + " has not sent");
-            }
-        });
-        issued.forEach((channel, last) -> {
-            Set<Long> kept = travelling.getOrDefault(channel, Set.of());
-            if (!LongStream.rangeClosed(landedOn(channel).low() + 1, last)
-                    .allMatch(number -> kept.contains(number) || hasLanded(channel, number))) {
-                faults.add(
-                        label(channel.source()) + " has dropped a parcel that " + label(channel.target()) + " lacks");
-            }
-        });
-        return travelling.values().stream().mapToLong(Set::size).sum();
-    }
-
-    private Inbound.Landed landedOn(Channel channel) {
-        return landed.getOrDefault(channel, new Inbound.Landed(channel.source(), 0, List.of()));
-    }
-
-    private boolean hasLanded(Channel channel, long number) {
-        Inbound.Landed taken = landedOn(channel);
-        return number <= taken.low() || taken.above().contains(number);
+        for (ChannelEnds.Channel channel : ends.withDropped()) {
+            faults.add(label(channel.source()) + " has dropped a parcel that " + label(channel.target()) + " lacks");
+        }
+        return travelling.size();
     }
 
     private void checkNames() {
