@@ -31,7 +31,7 @@ restoring them lost mail in silence. The goal was one consistent cut at full loa
 
 ## What went wrong
 
-Each figure is one run of `chains.toml` at 270,000 messages a second, as [the manual](../docs/operating/backup.md#how-long-it-takes) describes. Compare only within a row.
+Each figure is one run of `chains.toml` at 270,000 messages a second, as described [below](#how-long-it-takes). Compare only within a row.
 
 | Version | None: p99, worst | One backup | `--follow` |
 |---|---|---|---|
@@ -47,3 +47,24 @@ The first pace was 100 MB a second in all, which is just the rate at which that 
 an unpaced burst, though that was not traced. Now only what a read gains on the log is charged, and the follower with the newest snapshot is chosen. The two were not measured apart.
 
 Four mutants outlived 150 seeds: a number that is told only once, an entry that stays open as the number rises, a cut at the lowest number, and a read of uncommitted entries. Each has a scripted test.
+
+## How long it takes
+
+These are single runs of `experiments/backup` on a shared 32-core virtual machine, which ran the servers, hosts, load and backup together. Each workload has 200,000 agents.
+
+| Workload | Size | `backup` | `backup verify` |
+|---|---|---|---|
+| `steady.toml`, at a tenth of its rate | 2.9 GB | 35 s | 20 s |
+| `chains.toml`, at 270,000 messages a second | 1.5 GB | 15 s | 12 s |
+
+A restore of `steady.toml`'s agents alone, which are 1.5 GB with almost no log, took 38 and 46 s in two runs, the first with a heap of 1 GiB. Four servers, four
+hosts and the command shared 4 cores and one disk of that machine. Of the 46 s, checking took 22, sending 18, and loading 6. A log adds the time to replay it three times.
+
+Latency is over 20 s of `chains.toml` at that rate, with the backup's folder on the servers' disk. Each row compares two consecutive runs.
+
+| Beside it | p99 without, ms | p99 with | Worst without | Worst with |
+|---|---|---|---|---|
+| One backup after another | 14.8 | 18.9 | 49 | 53 |
+| `--follow` | 13.9 | 18.5 | 27 | 36 |
+
+There `--follow` cut each second. On a busier machine its cuts drifted to 4 s apart. The `steady.toml` and `--follow` runs came before the [last change to the pace](#what-went-wrong).

@@ -4,7 +4,7 @@
 table's order. Each better guess brought the next bug, and five were open. Two of their scripts, `cache-from-varargs-is-dropped` and
 `copied-prefixed-secret-is-stored`, ask opposite things of classes that are declared alike, so only a guess could pass both.
 
-**Decision.** The [four rules](../docs/developing/agents.md#getters). They replace five classes and the tab that sealed state.
+**Decision.** The [four rules](../docs/developing/values.md#getters). They replace five classes and the tab that sealed state.
 
 | Option | Result |
 |---|---|

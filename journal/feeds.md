@@ -56,4 +56,9 @@ Three servers, two hosts and the client shared three cores of a machine whose lo
 | Before | 88 s | 201 s |
 | With a record of each | 83 s | 189 s |
 
-The difference is noise. The [recipe](../docs/recipes/history-and-feeds.md#rates) has the feed's own rates.
+The difference is noise. These were the feed's own rates, in records a second:
+
+| Value | Emitted, and followed in Java | Catching up in Java | Catching up over HTTP, in Python |
+|---|---|---|---|
+| 100 bytes | 104,000 | 860,000 | 66,000 |
+| 16 KiB | 3,600 | 20,000 | 4,300 |

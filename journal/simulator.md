@@ -166,3 +166,23 @@ On commit `2cda82b` all 39 removals of that time were caught. The rows that were
 | `any-disk-format` | `FileStorageTest` |
 | `any-wire-format` | `NetworkTest` |
 | `preview-unchecked` | `MailScenariosTest` |
+
+## A large fleet
+
+`./hopmail sim --hosts 5000` runs a fleet without faults, with every checker, two agents to a host and 250 hosts to a
+district. It counts over three simulated seconds. These counts are of commit `2fcaf0a3`, and `--json` gives them for each kind of frame.
+
+| | 5,000 hosts | 20,000 hosts |
+|---|---|---|
+| Servers, groups | 20, 41 | 80, 161 |
+| Messages applied, for each host and second | 5.7 | 5.7 |
+| Frames on a host's links, each second | 25.2 | 25.0 |
+| Bytes on a host's links, each second | 2,138 | 2,181 |
+| Most links of a host | 3 | 3 |
+| Frames between servers, for each host and second | 29.8 | 33.6 |
+| Of those, bulletins | 1.1 | 3.7 |
+| Leaders' announcements, for each host and second | 0.3 | 1.1 |
+| Most links of a server | 1,099 | 1,216 |
+
+A host's costs do not grow with the fleet. Announcements grow with the square of the number of groups, and so do bulletins, up to 2,000 a second
+from each leader. Both wait to share other frames' packets. The larger run was made with `HOPMAIL_JAVA_OPTS=-Xmx9g`.

@@ -47,7 +47,7 @@ public abstract class ClientCommand implements Callable<Integer> {
             case UNKNOWN_HOST -> "; list hosts with: hopmail status --all";
             case NAME_TAKEN ->
                 "; if an earlier try had no answer, that may have created it, so look with: hopmail inspect. Otherwise choose another name, since each is used only once, even after retirement";
-            case HALTED -> "; see \"When a group halts\" in docs/operating/backup.md";
+            case HALTED -> "; see \"When a group halts\" in docs/operating/troubleshooting.md";
             case DENIED -> "; choose other credentials with --credentials";
             case OVERLOADED -> "; try again later";
             case TIMEOUT -> "; see what the cluster waits for with: hopmail status";

@@ -11,7 +11,7 @@ final class ExposureText {
         if (!failures.isEmpty()) {
             output.line("");
             output.line(
-                    "This layout cannot survive these without a stall (see \"Group sizes\" in docs/operating/operations.md):");
+                    "This layout cannot survive these without a stall (see \"Group sizes\" in docs/operating/replication.md):");
             failures.forEach(failure -> output.line("  - " + failure));
         }
     }

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** An operator's day, through the commands that docs/operating/operations.md gives. */
+/** An operator's day, through the commands that docs/operating gives. */
 @Timeout(300)
 class OperationsTest {
     private final List<Process> started = new ArrayList<>();

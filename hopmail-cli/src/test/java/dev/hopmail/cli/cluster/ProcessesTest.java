@@ -165,7 +165,7 @@ class ProcessesTest {
         }
     }
 
-    /** The steps of "Restoring" in docs/operating/backup.md. */
+    /** The steps of docs/operating/restore.md. */
     @Test
     void aBackupIsRestoredAsTheManualSays() throws Exception {
         ClusterMap map = plan(Layout.DEFAULT);

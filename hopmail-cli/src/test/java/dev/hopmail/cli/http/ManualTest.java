@@ -15,10 +15,10 @@ import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the commands of docs/developing/api.md in order, and expects exactly the output that it shows. */
+/** Runs the examples of the manual's pages for clients in order, and expects exactly the output that they show. */
 class ManualTest {
     @Test
-    void theCurlExamplesPrintWhatTheManualSays(@TempDir Path home) throws Exception {
+    void theExamplesPrintWhatTheManualSays(@TempDir Path home) throws Exception {
         String manual = Files.readString(Path.of("../docs/developing/api.md"));
         List<String> transcript = blocks(manual, "console").lines().toList();
         String commands = transcript.stream()
@@ -35,7 +35,28 @@ class ManualTest {
                     .containsExactlyElementsOf(transcript.stream()
                             .filter(line -> !line.startsWith("$ "))
                             .toList());
+            followJavaClientPage(grid);
         }
+    }
+
+    /** The page's first block is a program, the others go inside it, and a comment gives each line that it prints. */
+    private static void followJavaClientPage(Grid grid) throws Exception {
+        String code = blocks(Files.readString(Path.of("../docs/developing/java-client.md")), "java");
+        String[] programAndExamples = code.split("(?<=\n}\n)", 2);
+        Files.writeString(
+                grid.home.resolve("Dispatch.java"),
+                programAndExamples[0].replace("// The examples below go here.", programAndExamples[1]));
+        List<String> shown = Pattern.compile("println.*// (.*)").matcher(code).results().map(line -> line.group(1)).toList();
+
+        String printed = grid.run(
+                grid.home,
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path") + ":patrol.jar",
+                "Dispatch.java",
+                grid.folder.map().seeds().getFirst(),
+                grid.home.resolve(".hopmail/credentials/admin").toString());
+        assertThat(printed.lines()).containsSubsequence(shown);
     }
 
     private static String blocks(String markdown, String language) {
