@@ -46,7 +46,11 @@ class ManualTest {
         Files.writeString(
                 grid.home.resolve("Dispatch.java"),
                 programAndExamples[0].replace("// The examples below go here.", programAndExamples[1]));
-        List<String> shown = Pattern.compile("println.*// (.*)").matcher(code).results().map(line -> line.group(1)).toList();
+        List<String> shown = Pattern.compile("println.*// (.*)")
+                .matcher(code)
+                .results()
+                .map(line -> line.group(1))
+                .toList();
 
         String printed = grid.run(
                 grid.home,

@@ -25,7 +25,8 @@ class JavaExamplesTest {
     void theExamplePassesItsOwnTest(String agents, String test, @TempDir Path folder) throws Exception {
         String steps = javaOf(test).getLast();
         assertThat(steps).contains("assertEquals");
-        Path source = Files.writeString(folder.resolve("Example.java"), """
+        Path source = Files.writeString(
+                folder.resolve("Example.java"), """
             import static org.junit.jupiter.api.Assertions.*;
             import dev.hopmail.api.*;
             import dev.hopmail.testkit.*;
@@ -41,8 +42,11 @@ class JavaExamplesTest {
             }
             """.formatted(javaOf(agents).getFirst(), steps));
         ByteArrayOutputStream errors = new ByteArrayOutputStream();
-        assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, errors, source.toString())).as("%s", errors).isZero();
-        try (URLClassLoader loader = new URLClassLoader(new URL[] {folder.toUri().toURL()}, getClass().getClassLoader())) {
+        assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, errors, source.toString()))
+                .as("%s", errors)
+                .isZero();
+        try (URLClassLoader loader = new URLClassLoader(
+                new URL[] {folder.toUri().toURL()}, getClass().getClassLoader())) {
             loader.loadClass("Example").getMethod("run").invoke(null);
         }
     }
