@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Decides the adding, replacing and removing of servers. */
@@ -51,7 +52,7 @@ final class ServerChanges {
     /**
      * Moves a server's groups to others.
      *
-     * @param heirs the servers that may take them, or none for any that is up
+     * @param heirs the servers to take them. A group that none of these can join goes to any that is up
      * @param up the servers that the roster hears
      */
     void remove(String name, List<String> heirs, Set<String> up) {
@@ -59,12 +60,9 @@ final class ServerChanges {
             return;
         }
         Server old = server(name);
-        List<Server> pool = heirs.isEmpty()
-                ? map.servers().stream()
-                        .filter(server -> up.contains(server.name()) && canInherit(server, old))
-                        .toList()
-                : heirs.stream().map(heir -> heir(heir, old, up)).toList();
-        List<Group> moved = movesOff(old, pool);
+        List<Server> named = heirs.stream().map(heir -> heir(heir, old, up)).toList();
+        List<Server> running = possibleHeirs(old, up);
+        List<Group> moved = movesOff(old, group -> group.members().containsAll(heirs) ? running : named);
         boolean idle = map.groups().stream().noneMatch(group -> group.runsOn(name));
         List<String> revoked = idle ? List.of(RosterState.revocationOfServer(name)) : List.of();
         decision.repair(
@@ -79,7 +77,7 @@ final class ServerChanges {
      * The regions in which no server runs, if that server's is one. A running member anywhere is then safer than the dead one:
      * whatever would stall the group afterwards would stall it now.
      */
-    private Set<String> lostWith(Server old, Set<String> up) {
+    Set<String> lostWith(Server old, Set<String> up) {
         Set<String> lost = map.servers().stream().map(Server::region).collect(Collectors.toCollection(HashSet::new));
         map.servers().stream()
                 .filter(server -> up.contains(server.name()))
@@ -87,8 +85,14 @@ final class ServerChanges {
         return lost.contains(old.region()) ? lost : Set.of();
     }
 
-    /** That server's groups, each with the best of the pool in its place. */
-    private List<Group> movesOff(Server old, List<Server> pool) {
+    List<Server> possibleHeirs(Server old, Set<String> up) {
+        return map.servers().stream()
+                .filter(server -> up.contains(server.name()) && canInherit(server, old))
+                .toList();
+    }
+
+    /** That server's groups, each with the best of its pool in its place. */
+    private List<Group> movesOff(Server old, Function<Group, List<Server>> poolOf) {
         String name = old.name();
         Placement rules = new Placement(map);
         Spreader spreader = new Spreader(map.groups(), map.hosts());
@@ -99,7 +103,7 @@ final class ServerChanges {
                         .filter(member -> !member.equals(name))
                         .map(this::server)
                         .toList();
-                Server heir = spreader.ranked(pool, others).stream()
+                Server heir = spreader.ranked(poolOf.apply(group), others).stream()
                         .min(Comparator.<Server, Boolean>comparing(server -> others.stream()
                                         .anyMatch(other -> other.machine().equals(server.machine())))
                                 .thenComparingInt(server -> rules.misplaced(group.id(), replacing(group, old, server))))
@@ -202,7 +206,7 @@ final class ServerChanges {
                 if (lost.isEmpty() || misplaced(old, spare) == 0) {
                     remove(name, List.of(spare.name()), up);
                 } else {
-                    List<Group> moved = movesOff(old, List.of(spare));
+                    List<Group> moved = movesOff(old, _ -> List.of(spare));
                     // It stays in the map, so that its groups can spread out again if it returns.
                     decision.repair(new RosterRecord.Edited(List.of(), moved, List.of(), List.of(), List.of()), lost);
                     decision.audit(

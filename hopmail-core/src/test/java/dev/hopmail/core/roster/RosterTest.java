@@ -96,7 +96,18 @@ class RosterTest {
     }
 
     @Test
+    void aGroupThatHasTheHeirAlreadyGoesToAnotherServer() {
+        addSpare("spare", "north", "d");
+        assertThat(leader.ask(new RosterRequest.RemoveServer("server-0", "server-1"))).isEqualTo(DONE);
+
+        assertThat(leader.map().groups())
+                .allSatisfy(group -> assertThat(group.members()).containsExactlyInAnyOrder("spare", "server-1", "server-2"));
+    }
+
+    @Test
     void refusesMovesThatAreUnsafeOrCannotFinish() {
+        assertThat(refusal(leader.ask(new RosterRequest.RemoveServer("server-0", "server-1"))))
+                .contains("no other running server");
         addSpare("sameMachine", "north", "b");
         addSpare("sameRegion", "east", "e");
         addSpare("besideHosts", "north", "x");
@@ -112,8 +123,6 @@ class RosterTest {
                 .contains("also runs hosts");
         assertThat(refusal(leader.ask(new RosterRequest.RemoveServer("server-0", "stopped"))))
                 .contains("not running");
-        assertThat(refusal(leader.ask(new RosterRequest.RemoveServer("server-0", "server-1"))))
-                .contains("no other running server");
         assertThat(refusal(
                         leader.ask(new RosterRequest.AddHosts(List.of(new Host("h", "north", "a", 0, false)), false))))
                 .contains("also runs hosts");
