@@ -1,8 +1,11 @@
 package dev.hopmail.bridges;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.client.Client;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Source;
 import dev.hopmail.client.SourceRecord;
@@ -21,6 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
 class BridgeTest {
     private final List<String> sent = new ArrayList<>();
     private final List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
+    private final List<String> settled = new ArrayList<>();
+    private long era = 1;
 
     /** Its client is its own source, whose receipts the test gives. */
     private Bridge bridge(Path deadLetters) throws IOException {
@@ -29,7 +34,7 @@ class BridgeTest {
                 new Class<?>[] {Client.class, Source.class},
                 (self, method, arguments) -> switch (method.getName()) {
                     case "source", "retrying" -> self;
-                    case "era" -> CompletableFuture.completedFuture(1L);
+                    case "era" -> CompletableFuture.completedFuture(era);
                     case "sources" -> CompletableFuture.completedFuture(List.of());
                     case "send" -> {
                         sent.add(new String(
@@ -42,17 +47,52 @@ class BridgeTest {
         return new Bridge(client, new Bridge.Settings("scada", "f-12", null, null, false, deadLetters));
     }
 
+    private void deliver(Bridge bridge, String text, long position) {
+        bridge.deliver(
+                new Inbound(() -> "test", text.getBytes(StandardCharsets.UTF_8), _ -> null),
+                () -> new Bridge.Place("plain", position, null, false),
+                () -> settled.add(text));
+    }
+
+    @Test
+    void aRecordThatMeetsARestoreIsNeitherSettledNorADeadLetter(@TempDir Path home) throws Exception {
+        Path deadLetters = Files.createFile(home.resolve("dead"));
+        for (long position : List.of(7L, Bridge.UNNUMBERED)) {
+            try (Bridge bridge = bridge(deadLetters)) {
+                deliver(bridge, "open", position);
+                receipts.getLast().complete(new Receipt(Receipt.Status.UNKNOWN, 0, Problem.WENT_BACK, "restored"));
+
+                assertThatThrownBy(() -> bridge.settle(Duration.ZERO))
+                        .isInstanceOfSatisfying(
+                                HopmailException.class, thrown -> assertThat(thrown.problem()).isEqualTo(Problem.WENT_BACK));
+                bridge.settle(Duration.ZERO);
+            }
+        }
+        assertThat(settled).isEmpty();
+        assertThat(deadLetters).isEmptyFile();
+    }
+
+    @Test
+    void lateReceiptsOfAnEarlierEraSettleNothingAndEndNothing(@TempDir Path home) throws Exception {
+        try (Bridge bridge = bridge(home.resolve("dead"))) {
+            deliver(bridge, "taken back", 7);
+            deliver(bridge, "refused", 8);
+            era = 2;
+            bridge.enterEra();
+            deliver(bridge, "read again", 7);
+
+            receipts.get(1).complete(new Receipt(Receipt.Status.UNKNOWN, 0, Problem.WENT_BACK, "restored"));
+            receipts.forEach(receipt -> receipt.complete(new Receipt(Receipt.Status.SAVED, 0, null, "")));
+            bridge.settle(Duration.ZERO);
+            assertThat(settled).containsExactly("read again");
+        }
+    }
+
     @Test
     void unnumberedRecordsAreRepeatedInOrderUpToTheNewest(@TempDir Path home) throws Exception {
         List<String> states = List.of("open", "closed");
-        List<String> settled = new ArrayList<>();
         try (Bridge bridge = bridge(home.resolve("dead"))) {
-            for (String state : states) {
-                bridge.deliver(
-                        new Inbound(() -> "test", state.getBytes(StandardCharsets.UTF_8), _ -> null),
-                        () -> new Bridge.Place("plain", Bridge.UNNUMBERED, null, false),
-                        () -> settled.add(state));
-            }
+            states.forEach(state -> deliver(bridge, state, Bridge.UNNUMBERED));
             // So a long batch is answered whose first answer was lost.
             receipts.get(0).complete(new Receipt(Receipt.Status.DUPLICATE, 0, null, "not compared"));
             receipts.get(1).complete(new Receipt(Receipt.Status.DUPLICATE, 0, null, ""));
