@@ -66,7 +66,6 @@ public final class Simulation {
         new DepotsAgree(cluster).start();
         Nemesis nemesis = new Nemesis(cluster, plan.faults());
         Load load = new Load(stage, cluster);
-        Disaster disaster = new Disaster(stage, cluster, load, nemesis, seed);
 
         cluster.network().fragments(plan.fragmentBytes());
         // Bulletins would otherwise leave homes and pointers little to do.
@@ -79,6 +78,7 @@ public final class Simulation {
             small.memory(extras.memoryBytes());
         }
         RollingUpgrade upgrade = new RollingUpgrade(cluster, seed);
+        Disaster disaster = new Disaster(stage, cluster, load, nemesis, upgrade, seed);
         cluster.start();
         load.start();
         upgrade.start(plan.stormNanos());

@@ -72,9 +72,10 @@ public final class Administrator {
         order(new RosterRequest.MoveHosts(hosts, depot), _ -> true);
     }
 
-    /** The order is dropped if anyone else is not ready. */
-    public void finalise(List<String> without) {
+    /** Says whether it gives the order, which is dropped if anyone else is not ready. */
+    public boolean finalise(List<String> without) {
         order(new RosterRequest.Finalize(Release.CURRENT.newest(), without), _ -> true);
+        return !suspended;
     }
 
     /** Ends the locks that there are now. */

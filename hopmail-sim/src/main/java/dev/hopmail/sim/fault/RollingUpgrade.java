@@ -10,7 +10,9 @@ import dev.hopmail.sim.world.Dice;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.SimProcess;
 import dev.hopmail.sim.world.World;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -27,10 +29,13 @@ public final class RollingUpgrade {
     private final World world;
     private final Dice dice;
     private final boolean due;
+    /** Those in which the operator has asked to finalise, or had before their backup ended. */
+    private final Set<Long> orderedEras = new HashSet<>();
+
     private List<SimMachine> stragglers = List.of();
     private long settleAt;
     private long finalisedEra;
-    private boolean ordered;
+    private long firstOrderedAt = Long.MAX_VALUE;
     private boolean done;
 
     /** Before the cluster starts. Its dice are its own, so that it changes no seed that goes without it. */
@@ -60,6 +65,15 @@ public final class RollingUpgrade {
         world.repeat(dice.anyScale(200 * World.MILLI, World.SECOND), () -> !done, this::step);
     }
 
+    /** That era is about to begin, from a backup that ended at that moment. */
+    public void restoring(long era, long backedUpAt) {
+        if (firstOrderedAt <= backedUpAt) {
+            orderedEras.add(era);
+        } else if (!orderedEras.isEmpty()) {
+            world.reach("a restore took back an order to finalise");
+        }
+    }
+
     /** Runs a healed cluster until every process has the new release and the new level. */
     public void finish() {
         if (done && newestEra() != finalisedEra) {
@@ -73,6 +87,7 @@ public final class RollingUpgrade {
     }
 
     private void step() {
+        cluster.servers().forEach(this::checkLevel);
         List<SimMachine> behind = machines().stream()
                 .filter(machine -> machine.release().equals(PREVIOUS) && !stragglers.contains(machine))
                 .toList();
@@ -86,12 +101,17 @@ public final class RollingUpgrade {
             stragglers.forEach(host -> install(host, Release.CURRENT));
             finalisedEra = newestEra();
             done = true;
-        } else if (cluster.administrator().idle()) {
-            ordered = true;
-            cluster.administrator().finalise(leftOut());
+        } else if (cluster.administrator().idle() && cluster.administrator().finalise(leftOut())) {
+            orderedEras.add(newestEra());
+            firstOrderedAt = Math.min(firstOrderedAt, world.now());
         }
-        if (!ordered && cluster.servers().stream().anyMatch(RollingUpgrade::hasNewestLevel)) {
-            world.fail(new Violation("Levels", "a server has the new level, and nobody has asked to finalise"));
+    }
+
+    private void checkLevel(SimServer server) {
+        boolean ordered = server.era().none() ? !orderedEras.isEmpty() : orderedEras.contains(server.era().number());
+        if (!ordered && hasNewestLevel(server)) {
+            world.fail(new Violation(
+                    "Levels", server.machine().name() + " has the new level, and nobody has asked its era to finalise"));
         }
     }
 

@@ -63,7 +63,7 @@ public final class Devices {
         stage.ledger
                 .effectsOnce()
                 .deadlines()
-                .watch(() -> served.servers().stream().map(SimServer::machine).toList(), served::machines);
+                .watch(served);
     }
 
     /** The host's own clock, unless most of all the clocks, its own and its depot's members', were behind it together, now or lately. */

@@ -19,6 +19,7 @@ import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.sim.cluster.SimSpill;
 import dev.hopmail.sim.fault.Nemesis;
+import dev.hopmail.sim.fault.RollingUpgrade;
 import dev.hopmail.sim.world.Dice;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
@@ -42,19 +43,21 @@ public final class Disaster {
     private final SimCluster cluster;
     private final Load load;
     private final Nemesis nemesis;
+    private final RollingUpgrade upgrade;
     private final Dice dice;
     private final boolean due;
 
     /** A cut, with what had been acknowledged when its backup began. */
-    private record Cut(Backup backup, Ledger.Mark begun, long highestNumber) {}
+    private record Cut(Backup backup, Ledger.Mark begun, long highestNumber, long endedAt) {}
 
     /** Before anything has committed. Its dice are its own, so that it changes no seed that goes without it. */
-    public Disaster(Stage stage, SimCluster cluster, Load load, Nemesis nemesis, long seed) {
+    public Disaster(Stage stage, SimCluster cluster, Load load, Nemesis nemesis, RollingUpgrade upgrade, long seed) {
         this.stage = stage;
         this.world = stage.world;
         this.cluster = cluster;
         this.load = load;
         this.nemesis = nemesis;
+        this.upgrade = upgrade;
         this.dice = new Dice(Long.reverse(seed) + 2);
         this.due = dice.chance(SHARE_OF_SEEDS);
         if (due) {
@@ -92,7 +95,7 @@ public final class Disaster {
         world.runUntil(() -> job.isDone() || !machine.up(), PATIENCE_NANOS);
         machine.kill();
         return job.isDone() && !job.isCompletedExceptionally()
-                ? new Cut(Backup.open(store), begun, highestNumber)
+                ? new Cut(Backup.open(store), begun, highestNumber, world.now())
                 : null;
     }
 
@@ -159,6 +162,7 @@ public final class Disaster {
 
     private void rewind(Cut cut, long era) {
         stage.era = era;
+        upgrade.restoring(era, cut.endedAt());
         stage.locks.restoring(cut.backup().manifest().cut());
         stage.eraChanges |= 1;
         cluster.observeEra(era);

@@ -122,6 +122,11 @@ public final class SimMachine {
         return Set.copyOf(skewsUntil.tailMap(nanos).keySet());
     }
 
+    /** The furthest that its clock has ever been ahead. */
+    public long greatestSkewMicros() {
+        return skewsUntil.values().stream().reduce(skewMicros, Math::max);
+    }
+
     public long skewMicros() {
         return skewMicros;
     }
