@@ -211,4 +211,25 @@ class BroadcastTest {
         assertThatThrownBy(() -> rig.await(rig.client.broadcast("storm", FEEDER.inRegion("nroth"), "brace")))
                 .hasMessageContainingAll("nroth", there);
     }
+
+    /** Done means saved. So a count of those that have handled it can fall short for a while, but not for good. */
+    @Test
+    void whatIsUnhandledWhenItIsDoneOutlastsAPowerCut() {
+        List<String> names = Rig.numbered("m", 600);
+        createTagged(names.subList(0, 300), "host-1");
+        createTagged(names.subList(300, 600), "host-3");
+        List<String> late = names.subList(259, 341);
+        late.forEach(name -> rig.await(rig.client.pause(name)));
+
+        rig.await(rig.client.broadcast("storm", FEEDER, "brace"));
+        assertThat(awaitDone()).isEqualTo(new Broadcast("storm", 600, 600, 0, true, List.of()));
+        rig.cluster.servers().forEach(server -> server.machine().cutPower());
+        rig.cluster.servers().forEach(server -> rig.cluster.restart(server.machine()));
+        rig.runSeconds(5);
+        assertThat(late).allMatch(name -> rig.handled(name) == 1);
+
+        late.forEach(name -> rig.await(rig.client.resume(name)));
+        assertThat(names.stream().map(rig.client::read).toList())
+                .allMatch(state -> rig.await(state).get(Rig.COUNT).orElseThrow() == 2);
+    }
 }
