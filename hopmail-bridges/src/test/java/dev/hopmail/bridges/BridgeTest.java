@@ -64,7 +64,8 @@ class BridgeTest {
 
                 assertThatThrownBy(() -> bridge.settle(Duration.ZERO))
                         .isInstanceOfSatisfying(
-                                HopmailException.class, thrown -> assertThat(thrown.problem()).isEqualTo(Problem.WENT_BACK));
+                                HopmailException.class,
+                                thrown -> assertThat(thrown.problem()).isEqualTo(Problem.WENT_BACK));
                 bridge.settle(Duration.ZERO);
             }
         }

@@ -234,7 +234,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     private void fromMember(Peers.Peer peer, Link link, Frame frame) {
         switch (frame) {
             case LogFrame logFrame -> {
-                if (peer.group == group) {
+                if (peer.group == group && !mayBeReplacedFounder(peer.server)) {
                     log.receive(peer.server, logFrame);
                     if (leading && log.halting()) {
                         serve(false);
@@ -281,6 +281,14 @@ public final class Member<R> implements Node, GroupContext<R> {
             }
             default -> service.receive(link, frame);
         }
+    }
+
+    /** With the votes of empty members, such a one could found a second log beside that of the depot's present founders. */
+    private boolean mayBeReplacedFounder(String other) {
+        return log.lastIndex() == 0
+                && topology.map().groups().stream()
+                        .anyMatch(each ->
+                                each.id() == group && each.kind() == ClusterMap.Kind.DEPOT && !each.runsOn(other));
     }
 
     /** As its link would have given it, since a service takes some frames only as bytes. */

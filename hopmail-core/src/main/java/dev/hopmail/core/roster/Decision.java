@@ -51,9 +51,7 @@ final class Decision {
 
     /** The same, for a change that replaces members in those regions, which then do not count for the spread. */
     void repair(RosterRecord.Edited edit, Set<String> lostRegions) {
-        Topology next = state.topology().edited(state.changesOf(edit));
-        Consistency.check(next, edit.hosts());
-        Placement.check(next.map(), edit.groups(), state.map().groups(), lostRegions);
+        check(edit, lostRegions);
         for (ClusterMap.Group group : state.map().groups()) {
             boolean moves = edit.groups().stream().anyMatch(changed -> changed.id() == group.id());
             if (moves && !canMove(group, formed)) {
@@ -65,6 +63,19 @@ final class Decision {
             }
         }
         records.add(edit);
+    }
+
+    /** The same, for other founders of a group that has never formed. */
+    void refound(ClusterMap.Group group, Set<String> lostRegions) {
+        RosterRecord.Edited edit = new RosterRecord.Edited(List.of(), List.of(group), List.of(), List.of(), List.of());
+        check(edit, lostRegions);
+        records.add(edit);
+    }
+
+    private void check(RosterRecord.Edited edit, Set<String> lostRegions) {
+        Topology next = state.topology().edited(state.changesOf(edit));
+        Consistency.check(next, edit.hosts());
+        Placement.check(next.map(), edit.groups(), state.map().groups(), lostRegions);
     }
 
     boolean canMove(ClusterMap.Group group) {

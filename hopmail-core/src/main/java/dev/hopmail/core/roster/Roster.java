@@ -576,6 +576,9 @@ public final class Roster implements Service<RosterRecord> {
                 },
                 _ -> {},
                 false));
+        if (Refounding.mayBeDue(state, watchers)) {
+            decideAlone(decision -> new Refounding(decision, watchers).replaceOneFounder());
+        }
         if (!state.owed.isEmpty()) {
             decideAlone(decision -> new Shares(decision).moveOne(watchers.up()));
         }

@@ -134,6 +134,12 @@ final class Watchers {
                 .collect(Collectors.toSet());
     }
 
+    /** Whether that server is up, and has said that it has that map. */
+    boolean runsWith(String server, ClusterMap map) {
+        Watcher watcher = byServer.get(server);
+        return watcher != null && up().contains(server) && watcher.namedVersion == map.version();
+    }
+
     /** Counts from the start of this leadership at the earliest. */
     long silentNanos(String server) {
         Watcher watcher = byServer.get(server);

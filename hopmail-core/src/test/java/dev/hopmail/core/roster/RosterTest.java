@@ -98,10 +98,12 @@ class RosterTest {
     @Test
     void aGroupThatHasTheHeirAlreadyGoesToAnotherServer() {
         addSpare("spare", "north", "d");
-        assertThat(leader.ask(new RosterRequest.RemoveServer("server-0", "server-1"))).isEqualTo(DONE);
+        assertThat(leader.ask(new RosterRequest.RemoveServer("server-0", "server-1")))
+                .isEqualTo(DONE);
 
         assertThat(leader.map().groups())
-                .allSatisfy(group -> assertThat(group.members()).containsExactlyInAnyOrder("spare", "server-1", "server-2"));
+                .allSatisfy(group ->
+                        assertThat(group.members()).containsExactlyInAnyOrder("spare", "server-1", "server-2"));
     }
 
     @Test

@@ -122,6 +122,8 @@ public final class Deadlines extends Checker {
                 .filter(machine -> !machine.clockSetSince(0).isEmpty())
                 .mapToLong(SimMachine::greatestSkewMicros)
                 .max();
-        return aheadMicros.isEmpty() ? allowed : (long) (allowed / DRIFT) - aheadMicros.getAsLong() * World.MICRO - CORRECTION_NANOS;
+        return aheadMicros.isEmpty()
+                ? allowed
+                : (long) (allowed / DRIFT) - aheadMicros.getAsLong() * World.MICRO - CORRECTION_NANOS;
     }
 }

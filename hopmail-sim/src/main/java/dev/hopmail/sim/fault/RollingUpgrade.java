@@ -108,10 +108,13 @@ public final class RollingUpgrade {
     }
 
     private void checkLevel(SimServer server) {
-        boolean ordered = server.era().none() ? !orderedEras.isEmpty() : orderedEras.contains(server.era().number());
+        boolean ordered = server.era().none()
+                ? !orderedEras.isEmpty()
+                : orderedEras.contains(server.era().number());
         if (!ordered && hasNewestLevel(server)) {
             world.fail(new Violation(
-                    "Levels", server.machine().name() + " has the new level, and nobody has asked its era to finalise"));
+                    "Levels",
+                    server.machine().name() + " has the new level, and nobody has asked its era to finalise"));
         }
     }
 

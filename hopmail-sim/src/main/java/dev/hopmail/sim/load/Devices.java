@@ -60,10 +60,7 @@ public final class Devices {
             }
             return true;
         });
-        stage.ledger
-                .effectsOnce()
-                .deadlines()
-                .watch(served);
+        stage.ledger.effectsOnce().deadlines().watch(served);
     }
 
     /** The host's own clock, unless most of all the clocks, its own and its depot's members', were behind it together, now or lately. */

@@ -242,13 +242,13 @@ class HinderedMoveTest {
         assertAnswers("a");
     }
 
-    @KnownIssue
+    @Test
     void anAddedServerThatDiesAsItsDepotIsFoundedHoldsUpNoQuery() {
         loseAnAddedServerAsItsDepotIsFounded();
 
         var audit = rig.newClient().audit();
         rig.runSeconds(10);
-        ExpectedFailure.rightBehaviour(() -> assertThat(audit).isCompleted());
+        assertThat(audit).isCompleted();
     }
 
     private SimMachine loseAnAddedServerAsItsDepotIsFounded() {

@@ -1,0 +1,91 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.ClusterMap.Group;
+import dev.hopmail.core.cluster.ClusterMap.Server;
+import dev.hopmail.core.cluster.Spreader;
+import dev.hopmail.core.cluster.Topology;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Replaces a lost founder of an added server's depot, which could otherwise never form. Only one that has no hosts, since the
+ * lost server may have a log that nobody else knows of. See journal/bugs/lost-founder-holds-up-queries.md.
+ */
+final class Refounding {
+    private static final long PATIENCE_NANOS = 12_000_000_000L;
+
+    private final Decision decision;
+    private final Watchers watchers;
+    private final ClusterMap map;
+    private final ServerChanges servers;
+
+    Refounding(Decision decision, Watchers watchers) {
+        this.decision = decision;
+        this.watchers = watchers;
+        this.map = decision.state.map();
+        this.servers = new ServerChanges(decision);
+    }
+
+    static boolean mayBeDue(RosterState state, Watchers watchers) {
+        return !watchers.formed.containsAll(state.balance.filling);
+    }
+
+    void replaceOneFounder() {
+        for (Group depot : map.groups()) {
+            if (!isUnformedAndVacant(depot)) {
+                continue;
+            }
+            // The others must have this map, so that each has turned away from any founder that was replaced before.
+            List<String> absent = depot.members().stream()
+                    .filter(member -> !watchers.runsWith(member, map))
+                    .toList();
+            if (absent.size() == 1
+                    && watchers.silentNanos(absent.getFirst()) > PATIENCE_NANOS
+                    && replace(depot, servers.server(absent.getFirst()))) {
+                return;
+            }
+        }
+    }
+
+    private boolean isUnformedAndVacant(Group depot) {
+        return decision.state.balance.filling.contains(depot.id())
+                && !decision.canMove(depot)
+                && depot.members().equals(depot.founders())
+                && map.hosts().stream()
+                        .noneMatch(host -> host.depot() == depot.id() || host.movingFrom() == depot.id());
+    }
+
+    private boolean replace(Group depot, Server lost) {
+        Set<String> up = watchers.up();
+        for (Server heir : heirs(depot, lost, up)) {
+            try {
+                List<String> founders = servers.moved(depot, lost, heir).members();
+                decision.refound(new Group(depot.id(), depot.kind(), founders), servers.lostWith(lost, up));
+                decision.audit("replace founder", depot.label(), lost.name() + " to " + heir.name());
+                return true;
+            } catch (IllegalArgumentException unsafe) {
+                // The next may be better placed.
+            }
+        }
+        return false;
+    }
+
+    /** The best first. Spares and the homes' own servers come last. */
+    private List<Server> heirs(Group depot, Server lost, Set<String> up) {
+        Topology topology = decision.state.topology();
+        List<Server> others = depot.members().stream()
+                .filter(member -> !member.equals(lost.name()))
+                .map(servers::server)
+                .toList();
+        Set<String> depotServers = topology.depots().stream()
+                .flatMap(id -> topology.members(id).stream())
+                .collect(Collectors.toSet());
+        return new Spreader(map.groups(), map.hosts())
+                .ranked(servers.possibleHeirs(lost, up), others).stream()
+                        .sorted(Comparator.comparing(server -> !depotServers.contains(server.name())))
+                        .toList();
+    }
+}

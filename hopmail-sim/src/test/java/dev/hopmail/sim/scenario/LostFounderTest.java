@@ -1,0 +1,159 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.log.LogFrame;
+import dev.hopmail.core.roster.RosterFrame;
+import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.Network;
+import dev.hopmail.sim.world.World;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** An added server is lost before the depot that was founded for it has formed. */
+class LostFounderTest {
+    private static final String ADDED = "server-4";
+
+    private final Rig rig = new Rig();
+    private final SimServer added = addServer();
+    private final int depot = group().id();
+
+    private SimServer addServer() {
+        rig.create("a", "host-1");
+        rig.cluster.administrator().addBeside(rig.leaderOf(rig.depotOf("host-1")));
+        rig.world.runUntil(() -> rig.cluster.topology().depots().size() == 4, 30 * World.SECOND);
+        return rig.cluster.servers().getLast();
+    }
+
+    private ClusterMap.Group group() {
+        return rig.cluster.topology().map().groups().getLast();
+    }
+
+    private void order(RosterRequest.Change change) {
+        rig.await(rig.client.call(ClusterMap.ROSTER, change));
+    }
+
+    private void assertItServesHosts() {
+        rig.until(() -> !rig.cluster.topology().district(depot).isEmpty()
+                && rig.cluster.topology().movingHosts().isEmpty());
+        rig.move("a", rig.cluster.topology().district(depot).getFirst().name());
+        rig.send("a", "hello");
+        assertThat(rig.awaitDiary("a", 1)).containsExactly("hello");
+        rig.await(rig.newClient().audit());
+    }
+
+    @Test
+    void aQueryThatWaitsIsAnsweredAndTheServerCanBeRemoved() {
+        added.machine().cutPower();
+        rig.runSeconds(1);
+        rig.await(rig.newClient().audit());
+
+        order(new RosterRequest.RemoveServer(ADDED, ""));
+        rig.until(() -> rig.cluster.topology().server(ADDED) == null);
+        assertItServesHosts();
+    }
+
+    @Test
+    void aServerThatReturnsLaterStillGetsADepotToLead() {
+        added.machine().cutPower();
+        assertItServesHosts();
+
+        rig.cluster.restart(added.machine());
+        rig.until(rig.cluster.administrator()::idle);
+        assertThat(rig.cluster.topology().depots())
+                .anyMatch(
+                        each -> rig.cluster.topology().members(each).getFirst().equals(ADDED));
+    }
+
+    @Test
+    void aReplacedFounderWithAnOldMapIsNotElected() {
+        Runnable passPolls = rig.drop(LogFrame.Poll.class::isInstance);
+        rig.until(() -> added.members().containsKey(depot));
+        rig.network.tap((from, to, frame, _) ->
+                !(frame instanceof RosterFrame && List.of(from, to).contains(added.machine())));
+        rig.until(() -> !group().runsOn(ADDED));
+        rig.runSeconds(1);
+
+        Network.Tap onlyItsPolls =
+                (from, _, frame, _) -> !(frame instanceof LogFrame.Poll) || from.equals(added.machine());
+        rig.network.tap(onlyItsPolls);
+        passPolls.run();
+        rig.runSeconds(5);
+        assertThat(added.members().get(depot).member().term()).isZero();
+
+        rig.network.untap(onlyItsPolls);
+        assertItServesHosts();
+    }
+
+    @Test
+    void aDepotThatFormedUnknownToTheRosterKeepsItsLog() {
+        Runnable passPolls = rig.drop(LogFrame.Poll.class::isInstance);
+        rig.until(() -> added.members().containsKey(depot));
+        rig.runSeconds(1);
+        rig.network.tap((from, _, frame, _) -> !(frame instanceof RosterFrame.Watch && from.equals(added.machine())));
+        AtomicBoolean replaced = new AtomicBoolean();
+        Runnable passMaps = rig.drop(frame -> {
+            boolean news = frame instanceof RosterFrame.Pulse pulse
+                    && pulse.map() != null
+                    && pulse.map().newest().groups().stream()
+                            .anyMatch(group -> group.id() == depot && !group.runsOn(ADDED));
+            replaced.compareAndSet(false, news);
+            return news;
+        });
+        rig.until(replaced::get);
+        passPolls.run();
+        assertThat(rig.leaderOf(depot)).isSameAs(added);
+        added.machine().cutPower();
+        passMaps.run();
+
+        assertItServesHosts();
+        assertThat(rig.leaderOf(depot).members().get(depot).member().logStatus().voters())
+                .containsExactlyInAnyOrderElementsOf(group().members());
+    }
+
+    @Test
+    void aDepotThatHasBeenGivenAHostKeepsItsFounders() {
+        added.machine().cutPower();
+        order(new RosterRequest.MoveHosts(List.of("host-2"), depot));
+        rig.runSeconds(20);
+
+        assertThat(group().founders()).contains(ADDED);
+    }
+
+    private void loseItAsItsFirstEntryArrives() {
+        Network.Tap cut = (from, _, frame, _) -> {
+            if (frame instanceof LogFrame.Append append
+                    && !append.entries().isEmpty()
+                    && from.equals(added.machine())) {
+                rig.world.after(0, from::cutPower);
+            }
+            return true;
+        };
+        rig.network.tap(cut);
+        rig.until(() -> !added.machine().up());
+        rig.network.untap(cut);
+        rig.runSeconds(1);
+    }
+
+    @KnownIssue
+    void aServerThatIsLostAsTheFirstEntryCommitsHoldsUpNoQuery() {
+        loseItAsItsFirstEntryArrives();
+
+        var audit = rig.newClient().audit();
+        rig.runSeconds(20);
+        ExpectedFailure.rightBehaviour(() -> assertThat(audit).isCompleted());
+    }
+
+    @Test
+    void aDepotThatMayHaveCommittedWaitsForItsFounder() {
+        loseItAsItsFirstEntryArrives();
+        rig.runSeconds(20);
+        assertThat(group().founders()).contains(ADDED);
+
+        rig.cluster.restart(added.machine());
+        assertItServesHosts();
+    }
+}
