@@ -38,7 +38,7 @@ public record DepotStatus(
     /**
      * Something that needs an operator.
      *
-     * @param kind one of the causes that docs/operating/monitoring.md lists, such as {@code paused} or {@code overloaded}
+     * @param kind one of the causes that docs/operating/troubleshooting.md lists, such as {@code paused} or {@code overloaded}
      * @param subject an agent or a host
      */
     public record Alert(String kind, String subject, String detail) {}

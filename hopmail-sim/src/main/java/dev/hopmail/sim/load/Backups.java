@@ -3,7 +3,6 @@ package dev.hopmail.sim.load;
 import dev.hopmail.core.backup.Backup;
 import dev.hopmail.core.backup.BackupException;
 import dev.hopmail.core.backup.BackupJob;
-import dev.hopmail.core.backup.Catalog;
 import dev.hopmail.core.backup.Manifest;
 import dev.hopmail.core.backup.MemoryStore;
 import dev.hopmail.core.backup.Retention;
@@ -49,14 +48,6 @@ public final class Backups {
             sites.add(new Site(cluster.addClientMachine()));
             sites.getLast().watch();
         }
-    }
-
-    /** The folders that hold a cut. */
-    public List<MemoryStore> stores() {
-        return sites.stream()
-                .map(site -> site.store)
-                .filter(store -> !new Catalog(store).cuts().isEmpty())
-                .toList();
     }
 
     /** Once the load has wound down: a backup of the healed cluster must succeed. */
