@@ -13,6 +13,7 @@ export interface Status {
   cluster: string;
   time: string;
   bundle: number;
+  canary: { id: number; version: number; share: number } | null;
   agentTypes: string[];
   /** A count that is null is unknown, since a depot has no leader. */
   totals: Record<"agents" | "mailbox" | "outbox" | "effects" | "pointers" | "parcels", number | null>;

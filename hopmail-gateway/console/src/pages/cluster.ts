@@ -6,6 +6,7 @@ import { href } from "../links";
 import type { Group } from "../model";
 import type { Page } from "../page";
 import { regionsOf } from "../regions";
+import { canaryLines } from "./canary";
 import { layoutLines } from "./layout";
 
 const ROWS = 50;
@@ -18,7 +19,7 @@ export const clusterPage: Page = ({ caller, feed, query, signal }) => {
     fill(backlogs, backlogTable(status.backlogs));
     const code = status.bundle ? `bundle ${status.bundle}` : "no bundle";
     fill(title, el("h1", "", "Cluster"), el("span", "muted", `${code} · types: ${status.agentTypes.join(", ")}`));
-    fill(layout, ...layoutLines(caller, status));
+    fill(layout, ...canaryLines(caller, status), ...layoutLines(caller, status));
     const regionRows = regionsOf(status).map(({ name, tally }) => [
       name,
       count(tally.hosts),

@@ -23,6 +23,8 @@ const CLUSTER_ALERTS = [
   "senders-held",
   "memory",
   "disk-quota",
+  "canary-waits",
+  "canary-withdrawn",
 ];
 
 export const overviewPage: Page = (visit) => {

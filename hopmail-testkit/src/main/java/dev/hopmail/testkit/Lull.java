@@ -54,6 +54,12 @@ final class Lull {
                 .sum();
     }
 
+    static boolean pausedUnderCanary(SimCluster cluster, String name) {
+        return leaders(cluster)
+                .flatMap(SimServer.Running::agents)
+                .anyMatch(agent -> agent.name.equals(name) && agent.health.canary() != 0);
+    }
+
     static Stream<DepotStatus.Alert> alerts(SimCluster cluster) {
         return depots(cluster).flatMap(depot -> depot.alerts().stream());
     }

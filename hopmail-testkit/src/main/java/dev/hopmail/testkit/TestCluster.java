@@ -9,6 +9,8 @@ import dev.hopmail.client.AgentFilter;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
 import dev.hopmail.client.Broadcast;
+import dev.hopmail.client.CanaryPlan;
+import dev.hopmail.client.CanaryStatus;
 import dev.hopmail.client.Client;
 import dev.hopmail.client.FeedPage;
 import dev.hopmail.client.FeedQuery;
@@ -26,7 +28,9 @@ import dev.hopmail.core.log.LogTuning;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.cluster.Shape;
+import dev.hopmail.sim.cluster.SimCanaries;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.cluster.Software;
@@ -281,6 +285,27 @@ public final class TestCluster {
         ambush = new Ambush(agent, step, party);
     }
 
+    /**
+     * Begins a canary deploy, in which a growing share of the agents of that type run {@code candidate}. It widens or is withdrawn as
+     * time passes. A pause under it does not fail the test.
+     */
+    public CanaryStatus startCanary(Class<? extends Agent> type, Class<? extends Agent> candidate, CanaryPlan plan) {
+        if (!cluster.founding().map().agentTypes().contains(type.getSimpleName())) {
+            throw new IllegalArgumentException("the cluster was not started with " + type.getSimpleName());
+        }
+        Supplier<Agent> maker = Builder.constructorOf(candidate);
+        CanaryStatus begun = new SimCanaries(cluster, client)
+                .start(plan, Map.of(type.getSimpleName(), _ -> mishaps.watching(maker.get())));
+        // From its host's next beat on, each turn of the candidate counts.
+        world.runFor(HostFrame.Beat.INTERVAL_NANOS + QUIET_NANOS);
+        return begun;
+    }
+
+    /** How the latest canary deploy stands, or how it ended. */
+    public CanaryStatus canary() {
+        return new SimCanaries(cluster, client).latest();
+    }
+
     public boolean isUp(String host) {
         return cluster.host(host).machine().up();
     }
@@ -317,7 +342,9 @@ public final class TestCluster {
 
     private void failIfPaused() {
         if (!pausesAllowed) {
-            Lull.alerts(cluster).filter(alert -> alert.kind().equals("paused")).forEach(mishaps::report);
+            Lull.alerts(cluster)
+                    .filter(alert -> alert.kind().equals("paused") && !Lull.pausedUnderCanary(cluster, alert.subject()))
+                    .forEach(mishaps::report);
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.hopmail.cli.cluster;
 
 import dev.hopmail.cli.Table;
+import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.runtime.operate.ClusterStatus;
 import dev.hopmail.runtime.operate.Operator;
@@ -45,6 +46,11 @@ public final class StatusCommand extends OperatorCommand {
                 + status.servers().stream().filter(ClusterStatus.Server::up).count() + " of "
                 + status.servers().size() + " servers" + hostsAndAgents(status.hosts())
                 + (status.bundle() == 0 ? "." : ", code version " + status.bundle() + "."));
+        Canary canary = status.canary();
+        if (canary != null) {
+            output.line("A canary runs version " + canary.version() + " on " + canary.share()
+                    + "% of the agents. Follow it with: hopmail deploy --list");
+        }
         if (status.balancingOff()) {
             output.line("Balancing is off, so hosts change district only when you move them.");
         }

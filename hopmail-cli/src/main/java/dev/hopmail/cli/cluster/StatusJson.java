@@ -2,6 +2,7 @@ package dev.hopmail.cli.cluster;
 
 import dev.hopmail.core.call.BacklogStatus;
 import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.runtime.operate.ClusterStatus;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ record StatusJson(
         boolean trial,
         boolean healthy,
         long bundle,
+        @Nullable Canary canary,
         List<ClusterStatus.Server> servers,
         List<Group> groups,
         List<Host> hosts,
@@ -74,6 +76,7 @@ record StatusJson(
                 status.trial(),
                 status.healthy(),
                 status.bundle(),
+                status.canary(),
                 status.servers(),
                 status.groups().stream().map(Group::of).toList(),
                 status.hosts().stream().map(Host::of).toList(),

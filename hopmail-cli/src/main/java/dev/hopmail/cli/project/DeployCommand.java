@@ -3,16 +3,23 @@ package dev.hopmail.cli.project;
 import dev.hopmail.cli.Table;
 import dev.hopmail.cli.agent.ClientCommand;
 import dev.hopmail.cli.agent.Words;
+import dev.hopmail.client.CanaryStatus;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.roster.Bundle;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.runtime.bundle.Bundles;
+import dev.hopmail.runtime.bundle.Canaries;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -35,15 +42,39 @@ public final class DeployCommand extends ClientCommand {
     @Option(names = "--drop-types", description = "Allow a jar that lacks types of the active version.")
     private boolean dropTypes;
 
+    @ArgGroup(exclusive = false)
+    private @Nullable CanaryOptions canary;
+
+    @Option(names = "--promote", description = "Make the canary's version active now.")
+    private boolean promote;
+
+    @Option(names = "--withdraw", description = "End the canary, and keep the active version.")
+    private boolean withdraw;
+
     @Override
     protected void prepare() {
-        if (Collections.frequency(List.of(jar != null, list, rollback, version != null), true) != 1) {
-            throw new IllegalArgumentException("give exactly one of a jar, --list, --rollback and --activate");
+        if (Collections.frequency(List.of(jar != null, list, rollback, version != null, promote, withdraw), true)
+                != 1) {
+            throw new IllegalArgumentException(
+                    "give exactly one of a jar, --list, --rollback, --activate, --promote and --withdraw");
+        }
+        if (canary != null && (jar == null || dropTypes)) {
+            throw new IllegalArgumentException("--canary needs a jar, with the same types as the active version");
         }
     }
 
     @Override
     protected void run(ClientNode client) throws IOException {
+        if (canary != null && jar != null) {
+            tryOut(new Canaries(client), jar, canary);
+            return;
+        } else if (promote || withdraw) {
+            Canaries canaries = new Canaries(client);
+            long id = canaries.latest().id();
+            CanaryStatus ended = promote ? canaries.promote(id) : canaries.withdraw(id);
+            output.print(ended, describe(ended));
+            return;
+        }
         Bundles bundles = new Bundles(client)
                 .onStaged(staged -> output.progress("Hosts are fetching version " + staged
                         + ". It becomes active by itself, within two minutes..."));
@@ -71,6 +102,44 @@ public final class DeployCommand extends ClientCommand {
                         .orElse("No version is active."));
     }
 
+    private void tryOut(Canaries canaries, Path file, CanaryOptions options) throws IOException {
+        CanaryStatus status =
+                canaries.start(file, String.valueOf(file.getFileName()), options.plan(), options.unchecked);
+        if (!options.noWait) {
+            output.progress("The canary has begun, and goes on by itself if this command is stopped.");
+            Set<Integer> told = new HashSet<>();
+            status = canaries.await(status.id(), now -> {
+                if (told.add(now.share())) {
+                    output.progress(describe(now.then(now.state(), now.share(), "")));
+                }
+            });
+        }
+        if (status.state() == CanaryStatus.State.WITHDRAWN) {
+            throw new HopmailException(Problem.CONFLICT, describe(status));
+        }
+        output.print(status, describe(status));
+    }
+
+    private static String describe(CanaryStatus status) {
+        String stands = switch (status.state()) {
+            case RUNNING -> " runs on " + status.share() + "% of the agents";
+            case PROMOTED -> " was promoted";
+            case WITHDRAWN -> " was withdrawn at " + status.share() + "%";
+        };
+        return "The canary of version " + status.version() + stands
+                + (status.detail().isEmpty() ? "" : ": " + status.detail()) + ".";
+    }
+
+    private static String stateOf(long version, RosterAnswer.Bundles stored) {
+        CanaryStatus latest = stored.canary();
+        if (latest != null && latest.running() && latest.version() == version) {
+            return "canary";
+        } else if (version == stored.active()) {
+            return "active";
+        }
+        return version == stored.previous() ? "previous" : version == stored.staged() ? "staged" : "";
+    }
+
     private void show(RosterAnswer.Bundles stored) {
         if (stored.bundles().isEmpty()) {
             output.line("Nothing is deployed. Start a project with: hopmail new NAME");
@@ -80,11 +149,7 @@ public final class DeployCommand extends ClientCommand {
         for (Bundle bundle : stored.bundles()) {
             table.row(
                     bundle.version(),
-                    bundle.version() == stored.active()
-                            ? "active"
-                            : bundle.version() == stored.previous()
-                                    ? "previous"
-                                    : bundle.version() == stored.staged() ? "staged" : "",
+                    stateOf(bundle.version(), stored),
                     bundle.name(),
                     Words.time(bundle.micros()),
                     bundle.operator(),
@@ -92,5 +157,8 @@ public final class DeployCommand extends ClientCommand {
                     String.join(", ", bundle.agentTypes()));
         }
         table.print(output.out());
+        if (stored.canary() != null) {
+            output.line(describe(stored.canary()));
+        }
     }
 }

@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param replaceAfterSeconds how long a server stays down before a spare replaces it; 0 for never
  * @param era the {@link Era}'s number. 0 in data of an earlier release, until its roster has taken one.
  * @param restores those that led to this era, the oldest first
+ * @param canary null unless a share of the agents is trying another bundle
  */
 public record ClusterMap(
         String cluster,
@@ -40,7 +42,8 @@ public record ClusterMap(
         @Since(5) long era,
         @Since(5) List<Restore> restores,
         @Since(5) Quorums quorums,
-        @Since(5) List<CreationGrant> grants) {
+        @Since(5) List<CreationGrant> grants,
+        @Since(Canary.LEVEL) @Nullable Canary canary) {
     public static final int ROSTER = 0;
     public static final int DEFAULT_REPLACE_AFTER_SECONDS = 600;
 
@@ -70,7 +73,8 @@ public record ClusterMap(
                 Era.FIRST,
                 List.of(),
                 Quorums.AS_PLACED,
-                List.of());
+                List.of(),
+                null);
     }
 
     /** A map in which nothing is retiring or revoked. */
@@ -142,80 +146,69 @@ public record ClusterMap(
                 && hosts.stream().allMatch(host -> host.machine().equals(machine));
     }
 
+    /** A map's components, while some are being changed. */
+    private final class Draft {
+        long version = version();
+        List<Server> servers = servers();
+        List<Group> groups = groups();
+        List<Host> hosts = hosts();
+        List<String> agentTypes = agentTypes();
+        long bundle = bundle();
+        List<String> retiring = retiring();
+        List<String> revoked = revoked();
+        int replaceAfterSeconds = replaceAfterSeconds();
+        long era = era();
+        List<Restore> restores = restores();
+        Quorums quorums = quorums();
+        List<CreationGrant> grants = grants();
+
+        @Nullable
+        Canary canary = canary();
+
+        ClusterMap finish() {
+            return new ClusterMap(
+                    cluster,
+                    version,
+                    servers,
+                    groups,
+                    hosts,
+                    agentTypes,
+                    bundle,
+                    retiring,
+                    revoked,
+                    replaceAfterSeconds,
+                    era,
+                    restores,
+                    quorums,
+                    grants,
+                    canary);
+        }
+    }
+
+    private ClusterMap copy(Consumer<Draft> change) {
+        Draft draft = new Draft();
+        change.accept(draft);
+        return draft.finish();
+    }
+
     /** This map under another version. */
     public ClusterMap numbered(long newVersion) {
-        return new ClusterMap(
-                cluster,
-                newVersion,
-                servers,
-                groups,
-                hosts,
-                agentTypes,
-                bundle,
-                retiring,
-                revoked,
-                replaceAfterSeconds,
-                era,
-                restores,
-                quorums,
-                grants);
+        return copy(draft -> draft.version = newVersion);
     }
 
     /** This map with another {@link #replaceAfterSeconds}. */
     public ClusterMap replacingAfter(int seconds) {
-        return new ClusterMap(
-                cluster,
-                version,
-                servers,
-                groups,
-                hosts,
-                agentTypes,
-                bundle,
-                retiring,
-                revoked,
-                seconds,
-                era,
-                restores,
-                quorums,
-                grants);
+        return copy(draft -> draft.replaceAfterSeconds = seconds);
     }
 
     /** This map with another goal for its groups. */
     public ClusterMap with(Quorums wanted) {
-        return new ClusterMap(
-                cluster,
-                version,
-                servers,
-                groups,
-                hosts,
-                agentTypes,
-                bundle,
-                retiring,
-                revoked,
-                replaceAfterSeconds,
-                era,
-                restores,
-                wanted,
-                grants);
+        return copy(draft -> draft.quorums = wanted);
     }
 
     /** This map with other grants. */
     public ClusterMap granting(List<CreationGrant> granted) {
-        return new ClusterMap(
-                cluster,
-                version,
-                servers,
-                groups,
-                hosts,
-                agentTypes,
-                bundle,
-                retiring,
-                revoked,
-                replaceAfterSeconds,
-                era,
-                restores,
-                quorums,
-                granted);
+        return copy(draft -> draft.grants = granted);
     }
 
     /** How many members each group has, or will have once a change of size has ended. */
@@ -238,40 +231,30 @@ public record ClusterMap(
             List<Host> newHosts,
             List<String> nowRetiring,
             List<String> barred) {
-        return new ClusterMap(
-                cluster,
-                version,
-                newServers,
-                newGroups,
-                newHosts,
-                agentTypes,
-                bundle,
-                nowRetiring,
-                barred,
-                replaceAfterSeconds,
-                era,
-                restores,
-                quorums,
-                grants);
+        return copy(draft -> {
+            draft.servers = newServers;
+            draft.groups = newGroups;
+            draft.hosts = newHosts;
+            draft.retiring = nowRetiring;
+            draft.revoked = barred;
+        });
     }
 
     /** This map with another active bundle. */
     public ClusterMap withCode(List<String> types, long newBundle) {
-        return new ClusterMap(
-                cluster,
-                version,
-                servers,
-                groups,
-                hosts,
-                types,
-                newBundle,
-                retiring,
-                revoked,
-                replaceAfterSeconds,
-                era,
-                restores,
-                quorums,
-                grants);
+        return copy(draft -> {
+            draft.agentTypes = types;
+            draft.bundle = newBundle;
+        });
+    }
+
+    public ClusterMap withCanary(@Nullable Canary next) {
+        return copy(draft -> draft.canary = next);
+    }
+
+    /** The version that this agent should run. */
+    public long bundleOf(String agent) {
+        return canary != null && canary.includes(agent) ? canary.version() : bundle;
     }
 
     /** Above any count that the future which the last restore took back can have reached. 0 if there was no restore. */
@@ -283,31 +266,21 @@ public record ClusterMap(
 
     /** This map in another era, with the restores that led to that. */
     public ClusterMap inEra(long newEra, List<Restore> ancestry) {
-        return new ClusterMap(
-                cluster,
-                version,
-                servers,
-                groups,
-                hosts,
-                agentTypes,
-                bundle,
-                retiring,
-                revoked,
-                replaceAfterSeconds,
-                newEra,
-                ancestry,
-                quorums,
-                grants);
+        return copy(draft -> {
+            draft.era = newEra;
+            draft.restores = ancestry;
+        });
     }
 
     /**
      * This map in the era that a restore of it begins. Its version outranks every map of earlier eras too, since hosts and
-     * clients keep a list of revoked servers with no more than that.
+     * clients keep a list of revoked servers with no more than that. It has no canary, which servers of any level can then be told.
      */
     public ClusterMap after(Restore restore) {
         return inEra(
                         restore.era(),
                         Stream.concat(restores.stream(), Stream.of(restore)).toList())
+                .withCanary(null)
                 .numbered(Math.max(version + 1, restore.era() * 1000));
     }
 

@@ -1,6 +1,8 @@
 package dev.hopmail.core.cluster;
 
+import dev.hopmail.core.codec.Since;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A host's share of the cluster map, which does not grow with the fleet. */
 public record District(
@@ -9,4 +11,5 @@ public record District(
         List<ClusterMap.Server> members,
         long bundle,
         List<String> revokedServers,
-        boolean draining) {}
+        boolean draining,
+        @Since(Canary.LEVEL) @Nullable Canary canary) {}

@@ -205,6 +205,7 @@ public final class Topology {
             return null;
         }
         List<ClusterMap.Server> members = serversOf(found.depot());
-        return new District(map.version(), found.depot(), members, map.bundle(), revokedServers, found.draining());
+        return new District(
+                map.version(), found.depot(), members, map.bundle(), revokedServers, found.draining(), map.canary());
     }
 }

@@ -18,6 +18,11 @@ public interface Code {
     /** A new instance from the current bundle or the built-in types. Throws if there is no such type. */
     Agent instantiate(String type);
 
+    /** The same from a bundle that {@link #prefetch} has found at hand, or from the current one if that has gone since. */
+    default Agent instantiate(String type, long bundle) {
+        return instantiate(type);
+    }
+
     /** Drops every bundle, since a new era may give their numbers to other code. */
     default void forget() {}
 

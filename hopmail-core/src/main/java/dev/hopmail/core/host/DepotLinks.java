@@ -55,6 +55,7 @@ final class DepotLinks {
     private final List<String> seeds;
     private final Seen seen;
     private final Code code;
+    private final CodeChoice choice;
     private final Consumer<Link> onLost;
     private final Runnable onCodeReady;
     private final DepotClock clock;
@@ -82,6 +83,7 @@ final class DepotLinks {
         this.seeds = seeds;
         this.seen = seen;
         this.code = code;
+        this.choice = new CodeChoice(code, onCodeReady);
         this.onLost = onLost;
         this.onCodeReady = onCodeReady;
     }
@@ -95,6 +97,10 @@ final class DepotLinks {
 
     DepotClock clock() {
         return clock;
+    }
+
+    CodeChoice choice() {
+        return choice;
     }
 
     private void askSeed() {
@@ -218,6 +224,8 @@ final class DepotLinks {
             long request = ++codeRequests;
             code.require(newer.bundle(), () -> env.execute(() -> codeReady(request)));
         }
+        // Afterwards, so that a promoted candidate's agents do not go back to the old code in between.
+        choice.follow(newer.canary());
         matchLines();
     }
 

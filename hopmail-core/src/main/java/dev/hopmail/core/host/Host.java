@@ -2,6 +2,7 @@ package dev.hopmail.core.host;
 
 import dev.hopmail.api.Connector;
 import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.group.GroupFrame;
@@ -105,7 +106,8 @@ public final class Host implements Node {
         this.depotLinks = new DepotLinks(env, seeds, seen, code, this::lost, this::codeReady);
         this.lodging = new Lodging(env, handlers, this::send, this::loaded, pool);
         TurnRoom room = new TurnRoom(env, handlers, pool, lodging, this::finishedTurnBytes);
-        this.workshop = new Workshop(env, depotLinks.clock(), name, code, connectors, fleet, room, this::level);
+        this.workshop = new Workshop(
+                env, depotLinks.clock(), name, code, depotLinks.choice(), connectors, fleet, room, this::level);
         this.scheduler = new Scheduler(workshop, handlers, guests, new Front(), window, tuning);
         this.mandates = new Mandates(env);
         this.interlock = new Interlock(workshop, commands, this::inSession);
@@ -195,6 +197,7 @@ public final class Host implements Node {
                     scheduler.checkHandlers();
                     mandates.beat();
                     lodging.beat();
+                    tellOfCanary();
                 }));
     }
 
@@ -377,6 +380,14 @@ public final class Host implements Node {
 
     private long finishedTurnBytes() {
         return window.heavyBytes(uplink == null ? 0 : uplink.backlogBytes());
+    }
+
+    private void tellOfCanary() {
+        workshop.choice().review();
+        Canary trying = workshop.choice().trying();
+        if (trying != null && level() >= Canary.LEVEL) {
+            send(new HostFrame.Trying(trying));
+        }
     }
 
     private void codeReady() {

@@ -241,10 +241,10 @@ final class Job implements Handlers.Task {
     }
 
     private Agent instance() {
-        long bundle = workshop.code().bundle();
+        long bundle = workshop.choice().bundleOf(guest.name);
         if (guest.instance == null || guest.bundle != bundle) {
             Agent own = SystemAgents.ofType(guest.type);
-            guest.instance = own != null ? own : workshop.code().instantiate(guest.type);
+            guest.instance = own != null ? own : workshop.code().instantiate(guest.type, bundle);
             guest.bundle = bundle;
             guest.hearsFailures = HEARS_FAILURES.get(guest.instance.getClass());
         }

@@ -291,7 +291,7 @@ final class Scheduler implements Job.Listener {
     }
 
     private void announce(Job job) {
-        host.send(new HostFrame.Starting(job.guest.attachment, job.steps.first().input()));
+        host.send(new HostFrame.Starting(job.guest.attachment, job.steps.first().input(), workshop.canary()));
     }
 
     void go(DepotFrame.Go go) {
@@ -402,7 +402,7 @@ final class Scheduler implements Job.Listener {
 
     @Override
     public void failed(Job job, Input input, String error) {
-        fail(job, new HostFrame.Failed(job.guest.attachment, input, error, false));
+        fail(job, new HostFrame.Failed(job.guest.attachment, input, error, false, workshop.canary()));
     }
 
     private void fail(Job job, HostFrame.Failed failure) {
@@ -438,7 +438,7 @@ final class Scheduler implements Job.Listener {
         for (Job job : jobs.copy()) {
             Step step = job.runningOn(thread);
             if (step != null && !job.guest.dropped) {
-                fail(job, new HostFrame.Failed(job.guest.attachment, step.input(), error, true));
+                fail(job, new HostFrame.Failed(job.guest.attachment, step.input(), error, true, workshop.canary()));
                 return job.guest.attachment;
             }
         }

@@ -1,6 +1,7 @@
 package dev.hopmail.core.host;
 
 import dev.hopmail.api.Connector;
+import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.node.Env;
 import java.util.Map;
 import java.util.function.IntSupplier;
@@ -16,6 +17,7 @@ record Workshop(
         DepotClock clock,
         String host,
         Code code,
+        CodeChoice choice,
         Map<String, Connector> connectors,
         FleetView fleet,
         TurnRoom room,
@@ -27,6 +29,7 @@ record Workshop(
             DepotClock clock,
             String host,
             Code code,
+            CodeChoice choice,
             Map<String, Connector> connectors,
             FleetView fleet,
             TurnRoom room,
@@ -36,11 +39,17 @@ record Workshop(
                 clock,
                 host,
                 code,
+                choice,
                 connectors,
                 fleet,
                 room,
                 level,
                 new ActionDrafts(),
                 env.random().nextLong());
+    }
+
+    /** As {@link CodeChoice#blamed}, for a frame to its depot's leader. On the host's thread. */
+    long canary() {
+        return level.getAsInt() < Canary.LEVEL ? 0 : choice.blamed();
     }
 }

@@ -1,5 +1,9 @@
 package dev.hopmail.core.roster;
 
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Collection;
+import java.util.HexFormat;
 import java.util.List;
 
 /**
@@ -15,6 +19,17 @@ public record Bundle(
 
     /** How many versions the roster keeps. The active and the previous one are never dropped. */
     public static final int KEPT = 5;
+
+    /** The {@link #sha256} of a jar of those pieces. */
+    public static String digestOf(Collection<byte[]> pieces) {
+        try {
+            MessageDigest digest = MessageDigest.getInstance("SHA-256");
+            pieces.forEach(digest::update);
+            return HexFormat.of().formatHex(digest.digest());
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JDK has SHA-256", e);
+        }
+    }
 
     public int pieces() {
         return Math.ceilDiv(bytes, PIECE_BYTES);

@@ -35,6 +35,8 @@ final class BundleChanges {
                     + Bundle.PIECE_BYTES + " bytes");
         }
         if (shelf.withDigest(piece.sha256()).isEmpty()) {
+            // Making room could drop the candidate.
+            decision.state.bundles().requireNoCanary();
             makeRoom(piece, headroom);
             decision.records.add(new RosterRecord.Uploaded(piece.sha256(), piece.index(), piece.bytes()));
         }
@@ -69,6 +71,19 @@ final class BundleChanges {
     }
 
     void deploy(RosterRequest.Deploy deploy) {
+        decision.state.bundles().requireNoCanary();
+        boolean known = shelf.withDigest(deploy.sha256()).isPresent();
+        Bundle bundle = store(deploy);
+        if (known) {
+            activate(bundle.version());
+        } else {
+            decision.records.add(switchTo(bundle));
+            decision.audit("deploy", "version " + bundle.version(), bundle.name() + ", SHA-256 " + bundle.sha256());
+        }
+    }
+
+    /** Gives the jar a version, unless it has one. */
+    Bundle store(RosterRequest.Deploy deploy) {
         int level = decision.state.releases.level;
         if (deploy.level() > level) {
             throw new HopmailException(
@@ -80,8 +95,7 @@ final class BundleChanges {
         }
         Optional<Bundle> known = shelf.withDigest(deploy.sha256());
         if (known.isPresent()) {
-            activate(known.get().version());
-            return;
+            return known.get();
         }
         if (!shelf.isWhole(deploy.sha256(), deploy.bytes())) {
             throw new HopmailException(
@@ -96,11 +110,11 @@ final class BundleChanges {
                 decision.micros,
                 decision.caller);
         decision.records.add(new RosterRecord.Stored(bundle));
-        decision.records.add(switchTo(bundle));
-        decision.audit("deploy", "version " + bundle.version(), bundle.name() + ", SHA-256 " + bundle.sha256());
+        return bundle;
     }
 
     void activate(long version) {
+        decision.state.bundles().requireNoCanary();
         long active = decision.state.map().bundle();
         long staged = decision.state.stagedBundle();
         if (version == active) {

@@ -1,10 +1,7 @@
 package dev.hopmail.core.roster;
 
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,23 +54,14 @@ final class BundleShelf {
         if (pieces == null || pieces.size() != count) {
             return false;
         }
-        MessageDigest digest = sha256();
+
         for (int index = 0; index < count; index++) {
             byte[] piece = pieces.get(index);
             if (piece == null || piece.length != Math.min(Bundle.PIECE_BYTES, bytes - index * Bundle.PIECE_BYTES)) {
                 return false;
             }
-            digest.update(piece);
         }
-        return HexFormat.of().formatHex(digest.digest()).equals(sha256);
-    }
-
-    private static MessageDigest sha256() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every JDK has SHA-256", e);
-        }
+        return Bundle.digestOf(pieces.values()).equals(sha256);
     }
 
     void put(RosterRecord.Uploaded piece) {

@@ -57,6 +57,7 @@ public final class Roster implements Service<RosterRecord> {
     private RosterState state = new RosterState();
     private final WeakServers weak;
     private final UpgradeDesk upgrades;
+    private final CanaryDesk canaries;
     private Watchers watchers;
     private Balancer balancer;
     private HostReports reports = new HostReports(0);
@@ -91,6 +92,7 @@ public final class Roster implements Service<RosterRecord> {
         this.watchers = new Watchers(context.env());
         this.balancer = new Balancer(context.env());
         this.upgrades = new UpgradeDesk(context);
+        this.canaries = new CanaryDesk(context);
         this.weak = new WeakServers(context.env());
     }
 
@@ -154,6 +156,7 @@ public final class Roster implements Service<RosterRecord> {
 
     @Override
     public void follow() {
+        canaries.follow();
         rollout = null;
         queue.clear();
         errands.forget();
@@ -230,9 +233,13 @@ public final class Roster implements Service<RosterRecord> {
         if (!decided.problem().isEmpty()) {
             return constant(new ServerAnswer.Refused(Problem.valueOf(decided.problem()), decided.detail()));
         }
-        return order.change() instanceof RosterRequest.Deploy || order.change() instanceof RosterRequest.Activate
-                ? state::bundles
-                : constant(DONE);
+        return switch (order.change()) {
+            case RosterRequest.Deploy _,
+                    RosterRequest.Activate _,
+                    RosterRequest.StartCanary _,
+                    RosterRequest.EndCanary _ -> state::bundles;
+            default -> constant(DONE);
+        };
     }
 
     private RosterRecord.Ordered obey(Decision decision, RosterRequest.Order order) {
@@ -273,6 +280,8 @@ public final class Roster implements Service<RosterRecord> {
             case RosterRequest.Finalize order -> upgrades.finalise(decision, order, watchers.up());
             case RosterRequest.Decline decline -> throw new HopmailException(decline.problem(), decline.detail());
             case RosterRequest.Note note -> decision.audit(note.action(), note.subject(), note.detail());
+            case RosterRequest.StartCanary start -> new CanaryChanges(decision).start(start);
+            case RosterRequest.EndCanary end -> new CanaryChanges(decision).end(end);
             case RosterRequest.Deploy deploy -> new BundleChanges(decision).deploy(deploy);
             case RosterRequest.Activate activate -> new BundleChanges(decision).activate(activate.version());
         }
@@ -298,7 +307,7 @@ public final class Roster implements Service<RosterRecord> {
             case RosterRequest.CountOrders _ -> constant(new RosterAnswer.Count(state.orders.count()));
             case SupervisorRequest.ReadVersion _ -> () -> new RosterAnswer.Version(state.version());
             case RosterRequest.ListLocks query -> () -> LockDesk.list(state, query);
-            case RosterRequest.ListBundles _ -> state::bundles;
+            case RosterRequest.ListBundles _ -> () -> canaries.bundles(state);
             case RosterRequest.ListDevices list -> () -> state.directory.list(list, state.map());
             case RosterRequest.ReadUpgrade _ -> () -> upgrades.summary(state);
             case RosterRequest.ListProcesses list -> () -> upgrades.list(state, list);
@@ -386,6 +395,8 @@ public final class Roster implements Service<RosterRecord> {
             watch(link, watch);
         } else if (frame instanceof RosterFrame.Fetched fetched && rollout != null) {
             rollout.heard(link.peerGroup(), fetched);
+        } else if (frame instanceof RosterFrame.CanaryHealth health) {
+            canaries.heard(link.peerGroup(), health);
         } else if (frame instanceof RosterFrame.TooOld(Identity who, Release release) && context.leading()) {
             // The bearer of a join token passes for a host.
             if (context.topology().server(who.name()) != null
@@ -520,6 +531,7 @@ public final class Roster implements Service<RosterRecord> {
         ServerAnswer.RosterStatus status = LockDesk.status(state);
         weak.addAlerts(state.map(), status.alerts());
         UpgradeDesk.addAlerts(state, status.alerts());
+        canaries.addAlerts(state, status.alerts());
         return NewestBackup.addTo(status, state, context.env().micros());
     }
 
@@ -550,6 +562,7 @@ public final class Roster implements Service<RosterRecord> {
             context.env().eras().heard(map.statedEra());
         }
         rollOut();
+        canaries.tick(state).ifPresent(verdict -> decideAlone(decision -> new CanaryChanges(decision).follow(verdict)));
         runErrands();
         watchers.push(state.maps());
         watchers.recordChanges(map, context);

@@ -1,14 +1,18 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.client.CanaryStatus;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.lock.Clearance;
 import dev.hopmail.core.lock.Lock;
 import dev.hopmail.core.node.Release;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Answers to a {@link RosterRequest} or a {@link SupervisorRequest}. */
 public sealed interface RosterAnswer extends Answer {
@@ -17,13 +21,29 @@ public sealed interface RosterAnswer extends Answer {
      *
      * @param previous the version that was active before this one, or 0
      * @param staged the version that hosts are fetching before it becomes active, or 0
+     * @param canary the latest, if there has been one
      */
     @Tag(50)
-    record Bundles(List<Bundle> bundles, long active, long previous, long staged) implements RosterAnswer {
+    record Bundles(
+            List<Bundle> bundles,
+            long active,
+            long previous,
+            long staged,
+            @Since(Canary.LEVEL) @Nullable CanaryStatus canary)
+            implements RosterAnswer {
         public static HopmailException calledOff(long version) {
             return new HopmailException(
                     Problem.CONFLICT,
                     "another deploy or a rollback replaced version " + version + " before it became active");
+        }
+
+        public void requireNoCanary() {
+            if (canary != null && canary.running()) {
+                throw new HopmailException(
+                        Problem.CONFLICT,
+                        "version " + canary.version() + " is being tried on " + canary.share()
+                                + "% of the agents; wait for that canary to end, or end it with: hopmail deploy --withdraw, or --promote");
+            }
         }
 
         /** A cluster has one bundle, so a second team's jar would otherwise stop the first team's agents. */

@@ -1,7 +1,9 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.cluster.MapStamp;
 import dev.hopmail.core.cluster.MapUpdate;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.log.Landmark;
 import dev.hopmail.core.log.Testimony;
@@ -56,6 +58,32 @@ public sealed interface RosterFrame extends Frame {
     /** From a depot to the others: its live hosts that lack that bundle. */
     @Tag(222)
     record Lacking(long version, List<String> hosts) implements RosterFrame, Control {}
+
+    /** From the roster to each depot, again and again during a canary. Answered with {@link CanaryHealth}. */
+    @Tag(226)
+    @Since(Canary.LEVEL)
+    record AskHealth(Canary canary, long round) implements RosterFrame, Control {}
+
+    /**
+     * What one leader of a depot has seen of that step. Each text is an example, or empty.
+     *
+     * @param turns those of the candidate that have committed in that term
+     * @param paused its agents that a failure has paused since the canary began
+     * @param failing an agent of the share that may yet be paused
+     */
+    @Tag(227)
+    @Since(Canary.LEVEL)
+    record CanaryHealth(
+            Canary canary,
+            long round,
+            long term,
+            long turns,
+            long rejected,
+            String rejection,
+            int paused,
+            String pause,
+            String failing)
+            implements RosterFrame, Control {}
 
     /** Measures the line between two servers. {@code sentAt} is on the sender's clock, and comes back in the answer. */
     @Tag(115)

@@ -1,10 +1,13 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.client.CanaryStatus;
 import dev.hopmail.core.call.AuditEntry;
+import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.cluster.Quorums;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Release;
@@ -79,6 +82,11 @@ public sealed interface RosterRecord {
 
     @Tag(7)
     record Activated(long version) implements RosterRecord {}
+
+    /** A canary has begun, widened or ended. An alert tells of that until {@code alertMicros}. */
+    @Tag(61)
+    @Since(Canary.LEVEL)
+    record CanaryChanged(CanaryStatus status, long alertMicros) implements RosterRecord {}
 
     @Tag(8)
     record Audited(AuditEntry entry) implements RosterRecord {}

@@ -1,10 +1,13 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.client.CanaryPlan;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Request;
+import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.cluster.MapStamp;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.lock.Target;
 import dev.hopmail.core.node.Identity;
@@ -206,6 +209,16 @@ public sealed interface RosterRequest extends Request {
             return Identity.Role.READ;
         }
     }
+
+    /** Has a growing share of the agents run an uploaded jar. Answered with {@link RosterAnswer.Bundles}. */
+    @Tag(182)
+    @Since(Canary.LEVEL)
+    record StartCanary(Deploy jar, CanaryPlan plan) implements Change {}
+
+    /** Promotes or withdraws that canary, unless it has ended the other way. Answered with {@link RosterAnswer.Bundles}. */
+    @Tag(183)
+    @Since(Canary.LEVEL)
+    record EndCanary(long id, boolean promote) implements Change {}
 
     /** Makes a stored version active, or none for 0. Answered with {@link RosterAnswer.Bundles}. */
     @Tag(59)

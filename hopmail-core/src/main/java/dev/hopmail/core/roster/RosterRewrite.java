@@ -1,5 +1,6 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.client.CanaryStatus;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.cluster.ClusterMap;
 import java.util.Iterator;
@@ -28,6 +29,13 @@ public final class RosterRewrite {
     public Iterator<byte[]> finish(ClusterMap map, List<String> owed, AuditEntry audit) {
         if (!state.founded()) {
             state.apply(new RosterRecord.Founded(map), 0);
+        }
+        CanaryStatus canary = state.canary();
+        if (canary != null && canary.running()) {
+            state.apply(
+                    new RosterRecord.CanaryChanged(
+                            canary.then(CanaryStatus.State.WITHDRAWN, canary.share(), "the cluster was restored"), 0),
+                    0);
         }
         state.apply(new RosterRecord.Resumed(map.restoreStamp()), 0);
         state.apply(RosterRecord.Edited.ofRevoked(map.revoked()), 0);

@@ -1,5 +1,7 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.client.CanaryStatus;
+import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.MapHistory;
 import dev.hopmail.core.cluster.Topology;
@@ -35,6 +37,7 @@ final class RosterState {
     private long previousBundle;
     private RosterRecord.Staged staged = RosterRecord.Staged.NONE;
     private long restoreStamp;
+    private RosterRecord.@Nullable CanaryChanged lastCanary;
 
     boolean founded() {
         return maps != null;
@@ -63,7 +66,17 @@ final class RosterState {
     }
 
     RosterAnswer.Bundles bundles() {
-        return new RosterAnswer.Bundles(shelf.bundles(), map().bundle(), previousBundle, stagedBundle());
+        return new RosterAnswer.Bundles(shelf.bundles(), map().bundle(), previousBundle, stagedBundle(), canary());
+    }
+
+    /** The latest, which may have ended. */
+    @Nullable
+    CanaryStatus canary() {
+        return lastCanary == null ? null : lastCanary.status();
+    }
+
+    long canaryAlertMicros() {
+        return lastCanary == null ? 0 : lastCanary.alertMicros();
     }
 
     /** It is 0 if there is none. */
@@ -137,6 +150,7 @@ final class RosterState {
                 shelf.trim(map().bundle(), previousBundle);
             }
             case RosterRecord.Activated activated -> activate(activated.version());
+            case RosterRecord.CanaryChanged changed -> changeCanary(changed);
             case RosterRecord.Audited audited -> audit.add(audited.entry(), false);
             case RosterRecord.HostAudited audited -> audit.add(audited.entry(), true);
             case RosterRecord.BackedUp newest -> newestBackup = newest;
@@ -154,6 +168,18 @@ final class RosterState {
                 builtInTypes = last.builtInTypes();
                 previousBundle = last.previousBundle();
             }
+        }
+    }
+
+    private void changeCanary(RosterRecord.CanaryChanged changed) {
+        lastCanary = changed;
+        // In a snapshot it comes before the map, which has it already.
+        if (founded()) {
+            CanaryStatus now = changed.status();
+            changeSettings(
+                    map().withCanary(now.running() ? new Canary(now.id(), now.version(), now.share()) : null),
+                    version() + 1);
+            shelf.trim(map().bundle(), previousBundle);
         }
     }
 
@@ -213,6 +239,9 @@ final class RosterState {
             records.add(new RosterRecord.Resumed(restoreStamp));
         }
         records.addAll(tokens.values());
+        if (lastCanary != null) {
+            records.add(lastCanary);
+        }
         if (founded()) {
             records.add(new RosterRecord.Restored(map(), builtInTypes, previousBundle));
         }

@@ -2,6 +2,7 @@ package dev.hopmail.core.uplink;
 
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Payload;
+import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.log.Landmark;
@@ -71,6 +72,11 @@ public sealed interface HostFrame extends Frame {
     @Tag(224)
     record Prefetched(long bundle) implements HostFrame, Control {}
 
+    /** Each turn that begins from now on follows that step. Repeated at every beat. */
+    @Tag(225)
+    @Since(Canary.LEVEL)
+    record Trying(Canary canary) implements HostFrame, Barrier {}
+
     /** Asks for a pulse once the turns ahead of it have been applied, and so times the queues that they pass. */
     @Tag(78)
     record Ping(long nanos) implements HostFrame {}
@@ -120,26 +126,30 @@ public sealed interface HostFrame extends Frame {
 
         /** The failure that stands in for it if it breaks a limit. */
         public Failed refused(IllegalArgumentException breach) {
-            return new Failed(attachment, input, "its depot refused the turn: " + breach.getMessage(), false);
+            return new Failed(attachment, input, "its depot refused the turn: " + breach.getMessage(), false, 0);
         }
     }
 
-    /** A handler threw, hung or, if {@code fatal}, is ending its host. The host has dropped its copy. */
+    /** A handler threw, hung or, if {@code fatal}, is ending its host. The host has dropped its copy. {@code canary} is the id of the one in force, or 0. */
     @Tag(73)
     record Failed(
             long attachment,
             Input input,
             String error,
-            @Since(4) boolean fatal) implements HostFrame {
+            @Since(4) boolean fatal,
+            @Since(Canary.LEVEL) long canary) implements HostFrame {
         @Override
         public long orderKey() {
             return attachment;
         }
     }
 
-    /** A careful agent's next turn, which waits for {@link DepotFrame.Go}. */
+    /** A careful agent's next turn, which waits for {@link DepotFrame.Go}. {@code canary} is as in {@link Failed}. */
     @Tag(74)
-    record Starting(long attachment, Input input) implements HostFrame {
+    record Starting(
+            long attachment,
+            Input input,
+            @Since(Canary.LEVEL) long canary) implements HostFrame {
         @Override
         public long orderKey() {
             return attachment;

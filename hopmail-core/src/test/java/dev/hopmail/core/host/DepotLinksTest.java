@@ -65,7 +65,8 @@ class DepotLinksTest {
     }
 
     private void activate(long version, long bundle) {
-        links.heard(null, new DepotFrame.Redistricted(new District(version, 1, List.of(), bundle, List.of(), false)));
+        links.heard(
+                null, new DepotFrame.Redistricted(new District(version, 1, List.of(), bundle, List.of(), false, null)));
     }
 
     private final class SlowCode implements Code {

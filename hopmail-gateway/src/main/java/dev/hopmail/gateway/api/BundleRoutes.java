@@ -1,36 +1,56 @@
 package dev.hopmail.gateway.api;
 
+import dev.hopmail.client.CanaryPlan;
+import dev.hopmail.client.CanaryStatus;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.roster.Bundle;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.gateway.api.EntityTags.Subject;
 import dev.hopmail.runtime.bundle.Bundles;
+import dev.hopmail.runtime.bundle.Canaries;
 import dev.hopmail.runtime.bundle.Jars;
+import dev.hopmail.runtime.operate.Operator;
 import io.javalin.http.HandlerType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Deploying agents' code, and rolling it back. */
+/** Deploying agents' code, at once or as a canary, and rolling it back. */
 final class BundleRoutes {
     static final List<Route> ALL = List.of(
             Route.get("/v1/bundles", BundleRoutes::list),
-            new Route(
-                            HandlerType.POST,
-                            "/v1/bundles",
-                            List.of("name", "dropTypes"),
-                            Identity.Role.ADMIN,
-                            Bundle.MAX_BYTES,
-                            false,
-                            BundleRoutes::deploy)
-                    .needingTag(),
+            upload("/v1/bundles", BundleRoutes::deploy, "name", "dropTypes"),
+            upload(
+                    "/v1/canaries",
+                    BundleRoutes::startCanary,
+                    "name",
+                    "shares",
+                    "soakSeconds",
+                    "turns",
+                    "maxPaused",
+                    "maxRejectedPercent",
+                    "unchecked"),
+            Route.order(
+                    "/v1/canaries/{id}/promote",
+                    call -> call.answer(canaries(call).promote(canaryId(call)))),
+            Route.order(
+                    "/v1/canaries/{id}/withdraw",
+                    call -> call.answer(canaries(call).withdraw(canaryId(call)))),
             Route.order("/v1/bundles/{version}/activate", BundleRoutes::activate));
 
-    record Shelf(long active, long previous, long staged, List<Stored> bundles) {}
+    record Shelf(
+            long active,
+            long previous,
+            long staged,
+            @Nullable CanaryStatus canary,
+            List<Stored> bundles) {}
 
     record Stored(
             long version,
@@ -54,6 +74,15 @@ final class BundleRoutes {
 
     private BundleRoutes() {}
 
+    private interface JarOrder {
+        void give(Path jar, String name, Operator operator) throws IOException;
+    }
+
+    private static Route upload(String path, Consumer<Call> handler, String... query) {
+        return new Route(HandlerType.POST, path, List.of(query), Identity.Role.ADMIN, Bundle.MAX_BYTES, false, handler)
+                .needingTag();
+    }
+
     private static void list(Call call) {
         CompletableFuture<Long> count = call.client().rosterOrders();
         RosterAnswer.Bundles shelf = new Bundles(call.client()).list();
@@ -62,13 +91,51 @@ final class BundleRoutes {
     }
 
     private static void deploy(Call call) {
-        String name = call.query("name").isEmpty() ? "bundle.jar" : call.query("name");
         boolean dropTypes = call.queryFlag("dropTypes", false);
+        withJar(
+                call,
+                (jar, name, operator) ->
+                        answer(call, new Bundles(call.client(), operator).deploy(jar, name, dropTypes)));
+    }
+
+    private static void startCanary(Call call) {
+        List<String> shares = words(call.query("shares"));
+        if (!shares.stream().allMatch(share -> share.matches("[0-9]{1,3}"))) {
+            throw new IllegalArgumentException("shares must be whole percentages, such as 1,10,50");
+        }
+        CanaryPlan plan = new CanaryPlan(
+                        shares.stream().map(Integer::valueOf).toList(),
+                        call.queryNumber("soakSeconds", CanaryPlan.DEFAULT_SOAK_SECONDS, Integer.MAX_VALUE),
+                        call.queryNumber("turns", CanaryPlan.DEFAULT_TURNS, Integer.MAX_VALUE),
+                        call.queryNumber("maxPaused", 0, 0, Integer.MAX_VALUE),
+                        call.queryNumber("maxRejectedPercent", 0, 0, 100))
+                .checked();
+        withJar(
+                call,
+                (jar, name, operator) -> call.answer(
+                        new Canaries(call.client(), operator).start(jar, name, plan, words(call.query("unchecked")))));
+    }
+
+    private static List<String> words(String list) {
+        return Arrays.stream(list.split(",")).filter(word -> !word.isEmpty()).toList();
+    }
+
+    private static Canaries canaries(Call call) {
+        return new Canaries(call.client(), call.operator());
+    }
+
+    private static long canaryId(Call call) {
+        return call.pathNumber("id", 1, Long.MAX_VALUE);
+    }
+
+    private static void withJar(Call call, JarOrder order) {
+        String name = call.query("name").isEmpty() ? "bundle.jar" : call.query("name");
+
         try {
             Path jar = Files.createTempFile("hopmail-upload", ".jar");
             try {
                 call.saveBody(jar);
-                answer(call, new Bundles(call.client(), call.operator(Jars.sha256(jar))).deploy(jar, name, dropTypes));
+                order.give(jar, name, call.operator(Jars.sha256(jar)));
             } finally {
                 Files.delete(jar);
             }
@@ -88,6 +155,7 @@ final class BundleRoutes {
                 shelf.active(),
                 shelf.previous(),
                 shelf.staged(),
+                shelf.canary(),
                 shelf.bundles().stream().map(Stored::of).toList()));
     }
 }

@@ -68,7 +68,11 @@ public record Call(Context context, Door door, Identity caller, ClientNode clien
     }
 
     int queryNumber(String name, int absent, int most) {
-        return query(name).isEmpty() ? absent : (int) number(name, query(name), 1, most);
+        return queryNumber(name, absent, 1, most);
+    }
+
+    int queryNumber(String name, int absent, int least, int most) {
+        return query(name).isEmpty() ? absent : (int) number(name, query(name), least, most);
     }
 
     boolean queryFlag(String name, boolean absent) {

@@ -3,6 +3,7 @@ package dev.hopmail.gateway.status;
 import dev.hopmail.core.call.BacklogStatus;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.DepotStatus.Alert;
+import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.runtime.operate.ClusterStatus;
 import java.time.Instant;
@@ -23,6 +24,7 @@ record StatusView(
         String cluster,
         Instant time,
         long bundle,
+        @Nullable Canary canary,
         List<String> agentTypes,
         boolean balancingOff,
         Layout layout,
@@ -126,6 +128,7 @@ record StatusView(
                 status.cluster(),
                 time,
                 status.bundle(),
+                status.canary(),
                 map.agentTypes(),
                 status.balancingOff(),
                 new Layout(

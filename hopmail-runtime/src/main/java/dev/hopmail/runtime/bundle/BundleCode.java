@@ -118,7 +118,14 @@ public final class BundleCode implements Code {
 
     @Override
     public Agent instantiate(String type) {
-        Class<? extends Agent> found = current.types().get(type);
+        return instantiate(type, bundle());
+    }
+
+    @Override
+    public Agent instantiate(String type, long bundle) {
+        Loaded active = current;
+        Loaded chosen = bundle == active.version() ? active : Objects.requireNonNullElse(atHand(bundle), active);
+        Class<? extends Agent> found = chosen.types().get(type);
         if (found == null) {
             return builtIn.instantiate(type);
         }
@@ -250,6 +257,10 @@ public final class BundleCode implements Code {
         // A switch deletes every jar that it does not know of, and this one is then fetched again if it is wanted.
         if (era == erasLeft && Files.exists(Objects.requireNonNull(loaded.jar()))) {
             delete(next.jar());
+            if (next.version() != 0) {
+                // It may have run as a canary.
+                Values.forgetClasses();
+            }
             next = loaded;
         }
     }

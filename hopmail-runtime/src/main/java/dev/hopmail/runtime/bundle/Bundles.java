@@ -52,11 +52,18 @@ public final class Bundles {
      * @param dropTypes allows it to lack types of the active bundle, whose agents then pause
      */
     public RosterAnswer.Bundles deploy(Path jar, String name, boolean dropTypes) throws IOException {
+        RosterRequest.Deploy uploaded = upload(jar, name, dropTypes, () -> {});
+        return change(uploaded, bundle -> bundle.sha256().equals(uploaded.sha256()));
+    }
+
+    /** Gives the order that would deploy it. {@code check} may refuse it first. */
+    RosterRequest.Deploy upload(Path jar, String name, boolean dropTypes, Runnable check) throws IOException {
         List<String> types = Jars.typesIn(jar, name);
         ApiUse newest = ApiUse.newestIn(jar);
         String sha256 = Jars.sha256(jar);
         int bytes = (int) Files.size(jar);
         operator.prepare(() -> {
+            check.run();
             if (!dropTypes) {
                 // The roster decides. This only spares the upload.
                 list().requireActiveTypes(types, name);
@@ -69,9 +76,7 @@ public final class Bundles {
                 throw new UncheckedIOException(e);
             }
         });
-        return change(
-                new RosterRequest.Deploy(sha256, bytes, name, types, dropTypes, newest.level(), newest.name()),
-                bundle -> bundle.sha256().equals(sha256));
+        return new RosterRequest.Deploy(sha256, bytes, name, types, dropTypes, newest.level(), newest.name());
     }
 
     public RosterAnswer.Bundles activate(long version) {
@@ -81,6 +86,7 @@ public final class Bundles {
     /** Calls off a staged version, or else activates the one that was active before. */
     public RosterAnswer.Bundles rollBack() {
         RosterAnswer.Bundles stored = list();
+        stored.requireNoCanary();
         if (stored.staged() != 0) {
             return activate(stored.active());
         }

@@ -76,7 +76,8 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors, List<S
                 root.has("era") ? root.text("era", ClusterFile::era) : 0,
                 List.of(),
                 new Quorums(0, root.has("near") ? root.texts("near", Names::checkRegion) : List.of()),
-                List.of());
+                List.of(),
+                null);
         Map<String, String> connectors = root.settings("connectors");
         List<String> lastingSeeds = lastingSeeds(root);
         return root.whole(() -> {

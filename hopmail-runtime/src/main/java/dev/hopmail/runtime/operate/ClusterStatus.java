@@ -3,6 +3,7 @@ package dev.hopmail.runtime.operate;
 import dev.hopmail.core.call.BacklogStatus;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer.MemberStatus;
+import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Exposure;
 import dev.hopmail.core.log.LogStatus;
@@ -38,6 +39,7 @@ public record ClusterStatus(
         boolean trial,
         boolean healthy,
         long bundle,
+        @Nullable Canary canary,
         List<Server> servers,
         List<Group> groups,
         List<Host> hosts,
@@ -173,7 +175,7 @@ public record ClusterStatus(
                                             "halted",
                                             group.label(),
                                             halt
-                                                    + ". It serves nothing until hopmail restore: see \"When a group halts\" in docs/operating/backup.md")));
+                                                    + ". It serves nothing until hopmail restore: see \"When a group halts\" in docs/operating/troubleshooting.md")));
             for (MemberStatus member : members) {
                 String why = whyOut(member, leader);
                 if (!why.isEmpty() && state(member, leader) == State.BEHIND) {
@@ -233,6 +235,7 @@ public record ClusterStatus(
                 map.trial(),
                 healthy,
                 map.bundle(),
+                map.canary(),
                 servers,
                 groups,
                 hosts,

@@ -1,5 +1,6 @@
 package dev.hopmail.sim.cluster;
 
+import dev.hopmail.api.Agent;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.HostProfile;
@@ -19,12 +20,14 @@ import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /** Servers, hosts and clients on one simulated network. */
@@ -52,6 +55,7 @@ public final class SimCluster {
     private final List<Observer> observers = new ArrayList<>();
     private final Administrator administrator;
     private long observedEra;
+    private final Map<Long, Map<String, Function<SimHost, Agent>>> bundles = new HashMap<>();
     private LongSupplier observedCut = () -> 0;
 
     public SimCluster(World world, Shape shape, Software software) {
@@ -183,6 +187,15 @@ public final class SimCluster {
 
     public void observe(Observer observer) {
         observers.add(observer);
+    }
+
+    /** Gives a bundle its code. For any other type it has that of the {@link Software}. */
+    public void defineBundle(long version, Map<String, Function<SimHost, Agent>> types) {
+        bundles.put(version, types);
+    }
+
+    Map<String, Function<SimHost, Agent>> typesOf(long bundle) {
+        return bundles.getOrDefault(bundle, Map.of());
     }
 
     public World world() {

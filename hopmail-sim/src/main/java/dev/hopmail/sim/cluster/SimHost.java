@@ -216,12 +216,20 @@ public final class SimHost {
     }
 
     private final class Types implements Code {
+        private long wanted;
+        private long current;
+
         @Override
         public void require(long bundle, Runnable ready) {
-            if (bundle == keptBundle) {
+            wanted = bundle;
+            Runnable arrived = () -> {
+                current = bundle == wanted ? bundle : current;
                 ready.run();
+            };
+            if (bundle == keptBundle) {
+                arrived.run();
             } else {
-                var _ = codeFetched.thenRun(ready);
+                var _ = codeFetched.thenRun(arrived);
             }
         }
 
@@ -232,13 +240,21 @@ public final class SimHost {
 
         @Override
         public long bundle() {
-            return 0;
+            return current;
+        }
+
+        @Override
+        public Agent instantiate(String type, long bundle) {
+            return Objects.requireNonNull(
+                            cluster.typesOf(bundle)
+                                    .getOrDefault(type, software.agents().get(type)),
+                            () -> "no agent type is named " + type)
+                    .apply(SimHost.this);
         }
 
         @Override
         public Agent instantiate(String type) {
-            return Objects.requireNonNull(software.agents().get(type), () -> "no agent type is named " + type)
-                    .apply(SimHost.this);
+            return instantiate(type, current);
         }
     }
 }

@@ -22,6 +22,7 @@ import dev.hopmail.core.depot.leader.hop.Reports;
 import dev.hopmail.core.depot.leader.hop.Rescue;
 import dev.hopmail.core.depot.leader.host.Admission;
 import dev.hopmail.core.depot.leader.host.AgentSession;
+import dev.hopmail.core.depot.leader.host.CanaryWatch;
 import dev.hopmail.core.depot.leader.host.Deploys;
 import dev.hopmail.core.depot.leader.host.EarlyDelivery;
 import dev.hopmail.core.depot.leader.host.EarlyPosts;
@@ -125,6 +126,7 @@ public final class DepotLeader implements DepotEvents {
     private final Shipper shipper;
     private final Reports reports;
     private final Deploys deploys;
+    private final CanaryWatch canaries;
     private final Departures departures;
     private final Rescue rescue;
     private final JoiningHosts joiningHosts;
@@ -178,6 +180,7 @@ public final class DepotLeader implements DepotEvents {
         shipper = new Shipper(context, state.outbound, id -> context.proposeLazily(new DepotRecord.Landed(id)));
         reports = new Reports(context, state);
         deploys = new Deploys(context, uplinks);
+        canaries = new CanaryWatch(context, state.outbound, uplinks);
         departures = new Departures(context, hosts, deploys, reports, shipper, mapCheck, this::wake);
         workReports = new WorkReports(context, hosts);
         joiningHosts = new JoiningHosts(context, uplinks, hosts);
@@ -239,6 +242,7 @@ public final class DepotLeader implements DepotEvents {
         for (Resident agent : busy) {
             context.progressed();
             outboxes.adopt(agent);
+            canaries.see(agent);
             wake(agent);
         }
     }
@@ -291,6 +295,7 @@ public final class DepotLeader implements DepotEvents {
         switch (frame) {
             case RouteFrame.Relay relay -> desk.relay(relay);
             case RosterFrame.Fetch(long version) -> deploys.fetch(version);
+            case RosterFrame.AskHealth question -> canaries.asked(question);
             case RosterFrame.Lacking lacking -> deploys.heard(group, lacking);
             case RouteFrame.Recorded recorded -> {
                 Resident agent = reports.recorded(recorded);
@@ -416,6 +421,7 @@ public final class DepotLeader implements DepotEvents {
             }
             case HostFrame.Ping(long nanos) -> admission.pulseOnceApplied(session, nanos);
             case HostFrame.Prefetched(long bundle) -> deploys.prefetched(session.host, bundle);
+            case HostFrame.Trying trying -> canaries.trying(uplink, trying.canary());
             case HostFrame.Offer offer -> {
                 if (offer.term() == context.term()) {
                     context.afterCommit(() -> hosts.offered(session, uplink, offer, this::sessionBegan));
@@ -549,6 +555,7 @@ public final class DepotLeader implements DepotEvents {
             reports.tick();
         }
         deploys.tick();
+        canaries.tick();
         departures.tick();
         joiningHosts.tick();
         leavingHosts.tick();
@@ -672,6 +679,7 @@ public final class DepotLeader implements DepotEvents {
             outboxes.adopt(landed);
             router.landed(landed);
             sweeper.landed(landed);
+            canaries.see(landed);
             revokedLanes.review(landed);
             admission.landed(landed);
             rush.moved(landed);
@@ -753,6 +761,7 @@ public final class DepotLeader implements DepotEvents {
     @Override
     public void turned(Resident agent, Input.Kind kind, Name key, long seq, @Nullable StoredEntry consumed) {
         context.count(Counter.TURNS);
+        canaries.turned(agent);
         EnvelopeBytes handed = kind == Input.Kind.ENTRY ? earlyDelivery.settle(agent, key, seq) : null;
         if (consumed != null) {
             if (consumed.isLetter()) {
@@ -782,6 +791,7 @@ public final class DepotLeader implements DepotEvents {
     @Override
     public void rejected(Resident agent, String sender, String reason) {
         rejections.add(agent.name, sender, reason);
+        canaries.rejected(agent, sender, reason);
     }
 
     @Override
@@ -804,12 +814,20 @@ public final class DepotLeader implements DepotEvents {
     @Override
     public void failed(Resident agent) {
         context.count(Counter.TURNS_FAILED);
+        canaries.see(agent);
         hosts.retry(agent);
         reviews.mark(agent);
     }
 
     @Override
+    public void pardoned(Resident agent) {
+        context.event("resumed", agent.name, "the canary under which it was paused has ended");
+        reviews.mark(agent);
+    }
+
+    @Override
     public void started(Resident agent) {
+        canaries.see(agent);
         HostSessions.tell(agent, new DepotFrame.Go(agent.attachment, agent.health.caution()));
     }
 

@@ -36,6 +36,17 @@ final class BlameRules {
         }
     }
 
+    static void pardon(Rules rules, DepotRecord.Pardon pardon) {
+        Resident agent = rules.state.agent(pardon.agent());
+        if (agent != null && agent.health.isPaused() && agent.health.canary() == pardon.canary()) {
+            rules.state.edit(agent);
+            agent.health = agent.health.resumed();
+            rules.reattach(agent);
+            rules.state.recount(agent);
+            rules.events.pardoned(agent);
+        }
+    }
+
     /** Its announced turn, if it has one, no longer runs. */
     static void turnStopped(DepotState state, Resident agent) {
         if (agent.health.starting() != null) {

@@ -69,6 +69,9 @@ public interface DepotEvents {
 
     default void failed(Resident agent) {}
 
+    /** The end of a canary has resumed it. */
+    default void pardoned(Resident agent) {}
+
     default void started(Resident agent) {}
 
     /** An entry joined its mailbox. */

@@ -3,6 +3,7 @@ package dev.hopmail.core.depot.state;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.HopFailure;
 import dev.hopmail.api.Outcome;
+import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.log.LogPosition;
@@ -167,6 +168,11 @@ public sealed interface DepotRecord {
     /** Only logs of format 4 hold it: the operator's step after a restore. */
     @Tag(30)
     record Restored(long stamp, long quietMicros) implements DepotRecord {}
+
+    /** Resumes an agent that was paused under that canary, which has ended. */
+    @Tag(80)
+    @Since(Canary.LEVEL)
+    record Pardon(String agent, long canary) implements DepotRecord {}
 
     /** Gives an agent its place in a ring that is to drain, or ends that. */
     @Tag(57)

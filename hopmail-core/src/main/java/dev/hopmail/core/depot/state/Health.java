@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.uplink.Caution;
 import dev.hopmail.core.uplink.Input;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param suspicion what has to pass for that headway
  * @param awaited the turn that an operator has retried, until it has passed or is gone
  * @param struck the inputs of those turns, each until it has passed or is gone
+ * @param canary the id of the latest that was in force at a turn that failed or is announced, or 0
  */
 public record Health(
         String paused,
@@ -28,14 +30,19 @@ public record Health(
         int strikes,
         @Since(4) @Nullable Suspicion suspicion,
         @Since(4) @Nullable Input awaited,
-        @Since(5) List<Input> struck) {
-    static final Health FINE = new Health("", 0, null, 0, null, 0, null, null, List.of());
+        @Since(5) List<Input> struck,
+        @Since(Canary.LEVEL) long canary) {
+    static final Health FINE = new Health("", 0, null, 0, null, 0, null, null, List.of(), 0);
 
     private static final String ORDER = "paused by ";
     private static final int MAX_ATTEMPTS = 3;
     private static final int SUSPECT_LOSSES = 2;
     private static final int MAX_STRIKES = 2;
     private static final int MAX_STRUCK_INPUTS = 4;
+
+    public Health {
+        canary = failed == null && starting == null ? 0 : canary;
+    }
 
     public @SuppressWarnings("ReferenceEquality") // Nearly every agent has the constant, which then need not be read.
     boolean fine() {
@@ -71,8 +78,17 @@ public record Health(
         return !careful() ? Caution.NONE : strikes == 0 ? Caution.ANNOUNCED : Caution.ALONE;
     }
 
+    /** A canary stays to blame for its share of the attempts, though the last may come after its end. */
+    Health blaming(long canaryId) {
+        return under(Math.max(canary, canaryId));
+    }
+
+    private Health under(long canaryId) {
+        return new Health(paused, attempts, failed, losses, starting, strikes, suspicion, awaited, struck, canaryId);
+    }
+
     Health suspecting(@Nullable Suspicion inputs) {
-        return new Health(paused, attempts, failed, losses, starting, strikes, inputs, awaited, struck);
+        return new Health(paused, attempts, failed, losses, starting, strikes, inputs, awaited, struck, canary);
     }
 
     /** {@code headway} means that whatever might have killed a host has now been handled. */
@@ -90,7 +106,8 @@ public record Health(
                 cured ? 0 : strikes,
                 suspicion,
                 awaited,
-                struck);
+                struck,
+                canary);
     }
 
     Health afterFailure(Input input, String error) {
@@ -98,18 +115,18 @@ public record Health(
         int count = attempts + 1;
         String why =
                 count < MAX_ATTEMPTS ? "" : "failed " + count + " times, last on " + input.describe() + ": " + error;
-        return new Health(why, count, input, losses, null, strikes, suspicion, awaited, struck);
+        return new Health(why, count, input, losses, null, strikes, suspicion, awaited, struck, canary);
     }
 
     /** Another attempt would end another host. */
     Health afterEndingHost(Input input, String error) {
         String why = "ended its host while it handled " + input.describe() + ": " + error;
-        return new Health(why, attempts + 1, input, losses, null, strikes, suspicion, awaited, struck);
+        return new Health(why, attempts + 1, input, losses, null, strikes, suspicion, awaited, struck, canary);
     }
 
     /** Null when the announced turn no longer runs. */
     Health afterStarting(@Nullable Input input) {
-        return new Health(paused, attempts, failed, losses, input, strikes, suspicion, awaited, struck);
+        return new Health(paused, attempts, failed, losses, input, strikes, suspicion, awaited, struck, canary);
     }
 
     /**
@@ -126,7 +143,7 @@ public record Health(
                 ? paused
                 : "its host died while it handled each of " + all.size() + " different inputs, last "
                         + starting.describe();
-        return new Health(why, attempts, starting, losses + 1, null, all.size(), suspicion, awaited, all);
+        return new Health(why, attempts, starting, losses + 1, null, all.size(), suspicion, awaited, all, canary);
     }
 
     /** The inputs during which a host has died. Before format 5 only the last was kept. */
@@ -136,26 +153,30 @@ public record Health(
 
     /** Those are the only inputs that are still suspected. */
     Health withSuspects(List<Input> inputs) {
-        return new Health(paused, attempts, failed, losses, starting, inputs.size(), suspicion, awaited, inputs);
+        return new Health(
+                paused, attempts, failed, losses, starting, inputs.size(), suspicion, awaited, inputs, canary);
     }
 
     Health afterHostLossCountingAnyInput() {
         if (starting == null) {
-            return new Health(paused, attempts, failed, losses + 1, null, strikes, suspicion, awaited, struck);
+            return new Health(paused, attempts, failed, losses + 1, null, strikes, suspicion, awaited, struck, canary);
         }
         String why = strikes + 1 < MAX_STRIKES
                 ? paused
                 : "its host died " + (struck.isEmpty() ? strikes + 1 : MAX_STRIKES) + " times while it handled "
                         + starting.describe();
-        return new Health(why, attempts, starting, losses + 1, null, strikes + 1, suspicion, awaited, struck);
+        return new Health(why, attempts, starting, losses + 1, null, strikes + 1, suspicion, awaited, struck, canary);
     }
 
     Health pausedBy(String operator) {
         return pausedFor(ORDER + operator);
     }
 
+    /** The end of a canary does not undo it. */
     Health pausedFor(String why) {
-        return isPaused() ? this : new Health(why, attempts, failed, losses, null, strikes, suspicion, awaited, struck);
+        return isPaused()
+                ? under(0)
+                : new Health(why, attempts, failed, losses, null, strikes, suspicion, awaited, struck, 0);
     }
 
     /** A suspected killer stays suspected, so that resuming it risks as few hosts as possible. */
@@ -164,15 +185,15 @@ public record Health(
     }
 
     Health withoutFailure() {
-        return new Health("", 0, null, losses, null, 0, suspicion, awaited, List.of());
+        return new Health("", 0, null, losses, null, 0, suspicion, awaited, List.of(), 0);
     }
 
     /** As {@link #resumed}, but {@code failed} stays until its turn has passed. */
     Health retried() {
-        return new Health("", 0, failed, losses, null, 0, suspicion, null, List.of());
+        return new Health("", 0, failed, losses, null, 0, suspicion, null, List.of(), 0);
     }
 
     Health awaiting(@Nullable Input input) {
-        return new Health(paused, attempts, failed, losses, starting, strikes, suspicion, input, struck);
+        return new Health(paused, attempts, failed, losses, starting, strikes, suspicion, input, struck, canary);
     }
 }

@@ -318,6 +318,7 @@ final class TurnRules {
             agent.health = failure.fatal()
                     ? agent.health.afterEndingHost(asSaved(agent, failure.input()), failure.error())
                     : agent.health.afterFailure(failure.input(), failure.error());
+            agent.health = agent.health.blaming(failure.canary());
             state.recount(agent);
             rules.detach(agent);
             rules.events.failed(agent);
@@ -345,7 +346,7 @@ final class TurnRules {
         Resident agent = state.attached(starting.attachment());
         if (agent != null) {
             state.edit(agent);
-            agent.health = agent.health.afterStarting(starting.input());
+            agent.health = agent.health.afterStarting(starting.input()).blaming(starting.canary());
             rules.events.started(agent);
         }
     }

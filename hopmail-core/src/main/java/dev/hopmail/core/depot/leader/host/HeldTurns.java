@@ -88,7 +88,7 @@ public final class HeldTurns {
                 sent(actions) - consumed(agent, turn),
                 opensQueue(agent, actions),
                 fullestNeighbour(actions),
-                bundle());
+                bundleOf(agent));
         if (fits(hold, false)) {
             stay.holds().awaitedBytes -= Math.max(0, hold.state());
             countUntilCommitted(
@@ -265,8 +265,8 @@ public final class HeldTurns {
         return waiting <= memory.share() && (hold.mail() <= memory.share() || needed <= memory.lastRoom());
     }
 
-    private long bundle() {
-        return context.topology().map().bundle();
+    private long bundleOf(Resident agent) {
+        return context.topology().map().bundleOf(agent.name);
     }
 
     public void tick() {
@@ -293,7 +293,8 @@ public final class HeldTurns {
 
     /** New code may do something smaller. */
     private boolean mayRun(Hold hold) {
-        return hold.agent().attachment != hold.attachment() && (hold.bundle() != bundle() || fits(hold, true));
+        return hold.agent().attachment != hold.attachment()
+                && (hold.bundle() != bundleOf(hold.agent()) || fits(hold, true));
     }
 
     /** A hop, a new session or an operator's resume has given it a copy, which may try for itself. */

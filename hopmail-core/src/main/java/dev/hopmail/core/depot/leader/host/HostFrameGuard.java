@@ -26,7 +26,11 @@ public final class HostFrameGuard {
             case HostFrame.Failed failure ->
                 possible(failure.input())
                         ? new HostFrame.Failed(
-                                failure.attachment(), failure.input(), clip(failure.error()), failure.fatal())
+                                failure.attachment(),
+                                failure.input(),
+                                clip(failure.error()),
+                                failure.fatal(),
+                                failure.canary())
                         : null;
             case HostFrame.Performed attempt when !fits(attempt.value()) -> null;
             case HostFrame.Performed attempt ->

@@ -1,6 +1,7 @@
 package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.depot.state.DepotRecord;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,9 @@ public final class Uplinks {
 
         long timersHeldMicros;
         public long codeLateSeconds;
+        /** The step that its turns follow, by its own word. */
+        @Nullable
+        Canary trying;
 
         /** It was closed for its certificate, which says nothing of the host. */
         public boolean expired;
@@ -91,6 +96,7 @@ public final class Uplinks {
     private long ticks;
     private long wakings;
     private long bundle;
+    private @Nullable Canary canary;
 
     public Uplinks(GroupContext<DepotRecord> context) {
         this.context = context;
@@ -182,8 +188,10 @@ public final class Uplinks {
                 sendDistrict(uplink.link);
             }
         }
-        if (bundle != context.topology().map().bundle()) {
-            bundle = context.topology().map().bundle();
+        ClusterMap map = context.topology().map();
+        if (bundle != map.bundle() || !Objects.equals(canary, map.canary())) {
+            bundle = map.bundle();
+            canary = map.canary();
             sendDistricts();
         }
     }

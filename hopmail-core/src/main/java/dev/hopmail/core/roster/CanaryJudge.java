@@ -1,0 +1,153 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.client.CanaryPlan;
+import dev.hopmail.core.cluster.Canary;
+import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.roster.RosterFrame.CanaryHealth;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges one step of a canary by asking every depot, round after round. Harm from any depot withdraws it, but only rounds that all
+ * have answered count toward the soak. It lives in the roster leader's memory, so the next leader soaks the step again.
+ */
+final class CanaryJudge {
+    private static final long ASK_NANOS = 500_000_000;
+    /** Answers that lie further apart make no picture of one moment. */
+    private static final long ROUND_NANOS = 5_000_000_000L;
+    /** One round could miss an agent that goes from a depot that answers late to one that has answered. */
+    private static final int CLEAN_ROUNDS = 2;
+
+    private static final long OVERDUE_NANOS = 60_000_000_000L;
+
+    record Verdict(Canary step, boolean healthy, String why) {}
+
+    private record Leader(int depot, long term) {}
+
+    private final GroupContext<RosterRecord> context;
+    private final Canary step;
+    private final CanaryPlan plan;
+    private final long soakNanos;
+    private final long beganNanos;
+    private final Map<Leader, CanaryHealth> counts = new LinkedHashMap<>();
+    /** Of this round, by depot. */
+    private final Map<Integer, CanaryHealth> answers = new TreeMap<>();
+
+    private long round;
+    private long roundNanos;
+    private long askedNanos;
+    private long soakedNanos;
+    private int cleanRounds;
+    private String doubt = "";
+
+    CanaryJudge(GroupContext<RosterRecord> context, Canary step, CanaryPlan plan) {
+        this.context = context;
+        this.step = step;
+        this.plan = plan;
+        this.soakNanos = TimeUnit.SECONDS.toNanos(plan.soakSeconds());
+        this.beganNanos = context.env().nanos();
+        this.roundNanos = beganNanos;
+        this.askedNanos = beganNanos - ASK_NANOS;
+        this.round = context.env().random().nextLong();
+    }
+
+    Canary step() {
+        return step;
+    }
+
+    void heard(int depot, CanaryHealth answer) {
+        if (answer.canary().equals(step) && answer.round() == round) {
+            answers.merge(depot, answer, (first, second) -> first.paused() > second.paused() ? first : second);
+            counts.merge(
+                    new Leader(depot, answer.term()),
+                    answer,
+                    (first, second) -> first.turns() > second.turns() ? first : second);
+        }
+    }
+
+    /** Null while the step goes on. */
+    @Nullable
+    Verdict tick() {
+        long now = context.env().nanos();
+        if (now - askedNanos < ASK_NANOS) {
+            return null;
+        }
+        askedNanos = now;
+        String harm = harm();
+        if (!harm.isEmpty()) {
+            return new Verdict(step, false, harm);
+        }
+        List<Integer> silent = silent();
+        if (silent.isEmpty() || now - roundNanos > ROUND_NANOS) {
+            endRound(silent, now);
+            if (cleanRounds >= CLEAN_ROUNDS && soakedNanos >= soakNanos && turns() >= plan.turns()) {
+                return new Verdict(step, true, turns() + " turns on " + step.share() + "%");
+            }
+        }
+        silent().forEach(depot -> context.tellMembers(depot, new RosterFrame.AskHealth(step, round)));
+        return null;
+    }
+
+    private List<Integer> silent() {
+        return context.topology().depots().stream()
+                .filter(depot -> !answers.containsKey(depot))
+                .toList();
+    }
+
+    private void endRound(List<Integer> silent, long now) {
+        String failing = example(answers.values(), CanaryHealth::failing);
+        boolean whole = silent.isEmpty() && now - roundNanos <= ROUND_NANOS;
+        soakedNanos += whole ? now - roundNanos : 0;
+        cleanRounds = whole && failing.isEmpty() ? cleanRounds + 1 : 0;
+        doubt = (silent.isEmpty() ? "" : "; depot " + silent.getFirst() + " does not answer")
+                + (failing.isEmpty() ? "" : "; a turn of " + failing + " has yet to pass");
+        answers.clear();
+        round++;
+        roundNanos = now;
+    }
+
+    /** Why it must be withdrawn, or empty. */
+    private String harm() {
+        int paused = answers.values().stream().mapToInt(CanaryHealth::paused).sum();
+        if (paused > plan.maxPaused()) {
+            return (paused == 1 ? "an agent was paused. " : paused + " agents were paused. ")
+                    + example(answers.values(), CanaryHealth::pause);
+        }
+        long rejected =
+                counts.values().stream().mapToLong(CanaryHealth::rejected).sum();
+        if (100 * rejected > plan.maxRejectedPercent() * Math.max(turns(), plan.turns())) {
+            return (rejected == 1 ? "a message was rejected. " : rejected + " messages were rejected. ")
+                    + example(counts.values(), CanaryHealth::rejection);
+        }
+        return "";
+    }
+
+    private static String example(Collection<CanaryHealth> reports, Function<CanaryHealth, String> text) {
+        return reports.stream()
+                .map(text)
+                .filter(each -> !each.isEmpty())
+                .findFirst()
+                .orElse("");
+    }
+
+    private long turns() {
+        return counts.values().stream().mapToLong(CanaryHealth::turns).sum();
+    }
+
+    /** What the step has, of what it needs. */
+    String progress() {
+        return "soaked for " + TimeUnit.NANOSECONDS.toSeconds(Math.min(soakedNanos, soakNanos)) + " of "
+                + plan.soakSeconds() + " s, with " + Math.min(turns(), plan.turns()) + " of " + plan.turns() + " turns"
+                + doubt;
+    }
+
+    boolean overdue() {
+        return context.env().nanos() - beganNanos > soakNanos + OVERDUE_NANOS;
+    }
+}
