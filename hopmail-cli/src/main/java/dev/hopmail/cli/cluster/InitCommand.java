@@ -1,5 +1,6 @@
 package dev.hopmail.cli.cluster;
 
+import dev.hopmail.runtime.net.RevokedServers;
 import dev.hopmail.cli.FolderOption;
 import dev.hopmail.cli.Output;
 import dev.hopmail.cli.Table;
@@ -50,10 +51,16 @@ public final class InitCommand implements Callable<Integer> {
                     "The folder of a cluster that exists. Make new servers for it, which wait for \"hopmail restore\".")
     private @Nullable Path like;
 
+    @Option(
+            names = "--take-over",
+            description = "With --like: the new servers replace the old ones, so the file may list the cluster's seeds.")
+    private boolean takeOver;
+
     @Override
     public Integer call() throws IOException {
         ClusterFolder old = like == null ? null : ClusterFolder.open(like);
         ClusterFile file = old == null ? planAnew() : MachinesFile.like(machines, old.read(), old.nextServerNumber());
+        checkSeeds(file);
         List<String> apiNames = MachinesFile.apiNames(
                 machines, old == null ? List.of() : old.authority().apiNames());
         Connectors.open(file.connectors());
@@ -69,6 +76,10 @@ public final class InitCommand implements Callable<Integer> {
                 folder.folder().takeAuthorityOf(old);
             }
             ClusterFolder here = ClusterFolder.begin(folder.folder().path(), map, apiNames);
+            if (old != null) {
+                // Hosts get the same list with their kits.
+                new RevokedServers(here.credentials(ClusterFolder.ADMIN)).update(map.version(), map.revokedServers());
+            }
             output.progress("Writing each machine's folder");
             map.namesByMachine().entrySet().parallelStream().forEach(machine -> {
                 try {
@@ -86,6 +97,16 @@ public final class InitCommand implements Callable<Integer> {
         }
         output.print(map, () -> describe(map, kits));
         return 0;
+    }
+
+    /** Both clusters have one authority, so the old one would take the new one's commands and hosts for its own. */
+    private void checkSeeds(ClusterFile file) {
+        if (like == null && takeOver) {
+            throw new IllegalArgumentException("--take-over goes with --like");
+        } else if (like != null && !takeOver && !file.lastingSeeds().isEmpty()) {
+            throw new IllegalArgumentException(machines + " has seeds, which may lead to the cluster in use."
+                    + " For a drill, delete that line. If the new servers replace the old ones, add --take-over");
+        }
     }
 
     private ClusterFile planAnew() throws IOException {

@@ -66,6 +66,31 @@ class InitCommandTest {
     }
 
     @Test
+    void newServersGetSeedsOnlyIfTheyTakeOverAndTheirFoldersRefuseTheOldServers(@TempDir Path temp) throws IOException {
+        String machines = Files.writeString(temp.resolve("machines.toml"), """
+                seeds = ["127.0.0.1"]
+                machine = [
+                  { name = "a", address = "127.0.0.1", region = "north" },
+                  { name = "b", address = "127.0.0.2", region = "north" },
+                  { name = "c", address = "127.0.0.3", region = "north" },
+                  { name = "edge", region = "north", hosts = 1 },
+                ]
+                """).toString();
+        Path office = temp.resolve("office");
+        Path fresh = temp.resolve("fresh");
+        Run.in(office, "init", machines).succeeded();
+
+        assertThat(Run.in(fresh, "init", machines, "--like", office.toString()).failed()).contains("--take-over");
+        assertThat(fresh).doesNotExist();
+        Run.in(fresh, "init", machines, "--like", office.toString(), "--take-over").succeeded();
+
+        for (String identity : List.of("credentials/admin", "machines/edge/credentials/host-0")) {
+            assertThat(Files.readAllLines(fresh.resolve(identity).resolve(Credentials.REVOKED_FILE)))
+                    .contains("server-0", "server-1", "server-2");
+        }
+    }
+
+    @Test
     void serversAreGivenTheDevicesAndEachHasOneHost(@TempDir Path temp) throws IOException {
         String text = """
                 machine = [
