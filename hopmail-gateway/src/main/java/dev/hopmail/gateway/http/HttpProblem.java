@@ -129,6 +129,11 @@ public final class HttpProblem extends RuntimeException {
         if (status == 429) {
             context.header("Retry-After", "1");
         }
-        context.status(status).contentType(CONTENT_TYPE).result(body(context.path()));
+        context.status(status).contentType(CONTENT_TYPE);
+        if (status == 413 || status == 429) {
+            Uploads.refuse(context, body(context.path()));
+        } else {
+            context.result(body(context.path()));
+        }
     }
 }

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class SiteTest {
     private static final int TOTAL_BYTES = 1 << 20;
+    private static final int LARGE_BYTES = 60 << 20;
 
     private final Allowance allowance = new Allowance(TOTAL_BYTES);
     private final List<Allowance.Share> held = new CopyOnWriteArrayList<>();
@@ -23,6 +24,11 @@ class SiteTest {
         config.routes.post("/small", context -> {
             try (Allowance.Share share = allowance.admit(context, String.valueOf(context.queryParam("as")), 4)) {
                 context.result(share.readBody(() -> {}));
+            }
+        });
+        config.routes.post("/large", context -> {
+            try (Allowance.Share share = allowance.admit(context, "any", LARGE_BYTES)) {
+                share.readBody(() -> {});
             }
         });
         config.routes.post("/held", context -> {
@@ -76,6 +82,28 @@ class SiteTest {
 
         held.getFirst().close();
         assertThat(chunked("/small?as=hog", "c")).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void aCallerThatReadsOnlyAfterALargeUploadGetsItsRefusal() throws IOException {
+        String upload = "Content-Length: " + LARGE_BYTES + "\r\n\r\n" + "a".repeat(LARGE_BYTES);
+
+        assertThat(exchange("POST /large", upload)).startsWith("HTTP/1.1 429").containsOnlyOnce("try again");
+        assertThat(exchange("POST /small", upload)).startsWith("HTTP/1.1 413");
+        assertThat(chunked("/large", "a".repeat(LARGE_BYTES))).startsWith("HTTP/1.1 429");
+    }
+
+    @Test
+    void aRefusalDoesNotWaitForTheUpload() throws IOException {
+        for (String expect : List.of("", "Expect: 100-continue\r\n")) {
+            try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), site.port())) {
+                socket.setSoTimeout(20_000);
+                String head = "POST /large HTTP/1.1\r\nHost: x\r\nContent-Length: " + LARGE_BYTES + "\r\n";
+                socket.getOutputStream().write((head + expect + "\r\n").getBytes(UTF_8));
+
+                assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 429");
+            }
+        }
     }
 
     @Test
