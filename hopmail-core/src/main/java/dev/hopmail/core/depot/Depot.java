@@ -42,9 +42,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One member's depot: the replicated state, its links to the district's hosts and, while it leads, the leader's work. */
 public final class Depot implements Service<DepotRecord> {
-    /** Hints lie in the part of the heap that the budget leaves over. */
-    private static final int HINTS_SHARE = 64;
-
     private static final int MOST_TICKS_AT_ONCE = 5;
 
     private final GroupContext<DepotRecord> context;
@@ -214,7 +211,7 @@ public final class Depot implements Service<DepotRecord> {
         machine.rules.state.tidy(context.headroom().spare() < 0);
         tickUplinks();
         hints.tick(context.env().nanos());
-        hints.growTo(context.headroom().budget() / HINTS_SHARE);
+        hints.growWithin(context.headroom().budget(), context.topology().depotsOn(context.server()).size());
         if (leader != null) {
             leader.tick();
             mapCheck.tick();

@@ -136,8 +136,12 @@ public final class Hints {
         }
     }
 
-    /** Sets how far it may grow from now on. */
-    public void growTo(long mostBytes) {
+    /**
+     * Sets how far it may grow from now on. Hints lie in the part of the heap that a server's budget leaves over. Each depot's may
+     * take a 64th as much as the budget, and all of them an eighth.
+     */
+    public void growWithin(long budgetBytes, int depots) {
+        long mostBytes = budgetBytes / Math.max(64, 8L * depots);
         mostLongs = Math.min(MAX_LONGS, mostBytes / Long.BYTES);
     }
 

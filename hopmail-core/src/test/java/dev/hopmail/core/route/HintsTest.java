@@ -1,5 +1,6 @@
 package dev.hopmail.core.route;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.store.Name;
@@ -42,5 +43,18 @@ class HintsTest {
                         .filter(i -> new Place(i % 50, i + 1L).equals(hints.get("a-" + i)))
                         .count())
                 .isGreaterThan(196_000);
+    }
+
+    @Test
+    void theHintsOfManyDepotsTakeAnEighthOfTheirServersBudget() {
+        int budget = 16 << 20;
+        int depots = 64;
+        List<String> names = IntStream.range(0, 50_000).mapToObj(i -> "agent-" + i).toList();
+        hints.growWithin(budget, depots);
+
+        names.forEach(name -> hints.learn(name, 1, 1));
+
+        long kept = names.stream().filter(name -> hints.get(name) != null).count();
+        assertThat(depots * kept * 2 * Long.BYTES).isBetween(budget / 16L, budget / 8L);
     }
 }
