@@ -19,6 +19,8 @@ from .transport import Transport, quote, with_query
 NAME_CHARS = 200
 POLL_SECONDS = 0.2
 FOLLOW_WAIT_SECONDS = 10
+# A cursor grows with each restore, and proxies refuse a URL of over 8 KiB.
+URL_CURSOR_CHARS = 4_000
 
 
 @dataclasses.dataclass(frozen=True)
@@ -119,10 +121,12 @@ class Client:
 
         It raises `FeedBreak` if the feed does not go on from there.
         """
-        query = {"after": after, "topic": topic, "agent": agent, "prefix": prefix, "device": device, "limit": limit,
-                 "wait": wait}
+        query = {"topic": topic, "agent": agent, "prefix": prefix, "device": device, "limit": limit, "wait": wait}
+        path = f"/v1/feeds/{quote(name)}"
         try:
-            return page_of(self._transport.call("GET", with_query(f"/v1/feeds/{quote(name)}", query), wait=wait))
+            if len(after) <= URL_CURSOR_CHARS:
+                return page_of(self._transport.call("GET", with_query(path, {"after": after, **query}), wait=wait))
+            return page_of(self._transport.call("POST", with_query(path, query), encode({"after": after}), wait=wait))
         except HopmailError as error:
             if "cursor" in error.problem:
                 raise FeedBreak(error.code, error.detail, error.problem) from None

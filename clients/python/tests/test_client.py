@@ -203,6 +203,14 @@ class ClientTest(unittest.TestCase):
         self.assertRegex(self.requests[0].path, "after=end.*wait=0")
         self.assertIn("after=C1", self.requests[1].path)
 
+    def test_a_long_cursor_goes_in_the_body(self):
+        self.answers = [(200, {"records": [], "cursor": "C1", "more": False})]
+
+        self.client.feed("emits", "C" * 40_000)
+
+        self.assertNotIn("after", self.requests[0].path)
+        self.assertEqual(self.requests[0].body, {"after": "C" * 40_000})
+
     def test_servers_of_another_cluster_are_refused_without_retries(self):
         self.credentials = issue(self.folder())
 

@@ -42,9 +42,7 @@ public final class Gateway implements AutoCloseable {
         door = new CertificateDoor(network::isRevoked, caller -> Hopmail.client(network, seeds, CALL_TIMEOUT, caller));
         watcher = Hopmail.client(network, seeds, WATCH_TIMEOUT, null);
         members = new Fresh<>(
-                MEMBERS_LIFE,
-                System::nanoTime,
-                () -> OwnMembers.ask(watcher, server, network.credentials().expiry()));
+                MEMBERS_LIFE, System::nanoTime, () -> OwnMembers.ask(watcher, server, network.credentials()));
         metrics = new Metrics(members);
         Api api = new Api(door, StatusFeed.of(watcher), network.credentials().authorityId(), metrics::served);
         site = Site.start(Addresses.parse(address), network.credentials().sslContext(), config -> {

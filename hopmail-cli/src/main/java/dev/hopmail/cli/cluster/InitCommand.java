@@ -1,6 +1,5 @@
 package dev.hopmail.cli.cluster;
 
-import dev.hopmail.runtime.net.RevokedServers;
 import dev.hopmail.cli.FolderOption;
 import dev.hopmail.cli.Output;
 import dev.hopmail.cli.Table;
@@ -13,6 +12,7 @@ import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.DevicesFile;
 import dev.hopmail.runtime.cluster.Kit;
 import dev.hopmail.runtime.cluster.MachinesFile;
+import dev.hopmail.runtime.net.RevokedServers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -53,7 +53,8 @@ public final class InitCommand implements Callable<Integer> {
 
     @Option(
             names = "--take-over",
-            description = "With --like: the new servers replace the old ones, so the file may list the cluster's seeds.")
+            description =
+                    "With --like: the new servers replace the old ones, so the file may list the cluster's seeds.")
     private boolean takeOver;
 
     @Override

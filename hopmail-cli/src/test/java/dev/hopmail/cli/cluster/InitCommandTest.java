@@ -80,9 +80,11 @@ class InitCommandTest {
         Path fresh = temp.resolve("fresh");
         Run.in(office, "init", machines).succeeded();
 
-        assertThat(Run.in(fresh, "init", machines, "--like", office.toString()).failed()).contains("--take-over");
+        assertThat(Run.in(fresh, "init", machines, "--like", office.toString()).failed())
+                .contains("--take-over");
         assertThat(fresh).doesNotExist();
-        Run.in(fresh, "init", machines, "--like", office.toString(), "--take-over").succeeded();
+        Run.in(fresh, "init", machines, "--like", office.toString(), "--take-over")
+                .succeeded();
 
         for (String identity : List.of("credentials/admin", "machines/edge/credentials/host-0")) {
             assertThat(Files.readAllLines(fresh.resolve(identity).resolve(Credentials.REVOKED_FILE)))

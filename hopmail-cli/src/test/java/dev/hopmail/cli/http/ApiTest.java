@@ -11,6 +11,9 @@ import dev.hopmail.client.Client;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.feed.Feed;
+import dev.hopmail.core.feed.FeedCursor;
+import dev.hopmail.core.feed.FeedPosition;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.gateway.metrics.OwnMembers;
@@ -32,6 +35,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -325,6 +329,33 @@ class ApiTest {
         reader.get(feed).expect(400, "invalid");
         reader.get("/v1/feeds/emits?after=" + cursor).expect(400, "invalid");
         assertThat(reader.get("/v1/feeds/outages").expect(400).at("/detail")).contains("emits");
+    }
+
+    @Test
+    void aCursorThatIsTooLongForAUrlGoesInTheBody() throws Exception {
+        Caller reader = as(Identity.Role.READ, "archivist");
+        String feed = "/v1/feeds/agents?prefix=posted-&wait=5";
+        String cursor = reader.post("/v1/feeds/agents", "{\"after\": \"end\"}")
+                .expect(200)
+                .at("/cursor");
+        admin.meter("posted-1");
+        String afterManyRestores = FeedCursor.encode(
+                Feed.AGENTS,
+                "",
+                FeedCursor.decode(Feed.AGENTS, "", cursor).stream()
+                        .map(at -> new FeedPosition(
+                                at.offset(),
+                                at.check(),
+                                Collections.nCopies(10_000, new FeedPosition.Fork(1, at.offset(), at.check()))))
+                        .toList());
+
+        String resumed =
+                reader.post(feed, "{\"after\": \"" + afterManyRestores + "\"}").at("/cursor");
+
+        assertThat(afterManyRestores).hasSizeGreaterThan(32 << 10);
+        assertThat(resumed).isEqualTo(cursor);
+        assertThat(reader.post(feed, "{\"after\": \"" + resumed + "\"}").at("/records/0/agent"))
+                .isEqualTo("posted-1");
     }
 
     @Test
@@ -659,7 +690,7 @@ class ApiTest {
                 .authority()
                 .issue(identity, List.of("127.0.0.1"), grid.folder.credentials(identity.name())));
         Grid.await(() -> admin.get("/v1/status").at("/alerts"), alerts -> !alerts.contains("certificate"));
-        assertThat(new OwnMembers("server-0", grid.folder.map(), List.of(), Instant.EPOCH).obstacles())
+        assertThat(new OwnMembers("server-0", grid.folder.map(), List.of(), Instant.EPOCH, Instant.EPOCH).obstacles())
                 .singleElement()
                 .asString()
                 .contains("certificate expired");

@@ -211,7 +211,9 @@ public final class Depot implements Service<DepotRecord> {
         machine.rules.state.tidy(context.headroom().spare() < 0);
         tickUplinks();
         hints.tick(context.env().nanos());
-        hints.growWithin(context.headroom().budget(), context.topology().depotsOn(context.server()).size());
+        hints.growWithin(
+                context.headroom().budget(),
+                context.topology().depotsOn(context.server()).size());
         if (leader != null) {
             leader.tick();
             mapCheck.tick();

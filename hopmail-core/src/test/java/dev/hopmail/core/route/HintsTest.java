@@ -1,9 +1,9 @@
 package dev.hopmail.core.route;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.store.Name;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -49,7 +49,8 @@ class HintsTest {
     void theHintsOfManyDepotsTakeAnEighthOfTheirServersBudget() {
         int budget = 16 << 20;
         int depots = 64;
-        List<String> names = IntStream.range(0, 50_000).mapToObj(i -> "agent-" + i).toList();
+        List<String> names =
+                IntStream.range(0, 50_000).mapToObj(i -> "agent-" + i).toList();
         hints.growWithin(budget, depots);
 
         names.forEach(name -> hints.learn(name, 1, 1));

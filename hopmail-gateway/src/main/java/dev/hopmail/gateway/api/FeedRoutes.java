@@ -15,20 +15,15 @@ import java.util.stream.Stream;
 
 /** History, and live feeds. */
 final class FeedRoutes {
+    private static final Route READ = Route.get(
+            "/v1/feeds/{feed}", FeedRoutes::read, "after", "topic", "agent", "prefix", "device", "limit", "wait");
+
     static final List<Route> ALL = List.of(
             Route.get(
                     "/v1/feeds",
                     call -> call.answer(Map.of("feeds", call.client().feeds().join()))),
-            Route.get(
-                    "/v1/feeds/{feed}",
-                    FeedRoutes::read,
-                    "after",
-                    "topic",
-                    "agent",
-                    "prefix",
-                    "device",
-                    "limit",
-                    "wait"),
+            READ,
+            READ.withInBody("after", call -> read(call, call.body("after").text("after"))),
             Route.get("/v1/agents/{agent}/history", FeedRoutes::history, "limit"),
             Route.get("/v1/why", FeedRoutes::why, "device", "agent", "limit"));
 
@@ -40,6 +35,11 @@ final class FeedRoutes {
     private FeedRoutes() {}
 
     private static void read(Call call) {
+        // An empty one is refused, since a script that has lost its cursor would read all again.
+        read(call, Objects.requireNonNullElse(call.context().queryParam("after"), FeedPage.START));
+    }
+
+    private static void read(Call call, String cursor) {
         int wait = call.query("wait").equals("0") ? 0 : call.queryNumber("wait", 0, MOST_WAIT_SECONDS);
         FeedQuery query = new FeedQuery(
                 call.context().pathParam("feed"),
@@ -49,8 +49,6 @@ final class FeedRoutes {
                 call.query("device"),
                 call.queryNumber("limit", FeedQuery.USUAL_LIMIT, FeedQuery.MOST_LIMIT),
                 Duration.ofSeconds(wait));
-        // An empty one is refused, since a script that has lost its cursor would read all again.
-        String cursor = Objects.requireNonNullElse(call.context().queryParam("after"), FeedPage.START);
         try {
             // A reader that waits holds no room for a page.
             FeedPage first = call.client().feed(query.limit(1), cursor).join();

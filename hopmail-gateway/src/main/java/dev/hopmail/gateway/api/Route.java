@@ -54,6 +54,13 @@ public record Route(
         });
     }
 
+    /** The same read, with one parameter that is too long for a URL in its body. */
+    Route withInBody(String parameter, Consumer<Call> other) {
+        List<String> rest =
+                query.stream().filter(name -> !name.equals(parameter)).toList();
+        return new Route(HandlerType.POST, path, rest, role, JSON_BYTES, sends, other);
+    }
+
     Route forSenders() {
         return new Route(method, path, query, Identity.Role.SEND, bodyBytes, sends, handler);
     }

@@ -67,9 +67,9 @@ final class MemberMetrics {
                 o -> o.obstacles().isEmpty());
         all.gauge(
                 "certificate_expiry_timestamp_seconds",
-                "When this server's certificate runs out",
+                "When this server's certificate, or one of its issuers, runs out",
                 Map.of(Labels.EMPTY, own),
-                o -> (double) o.certificateExpiry().getEpochSecond());
+                o -> (double) o.chainExpiry().getEpochSecond());
         all.addGroups(own);
         all.addMembers();
         all.addCounters();

@@ -5,6 +5,7 @@ import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.LogStatus;
+import dev.hopmail.runtime.tls.Credentials;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,18 +18,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param map null while the server has none
  */
-public record OwnMembers(String server, @Nullable ClusterMap map, List<Member> members, Instant certificateExpiry) {
+public record OwnMembers(
+        String server, @Nullable ClusterMap map, List<Member> members, Instant certificateExpiry, Instant chainExpiry) {
     private static final int WATCHERS_OF_A_GROUP = 12;
 
     /** Its status is null if it did not answer. */
     public record Member(ClusterMap.Group group, @Nullable MemberStatus status) {}
 
-    public static OwnMembers ask(ClientNode client, String server, Instant certificateExpiry) {
+    public static OwnMembers ask(ClientNode client, String server, Credentials credentials) {
         ClusterMap map;
         try {
             map = client.topology().join().map();
         } catch (CompletionException unanswered) {
-            return new OwnMembers(server, null, List.of(), certificateExpiry);
+            return new OwnMembers(server, null, List.of(), credentials.expiry(), credentials.chainExpiry());
         }
         List<CompletableFuture<Member>> members = map.groups().stream()
                 .filter(group -> group.runsOn(server))
@@ -37,7 +39,11 @@ public record OwnMembers(String server, @Nullable ClusterMap map, List<Member> m
                                 new Member(group, answer instanceof MemberStatus status ? status : null)))
                 .toList();
         return new OwnMembers(
-                server, map, members.stream().map(CompletableFuture::join).toList(), certificateExpiry);
+                server,
+                map,
+                members.stream().map(CompletableFuture::join).toList(),
+                credentials.expiry(),
+                credentials.chainExpiry());
     }
 
     /** Its own groups and its share of the others, which among a dozen servers or fewer is all. */

@@ -101,7 +101,9 @@ class SiteTest {
                 String head = "POST /large HTTP/1.1\r\nHost: x\r\nContent-Length: " + LARGE_BYTES + "\r\n";
                 socket.getOutputStream().write((head + expect + "\r\n").getBytes(UTF_8));
 
-                assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 429");
+                assertThat(socket.getInputStream().readNBytes(12))
+                        .asString(UTF_8)
+                        .isEqualTo("HTTP/1.1 429");
             }
         }
     }

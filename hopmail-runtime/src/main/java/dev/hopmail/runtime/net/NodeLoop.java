@@ -145,7 +145,7 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
 
     @Override
     public long certificateExpiry() {
-        return network.credentials().expiry().getEpochSecond();
+        return network.credentials().chainExpiry().getEpochSecond();
     }
 
     /** Before its node is made. */

@@ -17,8 +17,10 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
@@ -255,6 +257,15 @@ public final class Credentials {
             proof();
         }
         return proof.certificate().getNotAfter().toInstant();
+    }
+
+    /** When it or one of its issuers first runs out. From then on browsers and other HTTP clients refuse the chain. */
+    public synchronized Instant chainExpiry() {
+        Instant own = expiry();
+        return proof.chain().stream()
+                .skip(1)
+                .map(issuer -> issuer.getNotAfter().toInstant())
+                .reduce(own, BinaryOperator.minBy(Comparator.naturalOrder()));
     }
 
     public boolean hasExpired() {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Identity.Role;
+import dev.hopmail.runtime.net.Network;
+import dev.hopmail.runtime.net.NodeLoop;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.security.KeyPair;
@@ -46,6 +48,10 @@ final class CompanyAuthorityTest {
     }
 
     private static Issued issue(Issued issuer, String subject, boolean authority) throws Exception {
+        return issue(issuer, subject, authority, 3600);
+    }
+
+    private static Issued issue(Issued issuer, String subject, boolean authority, int seconds) throws Exception {
         KeyPairGenerator generator = KeyPairGenerator.getInstance("RSA");
         generator.initialize(2048);
         KeyPair keys = generator.generateKeyPair();
@@ -54,7 +60,7 @@ final class CompanyAuthorityTest {
                         issuer == null ? name : issuer.certificate().getSubjectX500Principal(),
                         BigInteger.valueOf(subject.hashCode()).abs(),
                         Date.from(Instant.now().minusSeconds(60)),
-                        Date.from(Instant.now().plusSeconds(3600)),
+                        Date.from(Instant.now().plusSeconds(seconds)),
                         name,
                         keys.getPublic())
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(authority));
@@ -92,6 +98,18 @@ final class CompanyAuthorityTest {
         }
         assertThat(shown(load(certificates(root, intermediate), certificates(server)), "RSA"))
                 .containsExactly(server.certificate(), intermediate.certificate());
+    }
+
+    @Test
+    void aNodeReportsTheEndOfAnIntermediateThatEndsBeforeItsOwnCertificate() throws Exception {
+        intermediate = issue(root, "CN=Issuing", true, 600);
+        server = issue(intermediate, "CN=server-0,OU=server", false);
+
+        try (NodeLoop node = new Network(load(certificates(root), certificates(server, intermediate))).loop("test")) {
+            assertThat(node.certificateExpiry())
+                    .isEqualTo(
+                            intermediate.certificate().getNotAfter().toInstant().getEpochSecond());
+        }
     }
 
     @Test

@@ -66,6 +66,7 @@ public final class SimServer {
     private Folder folder;
     private MemorySpill spill = new MemorySpill();
     private long quotaBytes = Long.MAX_VALUE;
+    private boolean realSizes;
     private boolean spills = true;
     private boolean rebuilding;
     private long memoryBytes = AMPLE_MEMORY;
@@ -97,6 +98,11 @@ public final class SimServer {
         spills = false;
         spill.full(true);
         return this;
+    }
+
+    /** From its next start it spills when a real server would, and not by the dice. */
+    public void useRealSpillSizes() {
+        realSizes = true;
     }
 
     /** Its members' spill files, which end with its process. */
@@ -229,11 +235,10 @@ public final class SimServer {
                 ClusterMap.Group group, Topology topology, Function<GroupContext<R>, Service<R>> services) {
             SimNode thread = process.newNode(group.id());
             long seed = thread.nanos() + group.id();
+            long cacheBytes =
+                    memory.mailCacheBytes() / Math.max(1, topology.depots().size());
             MemorySpill.Disk disk = spill.disk(
-                    SimSpill.sizes(
-                            seed,
-                            memory.mailCacheBytes()
-                                    / Math.max(1, topology.depots().size())),
+                    realSizes ? SpillDisk.Sizes.withCache(cacheBytes) : SimSpill.sizes(seed, cacheBytes),
                     group.kind() == ClusterMap.Kind.DEPOT);
             spilled.put(group.id(), disk);
             thread.spillTo(disk);

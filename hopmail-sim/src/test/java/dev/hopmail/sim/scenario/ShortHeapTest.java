@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Turn;
 import dev.hopmail.core.call.Counter;
+import dev.hopmail.sim.cluster.SimServer;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +61,35 @@ class ShortHeapTest {
     @Test
     void aBacklogThatCreatesAnAgentForEachMessageStaysOnDisk() {
         scatterBacklog((turn, name) -> turn.create(name, Rig.TYPE, "host-3", padded("job", BYTES)));
+    }
+
+    /** Each is sent three jobs, which leave its mailbox too short to spill. */
+    private List<String> scatterAmongNeighbours(Consumer<String> stop) {
+        rig.cluster.servers().forEach(SimServer::useRealSpillSizes);
+        shrinkHeaps();
+        List<String> meters = Rig.numbered("idle-", 2_500);
+        meters.stream()
+                .map(meter -> rig.client.create(meter, Rig.TYPE, "host-2", null))
+                .toList()
+                .forEach(rig::await);
+        meters.forEach(stop);
+        scatterBacklog((turn, _) -> {
+            int order = turn.get(Rig.COUNT, 0);
+            if (order <= 3 * meters.size()) {
+                turn.send(meters.get(order % meters.size()), padded("job", BYTES));
+            }
+        });
+        return meters;
+    }
+
+    @Test
+    void aBacklogThatIsPassedOnToPausedNeighboursStaysOnDiskUntilTheyRun() {
+        List<String> meters = scatterAmongNeighbours(meter -> rig.await(rig.client.pause(meter)));
+
+        meters.forEach(meter -> rig.await(rig.client.resume(meter)));
+        rig.until(() -> rig.inspect("relay").mailbox() == 0);
+        rig.runSeconds(1);
+        assertThat(meters.stream().mapToInt(rig::handled).sum()).isEqualTo(3 * meters.size());
     }
 
     private void holdCollector(Duration untilTimer) {

@@ -50,6 +50,9 @@ final class ExpiryAlerts {
         // A host may report any number.
         Instant end = Instant.ofEpochSecond(Math.max(0, expiry));
         return new DepotStatus.Alert(
-                KIND, subject, "its certificate ends at " + end + others + "; see hopmail credentials renew");
+                KIND,
+                subject,
+                "its certificate ends at " + end + others
+                        + "; see hopmail credentials renew. If its authority ends then, have that renewed first");
     }
 }
