@@ -88,7 +88,7 @@ class KnownIssuesTest {
     private static List<SimServer> onlyIn(Rig rig, String host, List<String> others) {
         return rig.cluster.servers().stream()
                 .filter(server -> server.members().containsKey(rig.depotOf(host))
-                        && others.stream().map(rig::depotOf).noneMatch(server.members()::containsKey))
+                        && others.stream().noneMatch(other -> server.members().containsKey(rig.depotOf(other))))
                 .toList();
     }
 

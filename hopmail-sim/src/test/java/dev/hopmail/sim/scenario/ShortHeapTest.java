@@ -10,7 +10,6 @@ import dev.hopmail.sim.cluster.SimServer;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -64,7 +63,8 @@ class ShortHeapTest {
     }
 
     /** Each is sent three jobs, which leave its mailbox too short to spill. */
-    private List<String> scatterAmongNeighbours(Consumer<String> stop) {
+    @Test
+    void aBacklogThatIsPassedOnToPausedNeighboursStaysOnDiskUntilTheyRun() {
         rig.cluster.servers().forEach(SimServer::useRealSpillSizes);
         shrinkHeaps();
         List<String> meters = Rig.numbered("idle-", 2_500);
@@ -72,19 +72,13 @@ class ShortHeapTest {
                 .map(meter -> rig.client.create(meter, Rig.TYPE, "host-2", null))
                 .toList()
                 .forEach(rig::await);
-        meters.forEach(stop);
+        meters.forEach(meter -> rig.await(rig.client.pause(meter)));
         scatterBacklog((turn, _) -> {
             int order = turn.get(Rig.COUNT, 0);
             if (order <= 3 * meters.size()) {
                 turn.send(meters.get(order % meters.size()), padded("job", BYTES));
             }
         });
-        return meters;
-    }
-
-    @Test
-    void aBacklogThatIsPassedOnToPausedNeighboursStaysOnDiskUntilTheyRun() {
-        List<String> meters = scatterAmongNeighbours(meter -> rig.await(rig.client.pause(meter)));
 
         meters.forEach(meter -> rig.await(rig.client.resume(meter)));
         rig.until(() -> rig.inspect("relay").mailbox() == 0);

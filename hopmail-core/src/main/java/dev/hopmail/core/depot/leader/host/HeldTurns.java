@@ -46,6 +46,7 @@ public final class HeldTurns {
     private final EarlyDelivery earlyDelivery;
     private final GrowthPace pace;
     private final TimersFirst timersFirst;
+    private final IdleMailboxes idleMailboxes;
     private final ArrayDeque<Hold> holds = new ArrayDeque<>();
     /** Rises with each shortage, so that an agent's growth is counted from the start of this one. */
     private int shortages = 1;
@@ -64,6 +65,7 @@ public final class HeldTurns {
         this.memory = memory;
         this.pace = new GrowthPace(context);
         this.timersFirst = new TimersFirst(context.env());
+        this.idleMailboxes = new IdleMailboxes(state, memory, context.env().spill());
     }
 
     /** Says whether the turn may be proposed, and otherwise holds it. */
@@ -87,10 +89,12 @@ public final class HeldTurns {
                 stateGrowth(agent, actions, input),
                 sent(actions) - consumed(agent, turn),
                 opensQueue(agent, actions),
+                idleMailboxes.writtenBy(actions),
                 fullestNeighbour(actions),
                 bundleOf(agent));
         if (fits(hold, false)) {
             stay.holds().awaitedBytes -= Math.max(0, hold.state());
+            idleMailboxes.count(hold, shortages);
             countUntilCommitted(
                     hold, turn.actions() > FEW_ACTIONS || outgrows(agent, hold.state() + UNCOMMITTED_BYTES));
             return true;
@@ -215,6 +219,7 @@ public final class HeldTurns {
         long heapMargin = again ? heapMargin(context.headroom()) : 0;
         return stateFits(hold, heapMargin)
                 && queueFits(hold, heapMargin)
+                && idleMailboxes.fits(hold, shortages, heapMargin)
                 && mailFits(hold, again ? memory.margin() : 0);
     }
 

@@ -1,6 +1,7 @@
 package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.core.depot.state.Resident;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param state what it adds to its agent's values, timers and effects
  * @param mail what it sends and replies, less the message that it consumes
  * @param opensQueue whether it writes to a receiver for which its agent has no mail waiting
+ * @param idleReceivers as {@link IdleMailboxes#writtenBy}
  * @param neighbour the receiver in this depot with the fullest mailbox, which the turn's own commit would add to
  */
 public record Hold(
@@ -19,9 +21,10 @@ public record Hold(
         long state,
         long mail,
         boolean opensQueue,
+        List<String> idleReceivers,
         @Nullable Resident neighbour,
         long bundle) {
     Hold withState(long growth) {
-        return new Hold(agent, attachment, timer, growth, mail, opensQueue, neighbour, bundle);
+        return new Hold(agent, attachment, timer, growth, mail, opensQueue, idleReceivers, neighbour, bundle);
     }
 }

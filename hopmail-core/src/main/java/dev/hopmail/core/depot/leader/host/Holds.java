@@ -21,6 +21,11 @@ final class Holds {
     int shortage;
 
     long footprintBeforeShortage;
+    /** How many letters it has sent to {@link IdleMailboxes}, and in which shortage. */
+    int idleLetters;
+
+    int idleShortage;
+
     /** What its turns that are still on their way through the log will add to its waiting mail. */
     long uncommittedMail;
 }

@@ -40,7 +40,7 @@ public final class MailboxRoom {
         return CAP - fill + stay.excusedFill;
     }
 
-    private static boolean isAbsent(Resident agent, AgentSession stay) {
+    static boolean isAbsent(Resident agent, AgentSession stay) {
         return agent.health.isPaused() || stay.parked || stay.host == null || !stay.host.inSession();
     }
 

@@ -49,9 +49,11 @@ public final class MemoryGuard {
 
     /** For an agent whose mail is being taken. */
     long lastRoom() {
-        return Math.min(
-                headroom.left() - headroom.budget() / LAST_RESERVE,
-                headroom.disk().roomAbove(LAST_DISK_RESERVE));
+        return Math.min(lastHeapRoom(), headroom.disk().roomAbove(LAST_DISK_RESERVE));
+    }
+
+    long lastHeapRoom() {
+        return headroom.left() - headroom.budget() / LAST_RESERVE;
     }
 
     /** What must be spare before waiting mail is let go, so that it does not start with each flicker of room. */

@@ -48,6 +48,9 @@ final class HoldAlerts {
         String growth = ": the next would add " + size(Math.max(0, hold.state()) + Math.max(0, hold.mail()));
         if (HeldTurns.outgrows(hold.agent(), hold.state())) {
             return " because one agent may hold " + size(Limits.AGENT_BYTES) + " of unfinished effects" + growth;
+        } else if (!hold.idleReceivers().isEmpty()) {
+            return " for servers' memory: it writes to many agents that take no mail, such as "
+                    + hold.idleReceivers().getFirst();
         } else if (hold.mail() <= 0 && hold.state() <= 0) {
             return " for servers' memory: it has mail waiting for "
                     + hold.agent().outbox().existingQueues().size() + " receivers";
