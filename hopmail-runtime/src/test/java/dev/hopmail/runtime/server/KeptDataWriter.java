@@ -20,6 +20,7 @@ import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.Ports;
 import dev.hopmail.runtime.disk.DiskFaults;
 import dev.hopmail.runtime.disk.FileStorage;
+import dev.hopmail.runtime.disk.LevelFile;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
@@ -96,6 +97,8 @@ class KeptDataWriter {
             Network network = new Network(Credentials.load(folder.credentials(server.name())));
             FileStorage files = FileStorage.open(
                     folder.data(server.name()), network.credentials().owner(), new DiskFaults());
+            network.eras().enter(files.identity().era());
+            network.levels().resume(LevelFile.read(folder.data(server.name())), _ -> {});
             RunningMembers members = new RunningMembers(
                     server.name(), network, files, Seen.in(new HashMap<>()), Observer.NONE, Tuning.DEFAULT);
             network.listen(server.address());
