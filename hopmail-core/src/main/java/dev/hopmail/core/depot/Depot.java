@@ -89,7 +89,6 @@ public final class Depot implements Service<DepotRecord> {
     @Override
     public void beginEntry(EntryHeader header) {
         machine.rules.format = header.format();
-        machine.rules.cut = header.cut();
         machine.rules.steady = header.steady();
     }
 

@@ -20,9 +20,6 @@ public final class Rules {
     /** That of the record's log entry. */
     public int format;
 
-    /** The cut number of that entry. */
-    public long cut;
-
     /** Its steady time. */
     public SteadyTime steady = SteadyTime.NONE;
 
