@@ -117,3 +117,24 @@ The simulator counts frames at this size, but not their cost. `grid-agents.toml`
 
 Two changes shorten the time for which the machines are held. Start caches are made once and copied, which was unsafe while [they held machine code](bugs/start-cache-holds-machine-code.md). And servers' machines check the record,
 since hosts' machines would have needed 30,000 network paths that nothing else uses.
+
+### The first run
+
+It was of `72bbfb4f`'s code, and **ended in its warm-up with no verdict**. All 20,000 hosts started and all 2,000,000 agents were created, in 84 s. For 52 s the fleet committed 0.8 to 0.95 million messages a second of the million that were due, with
+a median of 125 to 200 ms. But the oldest mail was by then 53 s old, so some depots were not keeping up at all. The logs of only 15 servers were kept, since the rest were over the size that could be fetched.
+
+| Seen | Cause | Change |
+|---|---|---|
+| The coordinator ran out of its 20,000 files | Each host kept its connection to the simulated breaker | A host hangs up after 3 s without a command |
+| At least five depots changed leaders again and again, and lost up to 30 s each time | The hypervisor withheld 1 to 2.6 of the four cores of each of 14 servers. Such a server can follow but not lead. The roster moved all members off ten of them, except each one's own depot. Relieved, it looked quicker than the heir that now led two, was given the lead, and collapsed | A weak server loses its own depot too, to the neighbour that leads fewest, while four fifths of its region are fit. `WeakServerTest` |
+| `hopmail status` called 197 of 200 servers down | Three answered at once, and the rest not within the next 1.5 s. Four commands had started together on a machine whose paths had to be set up again | The wait grows by 0.1 s for each server that has not answered, up to 10 s. `RollCallTest` |
+| The coordinator took 100 s to greet 350 participants | Probably its handshakes, which were one after another | All at once |
+
+A sound server took 2.5 of its four cores and passed 113,000 segments a second, against 2.0 and 95,000 in the quarter. Its bare round trip was about 9 ms, against 3.4. Its trunks carried some 45 packets a second each, which is too few for
+gathering to help. Two servers that each led two depots had round trips of 34 and 37 ms. One hosts' machine in ten lost over 2.5 of its eight cores.
+
+| Not built | Why |
+|---|---|
+| Letting acknowledgments wait 120 ms for company, in place of 25 | By arithmetic it saves a tenth of the packets, and windows would read the wait as a queue |
+| Counting a second failure as a leader as weakness | A sound server that leads two depots can fail so too, and emptying it would double two more |
+| Reading the hypervisor's withheld time | It would have found four weak servers that never fell behind. It could not have been tried before the last run |

@@ -17,7 +17,7 @@ the run's end mended the line. Without the thin line it took 4.9 s. There were t
 |---|---|---|
 | Who says that a server is weak? | The follower, from the other followers' reports | A mark in the machines file needs an operator to know first |
 | Is being behind enough? | It must be outclassed too, and have kept up once or be 2 minutes old | Overload and a restart both leave a healthy follower behind |
-| Which members move? | All but its own region's depots | The roster and idle homes are never behind, and would be as slow once needed |
+| Which members move? | All but its own region's depots, and [in a large region](fleet-runs.md#the-first-run) those too | The roster and idle homes are never behind, and would be as slow once needed |
 | What stops a move back? | The audit trail, for a day | A relieved server looks well, and a leader's memory ends at its next election |
 | When is an agent placed again? | When its host does not answer for its copy in 1.5 s, doubled at each try | A sketch moved any agent that had not run. That restarts a slow first turn, and lets a deadly one outrun its blame |
 

@@ -223,6 +223,10 @@ final class Coordinator {
     private void startProcesses() throws IOException, InterruptedException {
         long deadline = System.nanoTime() + GATHERING.toNanos();
         for (int index : deployment.everyone()) {
+            // Hundreds of handshakes, one after another, would take minutes.
+            var _ = crew.ask(index, new Task.TellTime());
+        }
+        for (int index : deployment.everyone()) {
             greet(index, deadline);
         }
         jobs.repeat("comparing clocks", Duration.ofSeconds(2), clocks::round);

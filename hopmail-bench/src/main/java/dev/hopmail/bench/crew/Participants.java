@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /** One participant's way to all of them. It reaches itself directly, and the others over mutual TLS. */
 public final class Participants implements AutoCloseable {
     private static final int DIAL_MILLIS = 20_000;
-    private static final Duration PATIENCE = Duration.ofSeconds(30);
+    /** A machine that is starting a hundred hosts may be very slow to answer. */
+    public static final Duration PATIENCE = Duration.ofMinutes(2);
 
     private final Deployment deployment;
     private final int self;

@@ -6,7 +6,6 @@ import dev.hopmail.bench.crew.Participants;
 import dev.hopmail.bench.crew.Reply;
 import dev.hopmail.bench.crew.Task;
 import dev.hopmail.bench.deploy.Deployment;
-import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -47,8 +46,7 @@ public final class AgentPositions {
     /** Reads every trace up to now. */
     public void refresh() throws InterruptedException {
         List<Integer> tracers = deployment.tracers();
-        List<Reply.Traced> replies =
-                crew.ask(tracers, new Task.ReadTrace(), Reply.Traced.class, Duration.ofSeconds(30));
+        List<Reply.Traced> replies = crew.ask(tracers, new Task.ReadTrace(), Reply.Traced.class, Participants.PATIENCE);
         for (int i = 0; i < replies.size(); i++) {
             TurnRecorder.News news = replies.get(i).news();
             take(news);

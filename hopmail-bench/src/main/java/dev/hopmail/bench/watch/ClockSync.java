@@ -6,7 +6,6 @@ import dev.hopmail.bench.crew.Task;
 import dev.hopmail.bench.deploy.Deployment;
 import dev.hopmail.bench.wire.Futures;
 import dev.hopmail.runtime.Clocks;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -51,7 +50,7 @@ public final class ClockSync {
     public synchronized void round() throws InterruptedException {
         Futures.await(
                 "comparing clocks",
-                Duration.ofSeconds(30),
+                Participants.PATIENCE,
                 Futures.all(IntStream.range(0, readings.size())
                         .mapToObj(this::compare)
                         .toList()));
@@ -68,7 +67,7 @@ public final class ClockSync {
             widestOffset = Math.max(widestOffset, Math.abs(best.offset()));
             told.add(crew.ask(participant, new Task.SetZero(wallMicros + best.offset())));
         }
-        Futures.await("setting time zero", Duration.ofSeconds(30), Futures.all(told));
+        Futures.await("setting time zero", Participants.PATIENCE, Futures.all(told));
     }
 
     private CompletableFuture<Void> compare(int participant) {

@@ -5,7 +5,6 @@ import dev.hopmail.bench.crew.Reply;
 import dev.hopmail.bench.crew.Task;
 import dev.hopmail.bench.deploy.Deployment;
 import dev.hopmail.runtime.Clocks;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.ToDoubleFunction;
@@ -43,7 +42,7 @@ public final class Gauges {
     public List<String> sample() throws InterruptedException {
         long now = Clocks.trueMicros();
         List<Reply.Usage> machines =
-                crew.ask(deployment.everyone(), new Task.Measure(), Reply.Usage.class, Duration.ofSeconds(30));
+                crew.ask(deployment.everyone(), new Task.Measure(), Reply.Usage.class, Participants.PATIENCE);
         samples.add(new Sample(now, machines));
         return machines.stream().flatMap(usage -> usage.deaths().stream()).toList();
     }

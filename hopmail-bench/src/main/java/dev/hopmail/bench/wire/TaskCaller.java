@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,17 @@ public final class TaskCaller<Q, A> implements AutoCloseable {
         return answer;
     }
 
+    /** Ends the connection, unless a call is waiting. The next call dials again. */
+    public Future<?> hangUpIfIdle() {
+        return writer.submit(() -> {
+            TaskWire idle = waiting.values().stream().allMatch(Future::isDone) ? wire.getAndSet(null) : null;
+            if (idle != null) {
+                idle.close();
+            }
+            return idle;
+        });
+    }
+
     private TaskWire connected() throws IOException {
         TaskWire current = wire.get();
         if (current != null) {
@@ -75,9 +87,10 @@ public final class TaskCaller<Q, A> implements AutoCloseable {
                 }
             }
         } catch (IOException | MalformedException e) {
-            wire.set(null);
-            IOException lost = new IOException("the connection to " + peer + " ended: " + e, e);
-            waiting.values().forEach(answer -> answer.completeExceptionally(lost));
+            if (wire.compareAndSet(from, null)) {
+                IOException lost = new IOException("the connection to " + peer + " ended: " + e, e);
+                waiting.values().forEach(answer -> answer.completeExceptionally(lost));
+            }
         }
     }
 

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class RollCall<A> {
     private static final long FIRST_ANSWER_NANOS = 10_000_000_000L;
+    /** For each that has yet to answer. When hundreds are silent, the caller's own line is the likelier cause. */
+    private static final long SILENT_SERVER_NANOS = 100_000_000;
 
     private final Env env;
     private final Calls calls;
@@ -107,8 +109,8 @@ final class RollCall<A> {
             finish();
         } else {
             // The slower the others have been, the longer the rest are given.
-            finishIfQuiet(
-                    Math.clamp(2 * (env.nanos() - startedAt), ClientNode.STATUS_QUIET.toNanos(), FIRST_ANSWER_NANOS));
+            long patience = Math.max(2 * (env.nanos() - startedAt), (expected - ended) * SILENT_SERVER_NANOS);
+            finishIfQuiet(Math.clamp(patience, ClientNode.STATUS_QUIET.toNanos(), FIRST_ANSWER_NANOS));
         }
     }
 

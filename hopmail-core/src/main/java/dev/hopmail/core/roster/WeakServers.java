@@ -13,16 +13,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Moves members off servers that stay behind, since their groups would crawl after one failure. Such a server keeps only the
- * depots of its own region in which it keeps up. See journal/weak-votes.md.
+ * Moves members off servers that stay behind, since their groups would crawl after one failure. A relieved server looks quick,
+ * and would be given a lead that it cannot bear, so it keeps only what its region cannot spare. See journal/weak-votes.md.
  */
 final class WeakServers {
     private static final String ACTION = "move weak member";
     private static final long REPORT_LIFE_NANOS = 5_000_000_000L;
+    /** The first moves end a server's reports, perhaps before all its groups could spare a vote. */
+    private static final long RELIEF_NANOS = 60_000_000_000L;
+
     private static final long SHUNNED_MICROS = 24 * 3_600_000_000L;
 
     private record Report(String why, long at) {}
@@ -30,6 +34,9 @@ final class WeakServers {
     private final Env env;
     /** By server, and then by group. */
     private final Map<String, Map<Integer, Report>> reports = new TreeMap<>();
+
+    /** By server, the report on which a member was last moved off it. */
+    private final Map<String, Report> relieved = new TreeMap<>();
 
     WeakServers(Env env) {
         this.env = env;
@@ -43,13 +50,14 @@ final class WeakServers {
     Map<String, List<Integer>> due(ClusterMap map) {
         forgetOldReports();
         Map<String, List<Integer>> due = new TreeMap<>();
-        reports.forEach((server, behind) -> due.put(
-                server,
-                map.groups().stream()
-                        .filter(group -> group.members().contains(server)
-                                && (behind.containsKey(group.id()) || !servesRegionOf(server, group, map)))
-                        .map(Group::id)
-                        .toList()));
+        Stream.concat(reports.keySet().stream(), relieved.keySet().stream())
+                .distinct()
+                .forEach(server -> due.put(
+                        server,
+                        map.groups().stream()
+                                .filter(group -> group.members().contains(server))
+                                .map(Group::id)
+                                .toList()));
         return due;
     }
 
@@ -57,25 +65,24 @@ final class WeakServers {
         reports.values()
                 .forEach(behind -> behind.values().removeIf(report -> env.nanos() - report.at() > REPORT_LIFE_NANOS));
         reports.values().removeIf(Map::isEmpty);
+        relieved.values().removeIf(report -> env.nanos() - report.at() > RELIEF_NANOS);
     }
 
-    private static boolean servesRegionOf(String server, Group group, ClusterMap map) {
-        return map.servers().stream()
-                .filter(each -> each.name().equals(server))
-                .anyMatch(own -> map.hosts().stream()
-                        .anyMatch(host ->
-                                host.depot() == group.id() && host.region().equals(own.region())));
+    private static boolean serves(Group group, String region, ClusterMap map) {
+        return map.hosts().stream()
+                .anyMatch(host -> host.depot() == group.id() && host.region().equals(region));
     }
 
     /** Nothing happens unless the group's other members are well, since only then can it spare a vote during the move. */
     void move(Decision decision, String server, int id, Set<String> up) {
         ClusterMap map = decision.state.map();
-        Map<Integer, Report> behind = reports.get(server);
+        Map<Integer, Report> behind = reports.getOrDefault(server, Map.of());
+        Report report = behind.values().stream().findFirst().orElse(relieved.get(server));
         Group group = map.groups().stream()
                 .filter(each -> each.id() == id && each.members().contains(server))
                 .findAny()
                 .orElse(null);
-        if (behind == null || group == null || group.moving()) {
+        if (report == null || group == null || group.moving()) {
             return;
         }
         ServerChanges servers = new ServerChanges(decision);
@@ -87,20 +94,44 @@ final class WeakServers {
             return;
         }
         Set<String> unfit = unfit(decision);
-        List<Server> pool = map.servers().stream()
+        Server weak = servers.server(server);
+        List<Server> fit = map.servers().stream()
                 .filter(each -> up.contains(each.name()) && !unfit.contains(each.name()))
-                .filter(each -> map.trial() || regions(others, each) >= regions(others, servers.server(server)))
                 .toList();
+        boolean needed = !behind.containsKey(id) && serves(group, weak.region(), map);
+        List<Server> pool = (needed ? neighboursWithRoom(weak, fit, map) : fit)
+                .stream()
+                        .filter(each -> !others.contains(each))
+                        .filter(each -> map.trial() || regions(others, each) >= regions(others, weak))
+                        .toList();
         for (Server heir : new Spreader(map.groups(), map.hosts()).ranked(pool, others)) {
             try {
-                Group next = servers.moved(group, servers.server(server), heir);
-                decision.edit(new RosterRecord.Edited(List.of(), List.of(next), List.of(), List.of(), List.of()));
-                decision.audit(ACTION, server, group.label() + " to " + heir.name() + ", since " + why(behind));
-                return;
+                Group next = servers.moved(group, weak, heir);
+                if (!needed || leadsFewest(heir, pool, map)) {
+                    decision.edit(new RosterRecord.Edited(List.of(), List.of(next), List.of(), List.of(), List.of()));
+                    decision.audit(ACTION, server, group.label() + " to " + heir.name() + ", since " + report.why());
+                    relieved.put(server, report);
+                    return;
+                }
             } catch (IllegalArgumentException | HopmailException unsuitable) {
                 // The next may be better placed.
             }
         }
+    }
+
+    /** An heir leads two depots, and may then seem weak itself. So a region gives up a fifth of its leaders at most. */
+    private static List<Server> neighboursWithRoom(Server weak, List<Server> fit, ClusterMap map) {
+        Predicate<Server> near = each -> each.region().equals(weak.region());
+        List<Server> neighbours = fit.stream().filter(near).toList();
+        return 5L * neighbours.size() >= 4 * map.servers().stream().filter(near).count() ? neighbours : List.of();
+    }
+
+    private static boolean leadsFewest(Server heir, List<Server> pool, ClusterMap map) {
+        Map<String, Long> led = map.groups().stream()
+                .filter(group -> group.kind() == ClusterMap.Kind.DEPOT)
+                .collect(Collectors.groupingBy(group -> group.members().getFirst(), Collectors.counting()));
+        long own = led.getOrDefault(heir.name(), 0L);
+        return pool.stream().allMatch(other -> led.getOrDefault(other.name(), 0L) >= own);
     }
 
     /** Placement asks for no spread where there are only two regions, but nobody asked for this move, so it gives none up. */

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A follower behind a thin line. Of four servers, the first and the last share a region. */
@@ -71,6 +72,32 @@ final class WeakServerTest {
         int before = turns;
         rig.runSeconds(10);
         assertThat(turns - before).isGreaterThan(10 * 30);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"15, 0", "12, 1"})
+    void itKeepsItsOwnDepotOnlyIfItsRegionCannotSpareALeader(int servers, int kept) {
+        rig = new Rig(servers, servers, 1, Tuning.DEFAULT);
+        desk = new RosterDesk(rig);
+        depot = rig.depotOf("host-3");
+        String region = rig.machine("host-3").region().equals("region-1") ? "region-2" : "region-1";
+        SimServer weak = followerIn(region);
+        String name = weak.machine().name();
+        int own = desk.current().depots().stream()
+                .filter(each -> desk.current().members(each).getFirst().equals(name))
+                .findAny()
+                .orElseThrow();
+        rig.network.bandwidth(List.of(weak.machine()), THIN);
+        rig.runSeconds(50);
+
+        assertThat(desk.current().map().groups())
+                .filteredOn(group -> group.runsOn(name))
+                .hasSize(kept);
+        assertThat(desk.current().members(own).contains(name)).isEqualTo(kept == 1);
+        assertThat(Objects.requireNonNull(desk.current()
+                                .server(desk.current().members(own).getFirst()))
+                        .region())
+                .isEqualTo(region);
     }
 
     @Test
