@@ -1,5 +1,7 @@
 package dev.hopmail.runtime.net;
 
+import io.netty.channel.local.LocalChannel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -11,6 +13,8 @@ import java.util.concurrent.Executor;
 final class Dialler {
     // Room for one repeat of a lost SYN.
     private static final int CONNECT_MILLIS = 2_500;
+    // So that a node which dials again at once does not spin.
+    private static final long NO_SOCKET_NANOS = 50_000_000;
     private static final AddressChoice CHOICE = new AddressChoice();
 
     private final NodeLoop loop;
@@ -24,14 +28,21 @@ final class Dialler {
     }
 
     static SocketLink dial(NodeLoop loop, String server, String address, int group) {
-        TlsConnection connection = open(loop);
+        TlsConnection connection;
+        try {
+            connection = over(Sockets.open(), loop);
+        } catch (ChannelException noSocket) {
+            // A local channel takes no file descriptor. It is never used, and the link ends as any failed dial does.
+            SocketLink failed = SocketLink.dialled(loop, over(new LocalChannel(), loop), server, address, group);
+            loop.schedule(NO_SOCKET_NANOS, () -> failed.refuse(Sockets.describe(noSocket)));
+            return failed;
+        }
         SocketLink link = SocketLink.dialled(loop, connection, server, address, group);
         loop.execute(() -> new Dialler(loop, address, link).start(connection.channel()));
         return link;
     }
 
-    private static TlsConnection open(NodeLoop loop) {
-        Channel channel = Sockets.open();
+    private static TlsConnection over(Channel channel, NodeLoop loop) {
         channel.config().setConnectTimeoutMillis(CONNECT_MILLIS);
         return new TlsConnection(
                 channel, loop.network().dialling(), loop.network().hook(), loop.buffers);
@@ -76,7 +87,13 @@ final class Dialler {
                 link.lost(Sockets.describe(done.cause()));
                 return;
             }
-            TlsConnection next = open(loop);
+            TlsConnection next;
+            try {
+                next = over(Sockets.open(), loop);
+            } catch (ChannelException noSocket) {
+                link.refuse(Sockets.describe(noSocket));
+                return;
+            }
             link.replaceUnconnected(next);
             loop.io().register(next.channel());
             connect(next.channel(), remotes.subList(1, remotes.size()));
