@@ -73,8 +73,8 @@ export async function call<T>(
 }
 
 /** Reads something that is read again soon, so a hung connection is given up early. */
-export function poll<T>(path: string): Promise<T> {
-  return call<T>("GET", path, undefined, { patienceMillis: POLL_MILLIS });
+export function poll<T>(path: string, body?: object): Promise<T> {
+  return call<T>(body ? "POST" : "GET", path, body, { patienceMillis: POLL_MILLIS });
 }
 
 /** Whether the request may have taken effect although it failed. */

@@ -116,9 +116,11 @@ function liveView({ signal }: Visit): HTMLElement {
   };
   const read = async ([feed, after]: [string, string]) => {
     try {
-      const page = await poll<{ records: FeedRecord[]; cursor: string; more: boolean }>(
-        `/v1/feeds/${feed}?after=${after}`,
-      );
+      // A cursor grows with each restore, and proxies refuse a URL of over 8 KiB.
+      const page: { records: FeedRecord[]; cursor: string; more: boolean } =
+        after.length > 4_000
+          ? await poll(`/v1/feeds/${feed}`, { after })
+          : await poll(`/v1/feeds/${feed}?after=${after}`);
       latest = [...latest, ...page.records];
       cursors.set(feed, page.cursor);
       if (page.more) {

@@ -1,8 +1,8 @@
 package dev.hopmail.runtime.net;
 
-import io.netty.channel.local.LocalChannel;
-import io.netty.channel.ChannelException;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.local.LocalChannel;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
