@@ -188,6 +188,21 @@ class CanaryTest {
     }
 
     @Test
+    void aPauseOutlastsItsDepotsLeader() {
+        start(BRIEF);
+        Runnable hear = rig.drop(RosterFrame.CanaryHealth.class::isInstance);
+        rig.send(FIRST, "throw");
+        rig.until(() -> paused(FIRST));
+        rig.leaderOf(rig.depotOf("host-1")).machine().kill();
+        rig.runSeconds(5);
+        giveTurns(3);
+        hear.run();
+
+        assertWithdrawnFor(FIRST);
+        assertThat(rig.awaitDiary(FIRST, 1)).containsExactly("throw");
+    }
+
+    @Test
     void aSilentDepotHoldsTheStep() {
         start(BRIEF);
         Runnable hear = rig.drop(frame -> frame instanceof RosterFrame.CanaryHealth health && health.turns() == 0);
