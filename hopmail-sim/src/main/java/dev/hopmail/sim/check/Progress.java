@@ -2,6 +2,7 @@ package dev.hopmail.sim.check;
 
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.depot.state.DepotItem;
 import dev.hopmail.core.depot.state.DepotState;
@@ -12,6 +13,7 @@ import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.Printer;
 import dev.hopmail.sim.world.World;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -144,7 +146,14 @@ public final class Progress {
         if (depot.state().totals.mail.backlogs() > plain.totals.mail.backlogs()) {
             throw new Violation("Progress", "a depot at rest has not released a backlog");
         }
-        return plain.snapshot(Integer.MAX_VALUE);
+        // In one format, since in a chunk each item's depends on those before it.
+        List<byte[]> items = new ArrayList<>();
+        plain.snapshot(Integer.MAX_VALUE)
+                .forEachRemaining(chunk -> Chunks.unpack(
+                        DepotItem.class,
+                        chunk,
+                        item -> items.add(Codec.of(DepotItem.class).encode(item))));
+        return items.iterator();
     }
 
     private List<LogStatus> logs(int group) {
