@@ -114,7 +114,11 @@ class KnownIssuesTest {
         var answer = rig.sender.ask("a", "after");
         rig.runSeconds(25);
 
-        rightBehaviour(() -> assertThat(answer).isCompleted());
+        boolean served = answer.isDone();
+        int old = rig.depotOf("host-1");
+        rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.MoveHosts(List.of("host-1"), old)));
+        assertThat(rig.awaitDiary("a", 2)).as("once it is moved back").containsExactly("before", "after");
+        rightBehaviour(() -> assertThat(served).isTrue());
     }
 
     @KnownIssue
