@@ -141,3 +141,21 @@ In 6105 every group had a leader, and agents ran and hopped, but one had 1,531 m
 That is not proved. Run 6107 was made to see whether a group of four always stalls after a power cut, and does not cancel that failure. The layouts `wide` and `five` were not run, nor were 17 of the 39 episodes.
 
 `hopmail verify --group-size 4` ran once with every fault at `47ee7abb`, on eight cores of its own, with seed 45683. Every promise held, and its agents came to rest in 6 s.
+
+## Why runs stall
+
+The record of 6105 shows what its late agents did. After two of its hosts are lost, an agent's next 256 messages [each wait for a commit](whom-to-blame.md#a-suspects-backlog-is-slow).
+On the crowded cores such a turn took 100 to 150 ms, so `hot-2` handled under ten messages a second while about 25 came. It crawled from 107 to 146 s, lost its host again as it caught up, and crawled from 153 to 193 s.
+The wait ran out at 192 s. Its last turns were at full speed, so it was slow and not stuck.
+
+The cores were crowded by work that was meant to yield. Linux's autogroups make `nice` and `SCHED_IDLE` count only among the processes of one terminal. Two tests showed that this was the cause:
+
+| Test | Sharing the cores | With the cores to itself |
+|---|---|---|
+| Seed 6105, until all agents answered after `stop_leader` | 40.5 s | 3.0 s |
+| The same after `power_cut` | Over 120 s | Within the episode's 37 s, which include replacing the server |
+| Run 7102, whose priority was raised half way through | 126 and 113 s | 3 to 20 s, in five episodes |
+
+The second run of 6105 had seven cores and `89ad28da`, and the first had six and `f86e9955`. In 7102 nothing but the priority changed, although a run of `verify` had also shared its cores during the first wait.
+
+The first record of 6105 can never be judged for loss. So a late answer no longer ends a run. It still fails it, but the hosts' faults then pause, and the run goes on to its end.

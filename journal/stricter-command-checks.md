@@ -4,7 +4,7 @@
 
 **Cause.** Any command for a host that its agent was not on could be given up. Any later failure of a hop let in every move before it, and a move that timed out never ended. An unknown outcome after a refusal needed only Hopmail's own count of attempts.
 
-**Fix.** `Excuses` and `Places`, as [the manual](../docs/internals/verification.md#what-is-judged) describes. `CommandVerdictTest` has the five, four more, and ten right records that resemble them.
+**Fix.** `Excuses` and `Places`, as [its README](../hopmail-verify/README.md#what-is-judged) describes. `CommandVerdictTest` has the five, four more, and ten right records that resemble them.
 
 Three tighter rules were proposed and dropped, since by the code each would raise false alarms:
 

@@ -86,7 +86,9 @@ public final class Nemesis {
     private void noteDeaths() {
         for (Puppet process : cluster.processes()) {
             if (!process.running()) {
-                recorder.stuck(process.name(), "it ended by itself, with status " + process.exited().join() + "; see " + process.log());
+                recorder.stuck(
+                        process.name(),
+                        "it ended by itself, with status " + process.exited().join() + "; see " + process.log());
                 process.start();
             }
         }
