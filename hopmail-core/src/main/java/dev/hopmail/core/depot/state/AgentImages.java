@@ -1,6 +1,8 @@
 package dev.hopmail.core.depot.state;
 
 import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.codec.Labelled;
+import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.parcel.Cargo;
 import dev.hopmail.core.parcel.Parcel;
@@ -23,7 +25,10 @@ public final class AgentImages {
 
     /** The same for what a parcel holds. */
     public static void encode(Cargo cargo, @Nullable Backlog backlog, Consumer<byte[]> sink) {
-        sink.accept(Codec.of(Cargo.class).encode(cargo));
+        // In the lowest format, so that every release gives the same bytes.
+        Out out = new Out(256);
+        Labelled.write(Codec.of(Cargo.class), out, cargo, Codec.FORMAT);
+        sink.accept(out.toBytes());
         for (long from = 0; backlog != null && from < backlog.size(); ) {
             Backlog.Piece piece = backlog.piece(from, PIECE_BYTES);
             sink.accept(Codec.of(Backlog.Piece.class).encode(piece));
