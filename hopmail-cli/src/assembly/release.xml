@@ -24,6 +24,7 @@
         <include>docs/**</include>
         <include>experiments/**</include>
         <include>faults/**</include>
+        <include>hopmail-verify/README.md</include>
         <include>journal/**</include>
         <include>scripts/find-jdk.sh</include>
         <include>workloads/**</include>
