@@ -57,6 +57,7 @@ All but the last had this change alone.
 
 A later run of `half-speed-server` had a p99.9 of 75 steady, 74 at 70% and 56 at 92%. The run before it shared its cores with tests and gave no verdict:
 its steady p99.9 was 143, and then the server that was being frozen did not start, and printed nothing. The cause is not known.
+In 18 later starts that were frozen 92% of the time, every server started, and was silent for its first 24 to 32 s. So silence alone shows no hang, but the bench allows three minutes.
 
 `faulty-servers.toml` at `f5382e7a`, in one run on six cores that were 90% busy. The five checks held. Its bounds are 250 ms for p99 and 2,000 for the worst wait.
 

@@ -86,6 +86,29 @@ class ShortHeapTest {
         assertThat(meters.stream().mapToInt(rig::handled).sum()).isEqualTo(3 * meters.size());
     }
 
+    @Test
+    void onePausedNeighbourDoesNotHoldUpARelayThoughOthersHaveFilledTheHeap() {
+        rig.create("relay", "host-1");
+        rig.create("idle", "host-2");
+        rig.await(rig.client.pause("idle"));
+        rig.on("order", (turn, _) -> {
+            Rig.forgetLastLine(turn);
+            turn.set(Rig.COUNT, 0);
+            turn.send("idle", "job");
+        });
+        rig.await(rig.sender.ask("relay", "order"));
+        rig.await(rig.client.pause("relay"));
+        Rig.numbered("", 199).forEach(_ -> rig.await(rig.sender.send("relay", padded("order", BYTES))));
+        holdCollector(Duration.ofHours(1));
+        rig.cluster.servers().forEach(SimServer::useRealSpillSizes);
+        WaitsEndTest.limitMemory(rig, BUDGET / 8 * 5);
+
+        rig.await(rig.client.resume("relay"));
+
+        rig.until(() -> rig.inspect("idle").mailbox() == 200);
+        assertThat(MemoryLimitsTest.heldBy(rig.cluster.servers().getFirst())).isGreaterThan(BUDGET / 8 * 5);
+    }
+
     private void holdCollector(Duration untilTimer) {
         rig.create("collector", "host-1");
         rig.on("begin", (turn, _) -> turn.setTimer("flush", untilTimer));
