@@ -35,6 +35,8 @@ public final class Deadlines extends Checker {
     private record Allowance(long recordedNanos, Instant from, long nanos) {}
 
     private final World world;
+    // By the number in the command, since a run that is thrown away can give its id to another.
+    private final Map<Long, Allowance> proposed = new HashMap<>();
     private final Map<String, Allowance> allowances = new HashMap<>();
     private final Map<String, Long> committedNanos = new HashMap<>();
     // Those of the past too, since a command outlasts moves and a server's removal.
@@ -52,12 +54,13 @@ public final class Deadlines extends Checker {
     }
 
     /** A handler has just given a command that long from {@code turn.now()}, which in a slow one is some time ago. */
-    public void allowed(String id, Instant from, long nanos) {
-        allowances.put(id, new Allowance(world.now(), from, nanos));
+    public void allowed(long command, Instant from, long nanos) {
+        proposed.put(command, new Allowance(world.now(), from, nanos));
         noteCluster();
     }
 
-    void committed(String id) {
+    void committed(String id, long command) {
+        allowances.compute(id, (_, _) -> proposed.get(command));
         committedNanos.putIfAbsent(id, world.now());
     }
 

@@ -131,7 +131,7 @@ public final class EffectsOnce extends Checker implements Observer {
             queue(agent, recorded).add(entry);
             require(effects.put(recorded.effect(), entry) == null, () -> "two effects share " + recorded.effect());
             unfinished.add(recorded.effect());
-            deadlines.committed(recorded.effect());
+            deadlines.committed(recorded.effect(), recorded.command());
         } else if (deed instanceof Step.Heard(String id, Outcome.Status status)) {
             heard(agent, id, status);
         } else if (deed instanceof Step.AskedToRead(String id, boolean shared)) {

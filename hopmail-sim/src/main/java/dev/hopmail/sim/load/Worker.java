@@ -279,7 +279,7 @@ public sealed class Worker implements Agent permits PickyWorker {
         long nanos = mayExpire ? dice.anyScale(World.MILLI, 2 * World.SECOND) : Effect.PATIENCE.toNanos();
         String id = turn.effect(mayExpire ? effect.before(turn.now().plusNanos(nanos)) : effect);
         if (mayExpire || !kind.storesIds) {
-            stage.ledger.effectsOnce().deadlines().allowed(id, turn.now(), nanos);
+            stage.ledger.effectsOnce().deadlines().allowed(command, turn.now(), nanos);
         }
         deeds.add(new Step.Commanded(id, kind, host, device, command, mayExpire));
     }
