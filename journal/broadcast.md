@@ -60,7 +60,9 @@ The last two runs cannot be compared with the first: another test cluster shared
 Each message was still handled once, by the agents' own counts.
 
 One run with 400,000 counted only once, 5 s after the broadcast was done, and was 82 short. Its cluster was not kept. Later runs counted until they were whole, and all were: one was 54 short at 5 s, and whole at 8 s. Two more, on two cores, were whole at their first count.
-"Done" means saved, and not handled. Four broadcasts and 19 searches among 250,000, while a host changed district with its agents, missed none.
+"Done" means saved, and not handled: it needs every courier to have ended, and one ends only once each of its letters is saved or has come back. Reading that code showed no way to lose one, and
+300 further seeds of `BroadcastSimulation`, with 12,413 letters, lost none. `BroadcastTest` has receivers that are late when a broadcast is done, and get their letters after a power cut. So lateness explains that run, though nothing can now prove it.
+Four broadcasts and 19 searches among 250,000, while a host changed district with its agents, missed none.
 
 ## The mutants
 

@@ -199,7 +199,7 @@ class CreationTest {
     }
 
     @Test
-    void recalledMailDoesNotComeWithALaterCreation() {
+    void recalledMailDoesNotComeWithALaterCreationWhoseMessageIsStillFirst() {
         rig.create("parent", "host-1");
         rig.on("write", (turn, _) -> turn.send("child", "recalled"));
         rig.on("create", (turn, _) -> turn.create("child", Rig.TYPE, "host-3", "first"));
@@ -208,12 +208,15 @@ class CreationTest {
         Runnable mend = rig.drop(frame -> Rig.carries(frame, Body.Barred.class));
         var recalled = rig.client.recall("parent", "child", false);
         rig.runSeconds(1);
+        rig.create("eager", "host-5");
+        rig.on("greet", (turn, _) -> turn.send("child", "eager"));
+        rig.send("eager", "greet");
         rig.send("parent", "create");
         rig.runSeconds(10);
         mend.run();
         rig.await(recalled);
         rig.until(() -> rig.inspect("parent").outbox() == 0);
-        assertThat(rig.awaitDiary("child", 1)).containsExactly("first");
+        assertThat(rig.awaitDiary("child", 2)).containsExactly("first", "eager");
         assertThat(rig.diary("parent")).contains("returned recalled");
     }
 
