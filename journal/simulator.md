@@ -114,6 +114,10 @@ A fleet of 5,000 hosts now sends 27.3 frames between servers for each host and s
 
 ## Rule removals, for 0.2.0
 
+Before 0.5.0, 160 of the 312 removals were run, on a machine with little time to spare, and 157 were caught. Of the others, `level-outlasts-its-era` now names a test that catches it, and `CreationTest` was
+strengthened for `creation-carries-recalled-mail`. `leaving-forgets-log` still survives, probably because the later rule against bad disks prevents its test's election too. Not run were 56 of the 62 that need seeds, and most of those
+for feeds, sources, broadcasts, restores and canaries.
+
 On commit `2cda82b` all 39 removals of that time were caught. The rows that were added later give what caught each when it was written.
 
 | Mutant | Caught by |
