@@ -38,7 +38,7 @@ final class CanaryOptions {
             names = "--unchecked",
             split = ",",
             paramLabel = "CLASS",
-            description = "Let records and enums whose names start so differ between the versions.")
+            description = "Let classes whose names start so differ between the versions.")
     List<String> unchecked = new ArrayList<>();
 
     @Option(names = "--no-wait", description = "Return once the canary has begun.")

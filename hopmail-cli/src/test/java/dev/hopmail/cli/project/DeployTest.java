@@ -54,9 +54,21 @@ class DeployTest {
             assertThat(cli.ok("deploy", "--list"))
                     .containsPattern("1 +previous")
                     .containsPattern("2 +active");
+
+            aCanaryHoldsOffRollbacksUntilItIsWithdrawn(cli);
         } finally {
             loading.set(false);
         }
+    }
+
+    private void aCanaryHoldsOffRollbacksUntilItIsWithdrawn(Cli cli) throws Exception {
+        String jar = cli.jar(Release1.class);
+        assertThat(cli.fails("deploy", jar, "--canary", "10", "--no-wait", "--unchecked", ""))
+                .contains("--unchecked needs the name");
+        assertThat(cli.ok("deploy", jar, "--canary", "10", "--no-wait")).contains("version 1 runs on 10%");
+        assertThat(cli.fails("deploy", "--rollback")).contains("is being tried");
+        cli.ok("deploy", "--withdraw");
+        assertThat(cli.ok("deploy", "--rollback")).contains("Version 1 is active");
     }
 
     private void unreadableStatePausesAndSurvives(Cli cli, ClientNode client, Sender sender, int sent)

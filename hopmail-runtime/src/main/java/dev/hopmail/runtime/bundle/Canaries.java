@@ -39,9 +39,12 @@ public final class Canaries {
         return start(jar, String.valueOf(jar.getFileName()), plan, List.of());
     }
 
-    /** The same. Records and enums whose names start with one of {@code unchecked} may differ from the active version's. */
+    /** The same. Classes whose names start with one of {@code unchecked} may differ from the active version's. */
     public CanaryStatus start(Path jar, String name, CanaryPlan plan, List<String> unchecked) throws IOException {
         CanaryPlan checked = plan.checked();
+        if (unchecked.contains("")) {
+            throw new IllegalArgumentException("--unchecked needs the name of a class or a package");
+        }
         // The roster has a stricter rule for a canary's types, which no flag lifts.
         RosterRequest.Deploy uploaded = bundles.upload(jar, name, true, () -> {
             Canary.requireLevel(((RosterAnswer.Upgrade) operator.ask(new RosterRequest.ReadUpgrade())).level());
@@ -70,7 +73,7 @@ public final class Canaries {
         if (!changed.isEmpty()) {
             throw new HopmailException(
                     Problem.CONFLICT,
-                    name + " changes the fields or constants of " + Names.summary(changed) + ", so version " + active
+                    name + " changes the fields, constants or subclasses of " + Names.summary(changed) + ", so version " + active
                             + " may not read what the canary writes. If it can, or they are never stored or sent, name them with --unchecked");
         }
     }

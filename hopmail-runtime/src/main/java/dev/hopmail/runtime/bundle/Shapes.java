@@ -7,6 +7,7 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.attribute.RecordComponentInfo;
 import java.lang.classfile.attribute.SignatureAttribute;
+import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.reflect.AccessFlag;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,11 +19,11 @@ import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 
-/** Compares two jars' records and enums, which is what state and mail are mostly made of. None of their code runs. */
+/** Compares two jars' records, enums and sealed types, which is what state and mail are mostly made of. None of their code runs. */
 final class Shapes {
     private Shapes() {}
 
-    /** The names of the classes in both jars whose components or constants differ, in any way but their order. */
+    /** The names of the classes in both jars whose components, constants or subclasses differ, in any way but their order. */
     static List<String> changed(Path first, Path second) throws IOException {
         List<String> changed = new ArrayList<>();
         try (ZipFile one = new ZipFile(first.toFile());
@@ -56,7 +57,12 @@ final class Shapes {
         Stream<String> constants = type.fields().stream()
                 .filter(field -> field.flags().has(AccessFlag.ENUM))
                 .map(field -> field.fieldName().stringValue());
-        return Stream.concat(components, constants).collect(Collectors.toSet());
+        // An enum's are only the bodies of its constants.
+        Stream<String> subclasses = type.findAttribute(Attributes.permittedSubclasses()).stream()
+                .filter(_ -> !type.flags().has(AccessFlag.ENUM))
+                .flatMap(attribute -> attribute.permittedSubclasses().stream())
+                .map(ClassEntry::asInternalName);
+        return Stream.of(components, constants, subclasses).flatMap(parts -> parts).collect(Collectors.toSet());
     }
 
     private static String describe(RecordComponentInfo component) {

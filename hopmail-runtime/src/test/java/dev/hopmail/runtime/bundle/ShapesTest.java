@@ -33,4 +33,20 @@ class ShapesTest {
         assertThat(Shapes.changed(old, next))
                 .containsExactlyInAnyOrder("plant.App.Grown", "plant.App.Retyped", "plant.App.Mode");
     }
+
+    @Test
+    void findsASealedTypeWithOtherSubclassesButNotAConstantsBody(@TempDir Path folder) throws IOException {
+        Path old = jar(folder.resolve("old"), """
+                sealed interface Phase {} record Idle() implements Phase {}
+                sealed interface Side permits Left, Right {} record Left() implements Side {} record Right() implements Side {}
+                enum Mode { ON, OFF }
+                """);
+        Path next = jar(folder.resolve("next"), """
+                sealed interface Phase {} record Idle() implements Phase {} record Isolating() implements Phase {}
+                sealed interface Side permits Right, Left {} record Left() implements Side {} record Right() implements Side {}
+                enum Mode { ON {}, OFF }
+                """);
+
+        assertThat(Shapes.changed(old, next)).containsExactly("plant.App.Phase");
+    }
 }
