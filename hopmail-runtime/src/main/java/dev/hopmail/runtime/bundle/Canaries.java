@@ -73,7 +73,8 @@ public final class Canaries {
         if (!changed.isEmpty()) {
             throw new HopmailException(
                     Problem.CONFLICT,
-                    name + " changes the fields, constants or subclasses of " + Names.summary(changed) + ", so version " + active
+                    name + " changes the fields, constants or subclasses of " + Names.summary(changed) + ", so version "
+                            + active
                             + " may not read what the canary writes. If it can, or they are never stored or sent, name them with --unchecked");
         }
     }

@@ -62,7 +62,9 @@ final class Shapes {
                 .filter(_ -> !type.flags().has(AccessFlag.ENUM))
                 .flatMap(attribute -> attribute.permittedSubclasses().stream())
                 .map(ClassEntry::asInternalName);
-        return Stream.of(components, constants, subclasses).flatMap(parts -> parts).collect(Collectors.toSet());
+        return Stream.of(components, constants, subclasses)
+                .flatMap(parts -> parts)
+                .collect(Collectors.toSet());
     }
 
     private static String describe(RecordComponentInfo component) {
