@@ -49,6 +49,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -79,6 +80,7 @@ final class Coordinator {
     /** An event that fails spoils the run, but the rest of it is still worth checking. */
     private final Jobs events = new Jobs(this::problem);
 
+    private final AtomicInteger deadServers = new AtomicInteger();
     private final Breaker breaker = new Breaker();
     private final BreakerRoute breakerRoute = new BreakerRoute();
     private final AgentPositions census;
@@ -150,10 +152,11 @@ final class Coordinator {
         return abandoned;
     }
 
-    /** Hosts are meant to be expendable, so only a server's death ends the run. */
+    /** Any death spoils the run, but the rest is worth checking until a tenth of the servers have died. */
     private void sample() throws InterruptedException {
         for (String death : gauges.sample()) {
-            if (Naming.isHost(death)) {
+            if (Naming.isHost(death)
+ || 10L * deadServers.incrementAndGet() < deployment.map().servers().size()) {
                 problem(death);
             } else {
                 abandon(death);
@@ -268,7 +271,7 @@ final class Coordinator {
                 sample();
                 progress.accept(census.ready() + " of " + workload.agents() + " agents exist");
             });
-            try (Clients clients = participant.admins(workload.agents(), Duration.ofMinutes(1))) {
+            try (Clients clients = participant.admins(workload.agents(), Participants.PATIENCE)) {
                 Population.create(board.script(), clients, census);
             }
         }

@@ -4,9 +4,9 @@ import dev.hopmail.bench.agent.BenchAgent;
 import dev.hopmail.bench.agent.LoadSchedule;
 import dev.hopmail.bench.agent.Naming;
 import dev.hopmail.bench.crew.Clients;
+import dev.hopmail.bench.crew.Participants;
 import dev.hopmail.bench.watch.AgentPositions;
 import dev.hopmail.bench.wire.Futures;
-import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 /** Creates a workload's agents. */
 final class Population {
     private static final int IN_FLIGHT = 8_192;
-    private static final Duration PATIENCE = Duration.ofMinutes(1);
 
     private Population() {}
 
@@ -41,7 +40,7 @@ final class Population {
             } else if (census.ready() > ready) {
                 ready = census.ready();
                 progressAt = System.nanoTime();
-            } else if (System.nanoTime() - progressAt > PATIENCE.toNanos()) {
+            } else if (System.nanoTime() - progressAt > Participants.PATIENCE.toNanos()) {
                 throw new IllegalStateException("only " + ready + " of " + hosts.length + " agents ever started");
             }
         }

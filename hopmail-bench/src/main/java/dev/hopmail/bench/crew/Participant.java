@@ -63,7 +63,7 @@ public final class Participant implements AutoCloseable {
                     seating.index(),
                     Credentials.load(folder.credentials(Deployment.PARTICIPANT.name())),
                     this::perform));
-            courier = new Courier(deployment, seating.index(), crew, spool);
+            courier = new Courier(deployment.checkers(), seating.index(), crew::ask, spool);
             scribe = own(new TraceFollower(workspace.trace(), board, new Rows(deployment.buckets(), courier)));
             processes = own(new Processes(deployment, seating, folder, workspace, board, outside));
             if (deployment.sites().size() > 1) {
@@ -143,7 +143,7 @@ public final class Participant implements AutoCloseable {
             case Task.Halt() -> done(processes::halt);
             case Task.Start() -> done(processes::start);
             case Task.SetZero(long wallMicros) -> done(() -> board.setZero(wallMicros));
-            case Task.Keep(int bucket, byte[] chunk) -> done(() -> spool.accept(bucket, chunk));
+            case Task.Keep keep -> done(() -> courier.receive(keep));
             case Task.HandOverRows() ->
                 done(() -> {
                     scribe.finish();

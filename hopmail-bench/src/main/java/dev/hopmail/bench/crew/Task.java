@@ -36,9 +36,9 @@ public sealed interface Task {
     @Tag(6)
     record Measure() implements Task {}
 
-    /** Rows for a bucket that this participant checks. */
+    /** Rows for a bucket that this participant checks. They may come twice, so each sender numbers its chunks. */
     @Tag(7)
-    record Keep(int bucket, byte[] chunk) implements Task {}
+    record Keep(int sender, int number, int bucket, byte[] chunk) implements Task {}
 
     /** Reads the trace to its end, and waits until all rows are with their checkers. */
     @Tag(8)

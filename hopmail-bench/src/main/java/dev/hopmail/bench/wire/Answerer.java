@@ -7,6 +7,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,6 +15,7 @@ import org.slf4j.LoggerFactory;
 /** The answering end. Each call runs on a virtual thread of its own, so a slow one holds up no other. */
 public final class Answerer<Q, A> implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Answerer.class);
+    private static final long REST_NANOS = 500_000_000;
 
     /** Answers one call, or returns null to leave it unanswered. */
     public interface Handler<Q, A> {
@@ -42,15 +44,17 @@ public final class Answerer<Q, A> implements AutoCloseable {
     }
 
     private void accept(Door door) {
-        try {
-            while (true) {
+        while (!listener.isClosed()) {
+            try {
                 Socket socket = listener.accept();
                 sockets.add(socket);
                 Thread.startVirtualThread(() -> serve(socket, door));
-            }
-        } catch (IOException e) {
-            if (!listener.isClosed()) {
-                LOG.error("stopped accepting connections on port {}", listener.getLocalPort(), e);
+            } catch (IOException e) {
+                if (!listener.isClosed()) {
+                    // It may be out of files only until others hang up.
+                    LOG.warn("cannot accept a connection on port {}: {}", listener.getLocalPort(), e.getMessage());
+                    LockSupport.parkNanos(REST_NANOS);
+                }
             }
         }
     }
