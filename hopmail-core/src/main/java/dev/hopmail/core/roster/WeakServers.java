@@ -8,12 +8,14 @@ import dev.hopmail.core.cluster.ClusterMap.Group;
 import dev.hopmail.core.cluster.ClusterMap.Server;
 import dev.hopmail.core.cluster.Spreader;
 import dev.hopmail.core.node.Env;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -82,7 +84,11 @@ final class WeakServers {
                 .filter(each -> each.id() == id && each.members().contains(server))
                 .findAny()
                 .orElse(null);
-        if (report == null || group == null || group.moving()) {
+        if (report == null || group == null) {
+            return;
+        } else if (group.moving()) {
+            // Moves end one at a time, so among many this one may outlast the relief.
+            relieved.computeIfPresent(server, (_, last) -> new Report(last.why(), env.nanos()));
             return;
         }
         ServerChanges servers = new ServerChanges(decision);
@@ -98,21 +104,26 @@ final class WeakServers {
         List<Server> fit = map.servers().stream()
                 .filter(each -> up.contains(each.name()) && !unfit.contains(each.name()))
                 .toList();
-        boolean needed = !behind.containsKey(id) && serves(group, weak.region(), map);
-        List<Server> pool = (needed ? neighboursWithRoom(weak, fit, map) : fit)
-                .stream()
-                        .filter(each -> !others.contains(each))
-                        .filter(each -> map.trial() || regions(others, each) >= regions(others, weak))
-                        .toList();
-        for (Server heir : new Spreader(map.groups(), map.hosts()).ranked(pool, others)) {
+        List<Server> pool = fit.stream()
+                .filter(each -> map.trial() || regions(others, each) >= regions(others, weak))
+                .toList();
+        List<Server> ranked = new Spreader(map.groups(), map.hosts()).ranked(pool, others);
+        boolean local = serves(group, weak.region(), map);
+        List<Server> heirs = new ArrayList<>();
+        if (local) {
+            List<Server> neighbours = neighboursWithRoom(weak, fit, map);
+            heirs.addAll(leadingFewest(ranked.stream().filter(neighbours::contains).toList(), map));
+        }
+        if (!local || behind.containsKey(id)) {
+            heirs.addAll(ranked);
+        }
+        for (Server heir : heirs) {
             try {
                 Group next = servers.moved(group, weak, heir);
-                if (!needed || leadsFewest(heir, pool, map)) {
-                    decision.edit(new RosterRecord.Edited(List.of(), List.of(next), List.of(), List.of(), List.of()));
-                    decision.audit(ACTION, server, group.label() + " to " + heir.name() + ", since " + report.why());
-                    relieved.put(server, report);
-                    return;
-                }
+                decision.edit(new RosterRecord.Edited(List.of(), List.of(next), List.of(), List.of(), List.of()));
+                decision.audit(ACTION, server, group.label() + " to " + heir.name() + ", since " + report.why());
+                relieved.put(server, report);
+                return;
             } catch (IllegalArgumentException | HopmailException unsuitable) {
                 // The next may be better placed.
             }
@@ -126,12 +137,13 @@ final class WeakServers {
         return 5L * neighbours.size() >= 4 * map.servers().stream().filter(near).count() ? neighbours : List.of();
     }
 
-    private static boolean leadsFewest(Server heir, List<Server> pool, ClusterMap map) {
+    private static List<Server> leadingFewest(List<Server> pool, ClusterMap map) {
         Map<String, Long> led = map.groups().stream()
                 .filter(group -> group.kind() == ClusterMap.Kind.DEPOT)
                 .collect(Collectors.groupingBy(group -> group.members().getFirst(), Collectors.counting()));
-        long own = led.getOrDefault(heir.name(), 0L);
-        return pool.stream().allMatch(other -> led.getOrDefault(other.name(), 0L) >= own);
+        ToLongFunction<Server> depots = each -> led.getOrDefault(each.name(), 0L);
+        long fewest = pool.stream().mapToLong(depots).min().orElse(0);
+        return pool.stream().filter(each -> depots.applyAsLong(each) == fewest).toList();
     }
 
     /** Placement asks for no spread where there are only two regions, but nobody asked for this move, so it gives none up. */

@@ -11,6 +11,7 @@ import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.group.Headroom;
 import dev.hopmail.core.group.OpenEntry;
 import dev.hopmail.core.log.Landmark;
@@ -40,14 +41,13 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
     private final Map<String, Wire> stewards = new TreeMap<>();
     private final ArrayDeque<Runnable> due = new ArrayDeque<>();
     private final List<Runnable> timers = new ArrayList<>();
-    private final List<Integer> formed = IntStream.range(0, 100).boxed().toList();
+    private final List<Integer> formed = IntStream.range(0, 500).boxed().toList();
     private long nanos;
 
     /** A link that keeps what is sent over it. */
-    record Wire(Identity peer, List<Frame> sent) implements Link {
-        @Override
-        public int peerGroup() {
-            return SUPERVISOR;
+    record Wire(Identity peer, int peerGroup, List<Frame> sent) implements Link {
+        Wire(Identity peer, List<Frame> sent) {
+            this(peer, SUPERVISOR, sent);
         }
 
         @Override
@@ -96,6 +96,11 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
         roster.receive(
                 stewards.get(server), new RosterFrame.Watch(new MapStamp(have, 0), settled, formed, Landmark.NONE));
         commit();
+    }
+
+    void lags(String server, int group) {
+        Wire wire = new Wire(new Identity(Identity.Role.SERVER, server), group, new ArrayList<>());
+        roster.receive(wire, new GroupFrame.Lagging("it is starved"));
     }
 
     long mapsSentTo(String server) {
