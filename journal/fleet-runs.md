@@ -130,6 +130,9 @@ a median of 125 to 200 ms. But the oldest mail was by then 53 s old, so some dep
 | `hopmail status` called 197 of 200 servers down | Three answered at once, and the rest not within the next 1.5 s. Four commands had started together on a machine whose paths had to be set up again | The wait grows by 0.1 s for each server that has not answered, up to 10 s. `RollCallTest` |
 | The coordinator took 100 s to greet 350 participants | Probably its handshakes, which were one after another | All at once |
 
+Reading the bench then showed two more ways to lose a verdict. One failed connection among the servers' 40,000 lost a chunk of the record, so chunks are now sent again and kept once (`CourierTest`).
+And one server's death ended the run. It still spoils it, but the record is checked unless a tenth of them die.
+
 A sound server took 2.5 of its four cores and passed 113,000 segments a second, against 2.0 and 95,000 in the quarter. Its bare round trip was about 9 ms, against 3.4. Its trunks carried some 45 packets a second each, which is too few for
 gathering to help. Two servers that each led two depots had round trips of 34 and 37 ms. One hosts' machine in ten lost over 2.5 of its eight cores.
 

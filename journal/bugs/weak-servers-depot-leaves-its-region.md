@@ -6,7 +6,7 @@
 
 **Cause.** A neighbour was sought only for a depot in which the weak server kept up. A server's relief ended a minute after its last report, but moves end one at a time, since each change of the map voids the reports of the others.
 
-**Fix.** The neighbour that leads fewest comes first in both cases. Waiting for a move does not use up the minute.
+**Fix.** The neighbour that leads fewest comes first in both cases. Waiting for a move does not use up the minute. An heir that proves weak is replaced at once, since its move might never end.
 
 **Test.** `WeakServersTest`.
 

@@ -156,7 +156,8 @@ final class Coordinator {
     private void sample() throws InterruptedException {
         for (String death : gauges.sample()) {
             if (Naming.isHost(death)
- || 10L * deadServers.incrementAndGet() < deployment.map().servers().size()) {
+                    || 10L * deadServers.incrementAndGet()
+                            < deployment.map().servers().size()) {
                 problem(death);
             } else {
                 abandon(death);

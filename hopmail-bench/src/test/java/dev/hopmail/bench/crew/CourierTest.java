@@ -18,7 +18,8 @@ final class CourierTest {
     @Test
     void aChunkIsKeptOnceAlthoughADialFailsAndAnAnswerIsLost() throws Exception {
         List<Integer> kept = new CopyOnWriteArrayList<>();
-        Courier checker = new Courier(List.of(0), 0, (_, _) -> new CompletableFuture<>(), (bucket, _) -> kept.add(bucket));
+        Courier checker =
+                new Courier(List.of(0), 0, (_, _) -> new CompletableFuture<>(), (bucket, _) -> kept.add(bucket));
         List<Socket> accepted = new CopyOnWriteArrayList<>();
         Answerer.Handler<Task, Reply> losingFirstAnswer = task -> {
             checker.receive((Task.Keep) task);

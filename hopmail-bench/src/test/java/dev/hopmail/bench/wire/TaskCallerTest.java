@@ -48,7 +48,8 @@ final class TaskCallerTest {
         TaskCaller.Dialer dialer = () -> new Socket(listener.getInetAddress(), listener.getLocalPort());
         try (var _ = new Answerer<>(Word.class, Word.class, listener, _ -> {}, word -> word);
                 var caller = new TaskCaller<>(Word.class, Word.class, "an echo", dialer)) {
-            assertThat(caller.call(new Word("late")).get(1, TimeUnit.MINUTES).text()).isEqualTo("late");
+            assertThat(caller.call(new Word("late")).get(1, TimeUnit.MINUTES).text())
+                    .isEqualTo("late");
         }
     }
 }

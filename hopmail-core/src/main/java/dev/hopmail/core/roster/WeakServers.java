@@ -86,7 +86,7 @@ final class WeakServers {
                 .orElse(null);
         if (report == null || group == null) {
             return;
-        } else if (group.moving()) {
+        } else if (group.moving() && !group.joining().equals(List.of(server))) {
             // Moves end one at a time, so among many this one may outlast the relief.
             relieved.computeIfPresent(server, (_, last) -> new Report(last.why(), env.nanos()));
             return;
@@ -112,7 +112,8 @@ final class WeakServers {
         List<Server> heirs = new ArrayList<>();
         if (local) {
             List<Server> neighbours = neighboursWithRoom(weak, fit, map);
-            heirs.addAll(leadingFewest(ranked.stream().filter(neighbours::contains).toList(), map));
+            heirs.addAll(
+                    leadingFewest(ranked.stream().filter(neighbours::contains).toList(), map));
         }
         if (!local || behind.containsKey(id)) {
             heirs.addAll(ranked);

@@ -18,7 +18,8 @@ class WeakServersTest {
     private final Topology plan = new Topology(Planner.across(
             "grid",
             IntStream.range(0, 205)
-                    .mapToObj(i -> new Machine("m" + i, "m" + i, "region-" + i % 5, i < 200 ? 0 : 4_000, i < 200 ? 1 : 0))
+                    .mapToObj(
+                            i -> new Machine("m" + i, "m" + i, "region-" + i % 5, i < 200 ? 0 : 4_000, i < 200 ? 1 : 0))
                     .toList(),
             7400,
             Layout.DEFAULT,
@@ -43,8 +44,10 @@ class WeakServersTest {
     @Test
     void depotsInWhichTheirOwnServersAreBehindGoToDifferentNeighbours() {
         leader.pass(4);
-        List<Integer> depots = IntStream.range(0, 14).mapToObj(i -> plan.depots().get(13 * i)).toList();
-        List<String> weak = depots.stream().map(depot -> plan.members(depot).getFirst()).toList();
+        List<Integer> depots =
+                IntStream.range(0, 14).mapToObj(i -> plan.depots().get(13 * i)).toList();
+        List<String> weak =
+                depots.stream().map(depot -> plan.members(depot).getFirst()).toList();
         depots.forEach(depot -> leader.lags(plan.members(depot).getFirst(), depot));
         for (int round = 0; round < 3; round++) {
             leader.pass(7);
@@ -55,6 +58,20 @@ class WeakServersTest {
         assertThat(leader.map().groups()).allMatch(group -> Collections.disjoint(group.members(), weak));
         assertThat(regionsOf(leaders)).isEqualTo(regionsOf(leadersOfDepots(plan)));
         assertThat(leaders).allMatch(server -> Collections.frequency(leaders, server) <= 2);
+    }
+
+    @Test
+    void anHeirThatProvesWeakIsReplacedBeforeItsMoveEnds() {
+        leader.pass(4);
+        int depot = plan.depots().getFirst();
+        String weak = plan.members(depot).getFirst();
+        leader.lags(weak, depot);
+        leader.pass(7);
+        String heir = new Topology(leader.map()).members(depot).getFirst();
+        leader.lags(heir, plan.depotsOn(heir).getFirst());
+        leader.pass(2);
+
+        assertThat(new Topology(leader.map()).members(depot)).doesNotContain(weak, heir);
     }
 
     @Test
