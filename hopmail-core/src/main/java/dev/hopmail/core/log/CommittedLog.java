@@ -31,10 +31,10 @@ public final class CommittedLog {
         return env.nanos() - neededUntilNanos < 0;
     }
 
-    /** Puts off its next snapshot for a reader that has yet to begin. False if one is being written already. */
+    /** Puts off its next snapshot for a reader that has yet to begin. False while this one is being replaced. */
     public boolean keep() {
         keepForReader();
-        return !snapshots.writing();
+        return storage.offerSnapshot() && !snapshots.writing();
     }
 
     private void keepForReader() {

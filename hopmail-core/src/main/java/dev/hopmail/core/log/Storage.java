@@ -103,6 +103,11 @@ public interface Storage {
         return true;
     }
 
+    /** A backup is about to read its snapshot. False while it wants a new one first, since this could not be kept for long. */
+    default boolean offerSnapshot() {
+        return true;
+    }
+
     /**
      * Starts a snapshot, once the last one is finished, abandoned or has failed.
      *

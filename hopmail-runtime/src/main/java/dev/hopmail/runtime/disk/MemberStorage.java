@@ -28,6 +28,8 @@ final class MemberStorage implements Storage {
 
     private static final Logger LOG = LoggerFactory.getLogger(MemberStorage.class);
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** A log is fast if it would force a new snapshot this soon after the last, even for a member that puts it off. */
+    private static final double FAST_LOG_NANOS = TimeUnit.SECONDS.toNanos(40);
 
     final EntryIndex index = new EntryIndex();
     private final FileStorage files;
@@ -42,6 +44,7 @@ final class MemberStorage implements Storage {
     private volatile LogPosition furthest;
 
     // The rest is for the member's thread.
+    private final Renewal renewal = new Renewal();
     private @Nullable Recovered recovered;
     private Consumer<Recovered> onDamage = _ -> {};
     private Ballot ballot;
@@ -143,6 +146,7 @@ final class MemberStorage implements Storage {
 
     @Override
     public void readSnapshot(long at, long position, int maxBytes, Consumer<Piece> found) {
+        renewal.snapshotRead();
         read(() -> files.snapshots.read(group, at, position, maxBytes), found, true);
     }
 
@@ -254,15 +258,27 @@ final class MemberStorage implements Storage {
         long oldest = index.oldestNeeded();
         hasTurn = (logBytes + addedReplayCost > ownLimit * stagger
                         || files.tooOld(oldest, files.shortOfRoom() ? 0 : sharedLimit)
-                        || hasShrunk())
+                        || hasShrunk()
+                        || renewal.wanted())
                 && files.snapshotTurns.claim(group, oldest);
         return hasTurn;
     }
 
     @Override
+    public boolean offerSnapshot() {
+        double share = Math.clamp((System.nanoTime() - snapshotAtNanos) / FAST_LOG_NANOS, 0.125, 1);
+        renewal.offer(job == null && files.tooOld(index.oldestNeeded(), (long) (share * keepableBytes())));
+        return !renewal.wanted();
+    }
+
+    private long keepableBytes() {
+        return Math.max(files.tuning.sharedLogBytes(), files.tuning.logToState() * files.stateBytes());
+    }
+
+    @Override
     public boolean canKeepLog() {
         long oldest = index.oldestNeeded();
-        long limitBytes = Math.max(files.tuning.sharedLogBytes(), files.tuning.logToState() * files.stateBytes());
+        long limitBytes = keepableBytes();
         if (files.tooOld(oldest, limitBytes / 4)
                 && oldest != movedFrom
                 && logBytes < LogMove.MOST_BYTES
@@ -281,7 +297,7 @@ final class MemberStorage implements Storage {
                     },
                     false);
         }
-        return !files.tooOld(oldest, limitBytes) && !files.shortOfRoom();
+        return !files.tooOld(oldest, limitBytes) && !files.shortOfRoom() && !renewal.wanted();
     }
 
     @Override
@@ -312,6 +328,7 @@ final class MemberStorage implements Storage {
                     failed.run();
                 });
         hasTurn = false;
+        renewal.snapshotBegun();
         job = started;
         started.begin(next, snapshotBytes);
         return started;

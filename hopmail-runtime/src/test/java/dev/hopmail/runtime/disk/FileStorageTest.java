@@ -630,6 +630,38 @@ class FileStorageTest {
     }
 
     @Test
+    void aFastLogGivesEachBackupOneFreshSnapshot() throws IOException {
+        try (FileStorage files = open()) {
+            TestLog copied = new TestLog(files, 1).nextTerm().append(2).sync();
+            TestLog busy = new TestLog(files, 2).nextTerm();
+            assertThat(busy.storage.offerSnapshot()).as("a short log").isTrue();
+            for (int backup = 0; backup < 2; backup++) {
+                outgrow(files, copied, busy);
+                assertThat(copied.storage.wantsSnapshot()).isFalse();
+                assertThat(copied.storage.offerSnapshot()).isFalse();
+                assertThat(copied.storage.canKeepLog()).isFalse();
+                assertThat(copied.storage.wantsSnapshot()).isTrue();
+                long covered = copied.last;
+                copied.snapshot();
+
+                outgrow(files, copied.append(1).sync(), busy);
+                assertThat(copied.storage.offerSnapshot()).as("asked again").isTrue();
+                assertThat(copied.storage.canKeepLog()).isTrue();
+                boolean[] read = {false};
+                copied.storage.readSnapshot(covered, 0, 1024, _ -> read[0] = true);
+                copied.thread.runUntil(() -> read[0]);
+            }
+        }
+    }
+
+    /** Until the first has used a third of the shared log that it may keep. */
+    private static void outgrow(FileStorage files, TestLog kept, TestLog busy) {
+        while (!files.tooOld(((MemberStorage) kept.storage).index.oldestNeeded(), SMALL.sharedLogBytes() / 3)) {
+            busy.append(1).sync();
+        }
+    }
+
+    @Test
     void aDiskThatIsShortOfRoomKeepsNoMoreLogThanItMust() throws IOException {
         try (FileStorage files = open()) {
             TestLog log = new TestLog(files, 1).nextTerm();
