@@ -67,6 +67,8 @@ final class LogCopy {
 
     /** The size of its reads. */
     private int steps = 1;
+    /** How long the pace held back its last read. */
+    private long pacedNanos = Long.MAX_VALUE;
 
     /** What it does once a cut wants more of it, if it does nothing until then. */
     private @Nullable Runnable parked;
@@ -228,7 +230,8 @@ final class LogCopy {
     }
 
     private long delayAfter(long bytes) {
-        return mode != Mode.UNPACED ? pace.nanosAfter(bytes, session.env.nanos()) : 0;
+        pacedNanos = mode != Mode.UNPACED ? pace.nanosAfter(bytes, session.env.nanos()) : 0;
+        return pacedNanos;
     }
 
     private void ask(String member, BackupRequest request, Runnable failed, Consumer<Answer> answered) {
@@ -252,10 +255,9 @@ final class LogCopy {
 
     /** One small read in each round trip to a busy or distant member can be slower than its log. */
     private void resize(long tookNanos) {
+        boolean tooSlow = outrun || mode == Mode.UNPACED || (mode == Mode.CUT_FIRST && tookNanos > pacedNanos);
         steps = Math.clamp(
-                (outrun || mode == Mode.UNPACED) && tookNanos < QUICK_READ_NANOS ? 2L * steps : steps / 2L,
-                1,
-                BackupRequest.MOST_STEPS);
+                tooSlow && tookNanos < QUICK_READ_NANOS ? 2L * steps : steps / 2L, 1, BackupRequest.MOST_STEPS);
     }
 
     private void later(long nanos, Runnable step) {
