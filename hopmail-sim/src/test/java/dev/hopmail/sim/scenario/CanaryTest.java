@@ -188,6 +188,22 @@ class CanaryTest {
     }
 
     @Test
+    void aPausedAgentCannotHideAtADepotThatHasAnswered() {
+        start(BRIEF);
+        Runnable hear = rig.drop(frame -> frame instanceof RosterFrame.CanaryHealth health && health.paused() > 0);
+        rig.send(FIRST, "throw");
+        rig.until(() -> paused(FIRST));
+        giveTurns(3);
+        for (String host : List.of("host-3", "host-1", "host-3", "host-1")) {
+            rig.move(FIRST, host);
+            rig.runSeconds(2);
+        }
+        hear.run();
+
+        assertWithdrawnFor(FIRST);
+    }
+
+    @Test
     void aPauseOutlastsItsDepotsLeader() {
         start(BRIEF);
         Runnable hear = rig.drop(RosterFrame.CanaryHealth.class::isInstance);

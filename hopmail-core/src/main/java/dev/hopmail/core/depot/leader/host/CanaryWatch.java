@@ -27,6 +27,8 @@ public final class CanaryWatch {
     private static final int PARDON_TICKS = 25;
     private static final int PARDONS_AT_ONCE = 1_000;
     private static final int EXAMPLE_CHARS = 500;
+    /** Longer than a round of the roster's questions, in which the agent's next depot may have answered already. */
+    private static final long LEAVER_NANOS = 7_000_000_000L;
 
     private final GroupContext<DepotRecord> context;
     private final Outbound outbound;
@@ -38,6 +40,10 @@ public final class CanaryWatch {
     private long turns;
     private long rejected;
     private String lastRejection = "";
+    /** An agent that failed under a canary and has just left, or empty. No round is clean meanwhile. */
+    private String leaver = "";
+
+    private long leftNanos;
     private long ticks;
     private boolean pardoning;
 
@@ -98,7 +104,8 @@ public final class CanaryWatch {
         }
         int paused = 0;
         String pause = "";
-        String failing = "";
+        noteLeavers();
+        String failing = leaver;
         for (Map.Entry<String, Health> agent : blamed.entrySet()) {
             if (!agent.getValue().isPaused()) {
                 failing = canary.includes(agent.getKey()) ? agent.getKey() : failing;
@@ -108,6 +115,29 @@ public final class CanaryWatch {
         }
         return new RosterFrame.CanaryHealth(
                 canary, round, context.term(), turns, rejected, lastRejection, paused, pause, failing);
+    }
+
+    private void noteLeavers() {
+        if (context.env().nanos() - leftNanos > LEAVER_NANOS) {
+            leaver = "";
+        }
+        for (Resident agent : marked) {
+            if (agent.session == null && !agent.ended) {
+                noteLeaver(agent.name, agent.health);
+            }
+        }
+        for (Parcel parcel : outbound.parcels()) {
+            if (parcel.cargo() instanceof AgentImage agent) {
+                noteLeaver(agent.name(), agent.health());
+            }
+        }
+    }
+
+    private void noteLeaver(String name, Health health) {
+        if (step != null && health.canary() == step.id() && (health.isPaused() || step.includes(name))) {
+            leaver = name;
+            leftNanos = context.env().nanos();
+        }
     }
 
     private static String clip(String text) {
@@ -122,7 +152,8 @@ public final class CanaryWatch {
             rejected = 0;
             lastRejection = "";
         }
-        if (++ticks % PARDON_TICKS == 0 && !marked.isEmpty()) {
+        if (++ticks % PARDON_TICKS == 0 && (step != null || !marked.isEmpty())) {
+            noteLeavers();
             marked.removeIf(agent -> agent.session == null || agent.health.canary() == 0);
             if (!pardoning && context.env().levels().current() >= Canary.LEVEL) {
                 pardon(map);
