@@ -38,8 +38,6 @@ final class WalWriter {
     private static final Duration RETRY = Duration.ofMillis(100);
 
     private static final double QUIET_BYTES_PER_SECOND = 50e6;
-    private static final double BUSY_BYTES_PER_SECOND = 85e6;
-    private static final long BUSY_NANOS = 2_000_000_000;
 
     private final Disk disk;
     private final Segments segments;
@@ -55,7 +53,7 @@ final class WalWriter {
     private volatile String prepareFailure = "";
     private volatile String fault = "";
     private final AtomicLong snapshotAllowance = new AtomicLong();
-    private volatile long busyUntilNanos = System.nanoTime();
+    private final DiskLoad load = new DiskLoad(System.nanoTime());
     private volatile boolean closing;
 
     // The rest is the thread's own.
@@ -115,9 +113,9 @@ final class WalWriter {
         });
     }
 
-    /** Whether the log has lately grown so fast that the disk may have little to spare. */
+    /** As {@link DiskLoad#busy}. */
     boolean busy() {
-        return System.nanoTime() - busyUntilNanos < 0;
+        return load.busy(System.nanoTime());
     }
 
     String fault() {
@@ -237,7 +235,9 @@ final class WalWriter {
             buffer = Disk.alignedBuffer(Math.max(preamble + bytes, Math.min(2 * buffer.capacity(), MAX_BATCH_BYTES)));
         }
         WalBatch.write(buffer, records, target.segment().salt(), offset);
+        long start = System.nanoTime();
         disk.writeSynced(target.channel(), buffer, offset);
+        load.writeTook(System.nanoTime() - start);
         end = offset + buffer.limit();
         snapshotAllowance.addAndGet(buffer.limit() / (bytes < USUAL_BATCH_BYTES ? 1 : 2) / DiskTuning.LOG_TO_SNAPSHOT);
         if (moving == null) {
@@ -250,7 +250,9 @@ final class WalWriter {
             moving.written(target.segment(), offset + preamble);
         }
         if (end > segmentBytes / 4) {
-            prepareNext(end < QUIET_BYTES_PER_SECOND * (System.nanoTime() - openedAtNanos) / 1e9);
+            long now = System.nanoTime();
+            // A log that a saturated disk holds back only seems quiet.
+            prepareNext(!load.saturated(now) && end < QUIET_BYTES_PER_SECOND * (now - openedAtNanos) / 1e9);
         }
     }
 
@@ -292,8 +294,8 @@ final class WalWriter {
         close(active);
         active = next;
         long now = System.nanoTime();
-        if (filled && segmentBytes > BUSY_BYTES_PER_SECOND * (now - openedAtNanos) / 1e9) {
-            busyUntilNanos = now + BUSY_NANOS;
+        if (filled) {
+            load.filled(segmentBytes, now - openedAtNanos, now);
         }
         openedAtNanos = now;
         segments.add(next.segment());
