@@ -421,11 +421,10 @@ final class Calls {
             Attempt last = pending.get(Math.abs(lastCall));
             long readThrough = last == null ? Long.MAX_VALUE : last.askedSerial;
             Lines.Line asking = lines.of(link);
-            // A newer call may only be on its way, and has little patience anyway.
+            // However new it is, since an election may take less than a call's patience, and later questions are rationed.
             repeatNow(call -> call.group == link.peerGroup()
                     && call.target instanceof Attempt.Near
-                    && (call.askedSerial <= readThrough || !Objects.equals(call.line(), asking))
-                    && now - call.startedAt > RepeatPolicy.MIN_PATIENCE_NANOS);
+                    && (call.askedSerial <= readThrough || !Objects.equals(call.line(), asking)));
             return;
         }
         long id = frame instanceof CallFrame.Return answer
