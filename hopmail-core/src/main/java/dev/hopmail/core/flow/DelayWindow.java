@@ -74,6 +74,11 @@ public final class DelayWindow {
         return this;
     }
 
+    /** As {@link Throughput#surging}. */
+    boolean surging() {
+        return throughput.surging();
+    }
+
     public void setTarget(long nanos) {
         targetNanos = nanos;
     }

@@ -9,6 +9,11 @@ package dev.hopmail.core.flow;
 public final class LoadWindow {
     private static final long TARGET_NANOS = 18_000_000;
     private static final long TARGET_NANOS_PER_DOUBLING = 3_000_000;
+    private static final double LATE_MICROS = 1_000_000;
+    // Sources' delays differ by about this much. So when capacity falls under a usual load, a gentler slope would leave
+    // the whole shortfall to a few of them. See journal/storm.md.
+    private static final long SHORTFALL_NANOS_PER_DOUBLING = 10_000_000;
+    private static final double SHORTFALL_LATE_MICROS = 50_000;
     private static final double GAIN = 0.2;
     // A depot that takes longer than this over little work is slow itself.
     private static final long MOST_JITTER_NANOS = 100_000_000;
@@ -47,8 +52,15 @@ public final class LoadWindow {
         } else {
             window.sampleUnloaded(delayNanos);
         }
-        double doublings = lateMicros > 0 ? Math.log1p(lateMicros / 1e6) / Math.log(2) : 0;
-        window.setTarget(TARGET_NANOS + (long) (TARGET_NANOS_PER_DOUBLING * doublings));
+        double extra = TARGET_NANOS_PER_DOUBLING * doublings(lateMicros, LATE_MICROS);
+        if (!window.surging()) {
+            extra += SHORTFALL_NANOS_PER_DOUBLING * doublings(lateMicros, SHORTFALL_LATE_MICROS);
+        }
+        window.setTarget(TARGET_NANOS + (long) extra);
+    }
+
+    private static double doublings(long lateMicros, double fromMicros) {
+        return lateMicros > 0 ? Math.log1p(lateMicros / fromMicros) / Math.log(2) : 0;
     }
 
     /** As {@link DelayWindow#review}. */

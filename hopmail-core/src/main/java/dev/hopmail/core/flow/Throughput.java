@@ -4,6 +4,7 @@ package dev.hopmail.core.flow;
 final class Throughput {
     private static final double LATELY_NANOS = 300e6;
     private static final double USUALLY_NANOS = 1e9;
+    private static final double SURGE = 1.25;
 
     /** An exponentially weighted rate, which is true from its first sample on. */
     private static final class Rate {
@@ -21,8 +22,8 @@ final class Throughput {
             nanos = nanos * kept + tookNanos;
         }
 
-        boolean isBelow(Rate other) {
-            return amount * other.nanos < other.amount * nanos;
+        boolean isBelow(double times, Rate other) {
+            return amount * other.nanos < times * other.amount * nanos;
         }
     }
 
@@ -51,6 +52,11 @@ final class Throughput {
 
     /** Under overload a source gets more done than usual, however far it is held back. */
     boolean belowUsual() {
-        return lately.isBelow(usually);
+        return lately.isBelow(1, usually);
+    }
+
+    /** Whether it gets so much more done than usual that an overload may be its own doing. */
+    boolean surging() {
+        return !lately.isBelow(SURGE, usually);
     }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A disk in memory, with seeded delays and faults, for the simulator and the test kit. It outlives its member's boots. */
@@ -25,6 +26,7 @@ public final class MemoryStorage implements Storage {
     private long minSyncNanos = 200_000;
     private long maxSyncNanos = 1_000_000;
     private long snapshotEveryBytes = 1 << 20;
+    private LongUnaryOperator writeNanos = _ -> 0;
 
     // What is durable.
     private final TreeMap<Long, Stored> entries = new TreeMap<>();
@@ -42,6 +44,7 @@ public final class MemoryStorage implements Storage {
     private Consumer<Recovered> onDamage = _ -> {};
     private int boots;
     private boolean syncing;
+    private long bytesSinceSync;
 
     private long bytesSinceSnapshot;
     private String fault = "";
@@ -54,6 +57,11 @@ public final class MemoryStorage implements Storage {
     public void syncDelay(long minNanos, long maxNanos) {
         minSyncNanos = minNanos;
         maxSyncNanos = maxNanos;
+    }
+
+    /** Each sync also takes the time that this gives for its bytes. */
+    public void writeDelay(LongUnaryOperator nanosForBytes) {
+        writeNanos = nanosForBytes;
     }
 
     /** Asks for a snapshot after that much log. */
@@ -201,6 +209,7 @@ public final class MemoryStorage implements Storage {
     public void append(long index, long previousTerm, LogEntry entry) {
         if (env != null) {
             bytesSinceSnapshot += entry.bytes();
+            bytesSinceSync += entry.bytes();
             unsynced.add(() -> {
                 entries.tailMap(index).clear();
                 if (!entries.containsKey(index - 1)) {
@@ -226,7 +235,9 @@ public final class MemoryStorage implements Storage {
         syncing = true;
         int writes = unsynced.size();
         int callbacks = waiting.size();
-        later(syncNanos(), () -> {
+        long nanos = syncNanos() + writeNanos.applyAsLong(bytesSinceSync);
+        bytesSinceSync = 0;
+        later(nanos, () -> {
             syncing = false;
             if (fault.isEmpty()) {
                 for (int i = 0; i < writes; i++) {
