@@ -421,7 +421,8 @@ final class Calls {
             Attempt last = pending.get(Math.abs(lastCall));
             long readThrough = last == null ? Long.MAX_VALUE : last.askedSerial;
             Lines.Line asking = lines.of(link);
-            // However new it is, since an election may take less than a call's patience, and later questions are rationed.
+            // However new it is, since an election may take less than a call's patience, and later questions are
+            // rationed.
             repeatNow(call -> call.group == link.peerGroup()
                     && call.target instanceof Attempt.Near
                     && (call.askedSerial <= readThrough || !Objects.equals(call.line(), asking)));

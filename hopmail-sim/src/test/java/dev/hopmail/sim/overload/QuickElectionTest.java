@@ -34,8 +34,8 @@ class QuickElectionTest {
         SimServer server = fleet.cluster.servers().get(1);
         long killedAt = fleet.now();
         CompletableFuture<Void> lanes = CompletableFuture.allOf(IntStream.range(0, AGENTS)
-                        .mapToObj(i -> client.openLane("ops/probe", all.agent(i)))
-                        .toArray(CompletableFuture<?>[]::new));
+                .mapToObj(i -> client.openLane("ops/probe", all.agent(i)))
+                .toArray(CompletableFuture<?>[]::new));
         // A large process has stopped some time before its sockets close.
         Objects.requireNonNull(server.machine().process()).pause(World.SECOND);
         fleet.world.runFor(19 * World.MILLI);
