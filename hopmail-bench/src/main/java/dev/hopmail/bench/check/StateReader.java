@@ -6,9 +6,11 @@ import dev.hopmail.client.Client;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads agents' committed states through the client, many at a time. */
@@ -36,11 +38,16 @@ public final class StateReader {
             }
             int weight = LEAST_KIB + (script.stateBytes(agent) >> 10);
             room.acquire(weight);
+            Client client = clients.get(i % clients.size());
+            Supplier<CompletableFuture<FinalState>> read = () -> client.peek(script.name(agent))
+                    .orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS)
+                    .thenApply(FinalState::of);
+            long lateAt = System.nanoTime() + patience.toNanos() / 2;
             Futures.handle(
-                    clients.get(i % clients.size())
-                            .peek(script.name(agent))
-                            .orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS)
-                            .thenApply(FinalState::of),
+                    // One that timed out may only have queued behind the other checkers' reads.
+                    read.get()
+                            .exceptionallyCompose(failure ->
+                                    System.nanoTime() - lateAt > 0 ? read.get() : CompletableFuture.failedFuture(failure)),
                     (state, failure) -> {
                         if (failure == null) {
                             states.put(agent, state);
