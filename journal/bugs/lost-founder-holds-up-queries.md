@@ -21,5 +21,4 @@ where a log that only the lost server has would hold nothing.
 its replacement, and the depot had a leader after each.
 
 **What is left.** At the other two moments the first entry had arrived, and was not known to have committed. The other members cannot tell that from a restart on old disks, and
-[wait](../../docs/known-issues.md#bugs). So does a new district that has hosts. The argument above covers one replacement. If two founders of one depot are replaced in turn, and both return
-with their old maps, only the third's disk keeps them from founding an empty log.
+[wait](../../docs/known-issues.md#bugs). So does a new district that has hosts. The argument above covers one replacement, so a depot gets no second one while the audit trail, of 2,000 entries, shows the first.

@@ -46,8 +46,9 @@ public final class StateReader {
             Futures.handle(
                     // One that timed out may only have queued behind the other checkers' reads.
                     read.get()
-                            .exceptionallyCompose(failure ->
-                                    System.nanoTime() - lateAt > 0 ? read.get() : CompletableFuture.failedFuture(failure)),
+                            .exceptionallyCompose(failure -> System.nanoTime() - lateAt > 0
+                                    ? read.get()
+                                    : CompletableFuture.failedFuture(failure)),
                     (state, failure) -> {
                         if (failure == null) {
                             states.put(agent, state);

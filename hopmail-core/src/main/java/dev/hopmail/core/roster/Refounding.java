@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
  * lost server may have a log that nobody else knows of. See journal/bugs/lost-founder-holds-up-queries.md.
  */
 final class Refounding {
+    private static final String ACTION = "replace founder";
     private static final long PATIENCE_NANOS = 12_000_000_000L;
 
     private final Decision decision;
@@ -35,7 +36,7 @@ final class Refounding {
 
     void replaceOneFounder() {
         for (Group depot : map.groups()) {
-            if (!isUnformedAndVacant(depot)) {
+            if (!isUnformedAndVacant(depot) || wasRefounded(depot)) {
                 continue;
             }
             // The others must have this map, so that each has turned away from any founder that was replaced before.
@@ -58,13 +59,20 @@ final class Refounding {
                         .noneMatch(host -> host.depot() == depot.id() || host.movingFrom() == depot.id());
     }
 
+    /** Two replaced founders would be most of the first ones, and could return together with their old maps. */
+    private boolean wasRefounded(Group depot) {
+        return decision.state.audit.entries().stream()
+                .anyMatch(entry ->
+                        entry.action().equals(ACTION) && entry.subject().equals(depot.label()));
+    }
+
     private boolean replace(Group depot, Server lost) {
         Set<String> up = watchers.up();
         for (Server heir : heirs(depot, lost, up)) {
             try {
                 List<String> founders = servers.moved(depot, lost, heir).members();
                 decision.refound(new Group(depot.id(), depot.kind(), founders), servers.lostWith(lost, up));
-                decision.audit("replace founder", depot.label(), lost.name() + " to " + heir.name());
+                decision.audit(ACTION, depot.label(), lost.name() + " to " + heir.name());
                 return true;
             } catch (IllegalArgumentException unsafe) {
                 // The next may be better placed.
