@@ -18,13 +18,16 @@ Two things turned a shortfall of 15% into waits of 15 s.
 
 ## The options
 
-To make the spells repeatable, logs were in memory behind one shared limit of 480 MB a second (`experiments/speed/shared-disk.patch`). The 20 measured seconds held the surge. Each change ran alone.
+To make the spells repeatable, logs were in memory behind one shared limit of 480 MB a second (`experiments/speed/shared-disk.patch`). The 20 measured seconds held the surge.
 
 | | p99 | p99.9 | Outside senders' p99 |
 |---|---|---|---|
 | As it was | 10,330 | 14,393 | 127 |
 | **Snapshots and zeros wait for 30 s after the log has spent half its time in writes of over 5 ms** (`disk/DiskLoad`) | 5,980 | 7,860 | 109 |
 | **10 ms more for each doubling from 50 ms, unless the source does a quarter more than usual** (`flow/LoadWindow`) | 3,023 | 3,754 | 238 |
+| Both, at `ea8dc68d`, on another machine | 4,387 | 6,644 | 273 |
+
+The first and last runs were noisy, and the middle two quiet, so they flatter each change. Together the changes about halve the tail.
 
 The second change's price is the last column: while capacity is short, everybody's commits queue for longer. The first lets the log grow to eight times the state, so a restart just then has more to replay.
 
@@ -61,6 +64,7 @@ In `QuickElectionTest`, 3,000 calls took 253 to 1,738, and now take 54 to 120. L
 
 **That did not mend half of `peak-kill.toml`.** Shortened, it recovered in 1,150 before, and in 1,396 and 996 after, against 343 for 0.4.0. Its worst wait for mail was 399 to 558, against 620.
 The cause is not known. One suspect is that the bench's probes now come from new clients, with no map, links or hints, where 0.4.0's used the client that was already at work.
+With eight agents fewer the bench still uses that one, and one noisy run then recovered in 587.
 
 ## Wrong guesses
 
