@@ -24,6 +24,9 @@ Six agents created agents that retired at once, with three servers of 512 MiB an
 
 Memory was still short at the end, because 73,000 ended agents were waiting in depots for their lanes to be swept, and sweeps slow to an eighth under overload.
 An ended agent is now visited each second for six seconds, at full pace. A run of 83 s then made 841,000 names, with 47,000 agents in depots and no shortage.
-Other changes came between the two runs, and the second is too short to show that the shortage is gone at millions.
+Other changes came between the two runs.
+
+At `89ad28da`, on four cores, one run made 4,819,000 names in 325 s, at 13,000 to 18,600 a second in each 25 s. All 34,000 questions to bystanders were answered.
+Memory was short again at its end, with 77,000 agents in depots, of which 538 lived. Two of the six creators were then held, and a creation from outside was told to try later.
 
 A restore still holds every name in the heap of the command that runs it.

@@ -40,5 +40,9 @@
 Nothing was refused, and every message was handled once and in order. The larger run failed the script's limits on both rates. Each server's spill file reached 4.8 GB, its log 4.4 GB and its snapshots 3.8 GB.
 The file was half as large again as the backlog, since short runs that have been joined leave holes.
 
+`--full MIB=1024` ran once at `89ad28da`, on twelve cores of that machine. 1,033 MiB came at 9,945 messages a second or more, nothing was refused, and bystanders' p99 went from 4 to 7 ms.
+The servers had caught up 3 s after the leader's kill, and 8 s after the power cut. The backlog drained in order at 35,500 a second, so **the run failed** the limit of 50,000. The cause was not traced.
+The full 5 GiB has not been run, for lack of disk.
+
 In `faults/memory/one-long-queue MIB=1000`, 1,036,000 messages waited for one receiver on heaps of 384 MiB. With 128 MiB, `backup verify` took 10 s and the restore 54 s.
 All three servers then found their spill files damaged and rebuilt, and the queue drained in order in 43 s.
