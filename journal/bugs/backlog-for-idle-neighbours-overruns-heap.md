@@ -8,7 +8,7 @@
 The [rule for outboxes](scattered-backlog-overruns-heap.md) did not see such mail.
 
 **Fix.** In the last sixteenth of the budget, an agent may write 64 letters to such mailboxes of agents that are absent or wait to grow. It then waits until
-there is room, or until its receiver runs. Spilling short mailboxes was considered. It would put a write and a read on the path of ordinary mail whenever the heap is short.
+there is room, or until its receiver runs. A turn that frees more state than it sends does not wait, since it may be the only way to make room. Spilling short mailboxes was considered. It would put a write and a read on the path of ordinary mail whenever the heap is short.
 
 **Test.** `ShortHeapTest.aBacklogThatIsPassedOnToPausedNeighboursStaysOnDiskUntilTheyRun`, and `onePausedNeighbourDoesNotHoldUpARelayThoughOthersHaveFilledTheHeap`.
 

@@ -109,6 +109,35 @@ class ShortHeapTest {
         assertThat(MemoryLimitsTest.heldBy(rig.cluster.servers().getFirst())).isGreaterThan(BUDGET / 8 * 5);
     }
 
+    @Test
+    void anAgentThatFreesTheHeapMayTellPausedNeighbours() {
+        rig.cluster.servers().forEach(SimServer::useRealSpillSizes);
+        WaitsEndTest.limitMemory(rig, 8 * BUDGET);
+        List<String> watchers = Rig.numbered("watcher-", 70);
+        watchers.forEach(watcher -> rig.create(watcher, "host-2"));
+        watchers.forEach(watcher -> rig.await(rig.client.pause(watcher)));
+        rig.create("hog", "host-1");
+        List<String> pages = Rig.numbered("page ", 81);
+        for (String page : pages) {
+            rig.on("fill " + page, (turn, _) -> turn.set(StateKey.bytes(page), new byte[100_000]));
+            rig.on("free " + page, (turn, _) -> {
+                turn.remove(StateKey.bytes(page));
+                watchers.forEach(watcher -> turn.send(watcher, "freed"));
+            });
+            rig.await(rig.sender.ask("hog", "fill " + page));
+        }
+        rig.await(rig.client.pause("hog"));
+        pages.subList(0, 8).forEach(page -> rig.await(rig.sender.send("hog", padded("free " + page, 80_000))));
+        shrinkHeaps();
+
+        rig.await(rig.client.resume("hog"));
+        rig.runSeconds(10);
+
+        assertThat(rig.inspect("hog").mailbox())
+                .as(rig.inspect("hog").problem())
+                .isZero();
+    }
+
     private void holdCollector(Duration untilTimer) {
         rig.create("collector", "host-1");
         rig.on("begin", (turn, _) -> turn.setTimer("flush", untilTimer));

@@ -82,14 +82,17 @@ public final class HeldTurns {
         }
         Input input = turn.decode().input();
         List<Action> actions = turn.decode().actions().list();
+        long growth = stateGrowth(agent, actions, input);
+        long sent = sent(actions);
         Hold hold = new Hold(
                 agent,
                 turn.attachment(),
                 input.kind() == Input.Kind.TIMER,
-                stateGrowth(agent, actions, input),
-                sent(actions) - consumed(agent, turn),
+                growth,
+                sent - consumed(agent, turn),
                 opensQueue(agent, actions),
-                idleMailboxes.writtenBy(actions),
+                // One that frees more than it sends may be the only way to make room.
+                growth + sent <= 0 ? List.of() : idleMailboxes.writtenBy(actions),
                 fullestNeighbour(actions),
                 bundleOf(agent));
         if (fits(hold, false)) {
