@@ -141,3 +141,7 @@ gathering to help. Two servers that each led two depots had round trips of 34 an
 | Letting acknowledgments wait 120 ms for company, in place of 25 | By arithmetic it saves a tenth of the packets, and windows would read the wait as a queue |
 | Counting a second failure as a leader as weakness | A sound server that leads two depots can fail so too, and emptying it would double two more |
 | Reading the hypervisor's withheld time | It would have found four weak servers that never fell behind. It could not have been tried before the last run |
+
+### The second run
+
+The question still stands, since the first run checked nothing and reached no fault. The quarter had too few weak servers to show the collapse, so only the same size can say whether that is mended.

@@ -51,6 +51,7 @@ class OrdersTest {
                 "revoke",
                 "retryAgents",
                 "broadcast",
+                "readFeedAfter",
                 "sendRecords");
         Json.MAPPER
                 .readTree(Contract.TEXT)
