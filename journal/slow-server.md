@@ -115,6 +115,9 @@ Each cell has every run in order, in ms, and a figure in bold missed its bound. 
 
 Two rows are worse. The steady p99.9 was higher in two pairs of three, and so was the first p99 of `thin-server.toml` in all three. Those runs overlapped the other cases' starts, and the cause was not traced.
 
+At `8ece4f39`, `half-speed-server` **failed** its one run, on eight cores of a busy machine whose disk six other scripts shared. Its p99.9 was 50 ms steady, 108 at 70% and 47 at 92%, against a bound of 99.
+No election came after the allowance. The run's logs were not kept, so it is not known whether the slow server or the shared machine caused that.
+
 ## Needless elections
 
 In the simulator, with five servers, seven groups and one seed, over 120 s:
