@@ -54,6 +54,10 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Failover, drains and rescues with 400,000 agents in a depot](large-depots.md) |
 | | [Two beats for a busy leader](two-beats.md) |
 | | [Blocks through the leader, and why a message's cost did not halve](blocks.md) |
+| | [Canary deploys](canary-deploys.md) |
+| | [The figures of 0.3.0 and 0.4.0](figures-0.4.0.md) |
+| | [The figures of 0.5.0](figures-0.5.0.md) |
+| | [The storm's tail](storm.md) |
 | | [What a host costs](host-cost.md) |
 | | [A turn's path through a busy host](host-path.md) |
 | | [The optimising compiler on a small host](host-compiler.md) |

@@ -145,3 +145,18 @@ gathering to help. Two servers that each led two depots had round trips of 34 an
 ### The second run
 
 The question still stands, since the first run checked nothing and reached no fault. The quarter had too few weak servers to show the collapse, so only the same size can say whether that is mended.
+
+It was of `8ece4f39`, and **also ended with no verdict**. Five minutes of the machines' allotted time were lost to interruptions, so it was followed only to the 192nd of its 240 seconds, and its record was never checked.
+It had passed the kill, the drain and the blackout. [The manual](../docs/measurements/fleet.md#the-whole-grid) has what its progress showed.
+
+The hypervisor withheld over one core from 24 of the 200 servers. Six servers were emptied of all their members, so the new rule works, but **it did not mend the fleet**. Some mail was about as late as the load was old, up to 239 s.
+By the 93rd second, when the logs were copied, leaders had left a server for slowness some 200 times, and 17 depots had elected five leaders or more.
+
+| Seen | What is known |
+|---|---|
+| Depots that fell behind in the first seconds stayed behind | The load starts at once on cold JVMs, and hosts' machines were then full. A server that leads two depots, or has lost cores, has little room to catch up. Starved servers that keep up as followers stay members, and go on being tried as leaders |
+| Depot 361 elected 19 leaders in 82 s | None of its three servers had lost as much as a core. It had been overloaded for a minute, and each leader was deposed after 2 to 8 s without giving up the lead. **The cause is not known.** Catching up may fill a leader's line or thread for longer than its followers wait |
+
+`hopmail status` found all 200 servers up.
+
+So the manual's sizing does not carry the grid on these machines. A next run should have quieter or more servers, or fewer packets between them. Before that, the simulator should give a depot a minute's backlog among 200 servers whose lines limit packets, and not bytes.
