@@ -8,21 +8,26 @@ Ratios are 0.5.0 over 0.4.0 (`d7989d90`), one for each pair of runs.
 
 | | Ratios | Target | Met |
 |---|---|---|---|
-| `chains.toml`: CPU a message | 0.72; 0.86 | 0.67 | [No](blocks.md) |
+| `chains.toml`: CPU a message | 0.72; 0.86; 1.01 | 0.67 | [No](blocks.md) |
 | Half of `steady.toml`: CPU a message | 0.63; 0.89 | 0.7 | Not shown: most runs fell behind the disk, which makes batches larger |
 | Its disk bytes | 0.97; 0.93 | 0.75 | [No](disk-bytes.md) |
-| `sparse.toml`: servers' CPU | 0.61; 0.57 | 0.55 | No |
-| Its p99, ms | 17.5; 13.3 | 12 | No |
+| `sparse.toml`: servers' CPU | 0.61; 0.57; 0.66 | 0.55 | No |
+| Its p99, ms | 17.5; 13.3; 34.5 | 12 | No |
 | Typed state: hosts' CPU with the map | 0.18 | 0.4 | Yes |
 | Its disk bytes, with the agent unchanged | 0.24 | 0.2 | No, but [0.13 earlier](typed-state.md) |
 | Listing: a page, and all, [recorded at `28e20790`](agent-directory.md) | 0.17 and 0.25 | 0.1 and 0.2 | No |
 | Highest rate seen within a p99 of 25 ms, over Kafka Streams' peak | 1.37; under 1.30 | 1.5 | No |
 | Half of `peak-kill.toml`, logs in memory: recovery, and the longest wait | 1.10 and 0.76 | No worse | About the same |
 
+## Not measured
+
+Time ran out before these ran on the final code: `overload`, `growth`, `outgrown-district` and `depot-outage.toml`, all of `steady.toml` with its logs in memory, goodput at ten times the peak, and small heaps.
+Earlier commits of 0.5.0 have figures for [growth and an outgrown district](moving-hosts.md), and for [`steady.toml`](blocks.md). Only `chains.toml` and `sparse.toml` have three pairs of runs, and of the fault workloads only `peak-kill.toml` ran on 0.4.0 too.
+
 ## Every run
 
 Each part had a fresh 32-core AMD EPYC (family 25) virtual machine. A line that begins with `$` has the steps given to `experiments/compare`, and the lines after it are their output, without allocation and strain.
-`ms` is p50/p99/p99.9/worst, `cores` is servers+hosts+bench, and `us` and `disk` are for each message. Bounds follow in the file's order, with `!` for a miss. The hypervisor withheld at most 3% of any run's time.
+`ms` is p50/p99/p99.9/worst, `cores` is servers+hosts+bench, and `us` and `disk` are for each message. Bounds follow in the file's order, with `!` for a miss. The hypervisor withheld at most 3% of any run's time on the first two machines.
 
 Kafka Streams had [the baseline's set-up](baseline.md#kafka-streams) with 100 ms commits, four fetchers and 300,000 chains in flight, for 10 s after 10 s of warm-up. Its state was not audited.
 
@@ -82,4 +87,18 @@ new.storm 205.5k/s ms 17.5/1368/2101/6328 cores 10.6+4.23+0.878 us 72.3 disk 244
 old peak-kill 199.7k/s ms 9.94/33.1/215/494 cores 14.7+4.62+1.03 us 96.8 max=494 recover=350
 new peak-kill 199.7k/s ms 10.9/39.1/205/375 cores 13+4.3+1.01 us 86.8 max=375 recover=386
 Kafka Streams 310992 a second, ms 1065/2589/2687/2720, cores 8.0
+```
+
+### Third machine: `8ece4f39`
+
+It was noisy. Each line ends with the share of time that was withheld.
+
+```text
+$ 0-15:old.chains,new.chains 0-15:old.sparse+16-31:new.sparse 0-15:new.Whole+16-31:new.Apart
+old.chains 268.0k/s ms 10.3/17.4/22/32.2 cores 7.44+1.62+0.343 us 33.8 disk 1297 2%
+new.chains 267.3k/s ms 22.2/97.6/148/218 cores 7.28+1.84+0.406 us 34.1 disk 1225 4%
+old.sparse 8.0k/s ms 5.61/46.8/93/132 cores 5.3+3.51+0.179 us 1096 hostMiB 10964 disk 6220 host_mbit=1.47 7%
+new.sparse 8.0k/s ms 9.34/34.5/50.6/70.7 cores 3.5+3.89+0.215 us 919 hostMiB 11183 disk 5000 host_mbit=1.44 6%
+new.Apart 20204 a second, us on servers 97.4, on hosts 97.7, disk 2228 B 2%
+new.Whole 15009 a second, us on servers 122.8, on hosts 454.2, disk 3397 B 2%
 ```
