@@ -58,6 +58,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [The figures of 0.3.0 and 0.4.0](figures-0.4.0.md) |
 | | [The figures of 0.5.0](figures-0.5.0.md) |
 | | [The storm's tail](storm.md) |
+| | [Every fault script, before 0.5.0](all-fault-scripts.md) |
 | | [What a host costs](host-cost.md) |
 | | [A turn's path through a busy host](host-path.md) |
 | | [The optimising compiler on a small host](host-compiler.md) |
