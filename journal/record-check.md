@@ -159,3 +159,49 @@ The cores were crowded by work that was meant to yield. Linux's autogroups make 
 The second run of 6105 had seven cores and `89ad28da`, and the first had six and `f86e9955`. In 7102 nothing but the priority changed, although a run of `verify` had also shared its cores during the first wait.
 
 The first record of 6105 can never be judged for loss. So a late answer no longer ends a run. It still fails it, but the hosts' faults then pause, and the run goes on to its end.
+
+## The last runs of 0.5.0
+
+A model that had written none of the system made these runs on a busy machine, and then the [change to backups](bugs/fast-log-outruns-backup.md). It added the layout `upgrade`, the episodes `canary_deploy` and `reshape`, and a line for broadcasts' own agents.
+**Late** means that an agent took over 120 s to answer, which fails a run. No run showed lost, doubled or reordered mail, or a wrong answer.
+
+| Seed | Commit | Layout | Cores | Episodes | Result | Acknowledged | Slowest recovery |
+|---|---|---|---|---|---|---|---|
+| 7102 | `89ad28da` | `upgrade` | 7, shared | `kill_leader`, `move_hosts` | **Late**, and a sound agent was paused by [the known limit of blame](whom-to-blame.md). All else held | 145,079 | 126 s |
+| 6105 | `89ad28da` | `four` | 7 | `stop_leader`, `power_cut`, `drain`, `mid_hop`, `old_disk`, `long_outage` | Passed | 51,205 | 16 s |
+| 7104 | A draft of `dcd33c08` | `wide` | 7 | `reshape`, `canary_deploy`, `twin_host`, `swap_host`, `replace_server`, `late_copy`, `handler_exits` | Passed | 103,129 | 46 s |
+| 7105 | A draft of `5245fd7f` | `five` | 7 | `late_order`, `trust_disk`, `damaged_disk`, `flood`, `clock_jump`, `broken_deploy` | Passed | 73,185 | 32 s |
+| 8201 | `3278ab63` | `upgrade` | 5 | `backlog`, `move_hosts`, `mid_hop` | **Late**, while a build shared its cores. All else held | 167,199 | 139 s |
+| 8202 | `8ece4f39` | `default` | 5 | `isolate`, `deploy`, `stop_leader`, `calm`, `grow_shrink`, `empty_disk`, `flood`, `kill_leader`, `drain`, `one_way` | **Late**. All else held | 184,695 | 155 s |
+| 8203 | `8ece4f39` | `district1` | 5 | `canary_deploy` | **Stalled** through the check's own mistake, so loss was not judged | 35,922 | |
+| 8208 | `8ece4f39` | `district1` | 7 | `late_copy`, `black_hole`, `old_disk`, `swap_host`, `kill_majority`, `silent_kill`, `term_host`, `canary_deploy`, `rolling_restart` | Passed | 83,788 | 18 s |
+| 8204 | `8ece4f39` | `short` | 5 | `kill_all`, `bridge`, `broken_deploy`, `long_outage`, `one_down`, `stop_all`, `flap`, `lag`, `twin_host`, `handler_exits` | **Late** twice. All else held | 264,536 | 191 s |
+| 8205 | `8ece4f39` | `four` | 5 | `starve`, `power_cut`, `one_clock` | **Late**. All else held | 108,926 | Over 120 s |
+| 8206 | `8ece4f39` | `five` | 5 | `clock_jump`, `trust_disk`, `damaged_disk`, `late_order` | **Late** twice, and broke: five: M2 M13 M15 B8 H4 H5 V7 V8: progress; five: K19 (M2): an innocent agent is paused for its hosts' deaths | 160,227 | 188 s |
+
+`8ece4f39` is the release's code, and `3278ab63` its parent. Neither ran the layout `wide`, nor the episodes `reshape`, `replace_server`, `spare_takes_over` and `sabotage`.
+
+Every run on five cores that got through its episodes was late. Each also shared them at times, with the end of the run before, a build or a script. Those waits were not traced, so [the cause above](#why-runs-stall) is only likely.
+
+In 8203 the sound canary waited, as the manual says it must, since the check kept poisoning an agent of its share. The judge also called the candidate's turns undeployed, because the check recorded a canary only at its end.
+It now records the start, and sends no poison during that canary. Run 8208 has both changes.
+
+### `hopmail verify`
+
+All had seven cores, and every fault unless the row names some.
+
+| Seed | Commit | Options | District size | Result |
+|---|---|---|---|---|
+| 7101 | `89ad28da` | `--overload` | 0 | Passed |
+| 7103 | `89ad28da` | `--overload` | 1 | **Failed**, since its backup timed out. The other 24 lines held |
+| 7103 | With fresh snapshots for backups | `--overload` | 1 | Passed. The backup took three attempts |
+| 7107 | A draft of `5245fd7f`, patched to take six backups | `--overload --faults DEPOSE` | 1 | Passed |
+| 8101 | `3278ab63` | `--overload` | 1 | **Failed**, since its backup timed out. The other 24 lines held |
+| 8102 | `8ece4f39` | `--overload` | 0 | Passed |
+| 8103 | `8ece4f39` | `--overload` | 1 | **Failed** likewise |
+| 8105 | `8ece4f39` | `--group-size 4 --upgrade-from`, `--faults POWER_CUT_EVERYTHING,OLD_DISK,ISOLATE,DRAIN` | 0 | Passed |
+
+Groups of six were not run, nor was every fault without overload.
+
+In an earlier run on three cores, a host was found dead just after a pause of about 118 s, and its log was not kept. Seed 11 on `78e303fb`, patched to pause four hosts that long while a server was added and removed, passed with no death.
+The cause is unknown. `verify` now gives such a process's exit status.
