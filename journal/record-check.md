@@ -177,7 +177,7 @@ A model that had written none of the system made these runs on a busy machine, a
 | 8208 | `8ece4f39` | `district1` | 7 | `late_copy`, `black_hole`, `old_disk`, `swap_host`, `kill_majority`, `silent_kill`, `term_host`, `canary_deploy`, `rolling_restart` | Passed | 83,788 | 18 s |
 | 8204 | `8ece4f39` | `short` | 5 | `kill_all`, `bridge`, `broken_deploy`, `long_outage`, `one_down`, `stop_all`, `flap`, `lag`, `twin_host`, `handler_exits` | **Late** twice. All else held | 264,536 | 191 s |
 | 8205 | `8ece4f39` | `four` | 5 | `starve`, `power_cut`, `one_clock` | **Late**. All else held | 108,926 | Over 120 s |
-| 8206 | `8ece4f39` | `five` | 5 | `clock_jump`, `trust_disk`, `damaged_disk`, `late_order` | **Late** twice, and broke: five: M2 M13 M15 B8 H4 H5 V7 V8: progress; five: K19 (M2): an innocent agent is paused for its hosts' deaths | 160,227 | 188 s |
+| 8206 | `8ece4f39` | `five` | 5 | `clock_jump`, `trust_disk`, `damaged_disk`, `late_order` | **Late** twice, and a sound agent was paused for its hosts' deaths, which was not traced. All else held | 160,227 | 188 s |
 
 `8ece4f39` is the release's code, and `3278ab63` its parent. Neither ran the layout `wide`, nor the episodes `reshape`, `replace_server`, `spare_takes_over` and `sabotage`.
 
