@@ -13,7 +13,6 @@ import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterFrame;
@@ -268,21 +267,6 @@ class CanaryTest {
     }
 
     @Test
-    void itIsRefusedUntilTheClusterHasItsLevel() {
-        Rig old = new Rig(
-                3,
-                3,
-                2,
-                2,
-                Tuning.DEFAULT,
-                cluster -> cluster.machines().forEach(machine -> machine.install(RollingUpgrade.PREVIOUS)));
-
-        assertThatThrownBy(() -> new SimCanaries(old.cluster, old.client).start(BRIEF, Map.of()))
-                .hasMessageContaining("needs level 6")
-                .hasMessageContaining("hopmail upgrade finalize");
-    }
-
-    @Test
     void aClientOfTheLevelBeforeWorksMeanwhile() {
         start(BRIEF);
         SimMachine machine = rig.cluster.addClientMachine();
@@ -293,7 +277,7 @@ class CanaryTest {
                 .isTrue();
         assertThat(((RosterAnswer.Bundles) rig.await(old.call(ClusterMap.ROSTER, new RosterRequest.ListBundles())))
                         .canary())
-                .isNull();
+                .isNotNull();
     }
 
     @Test

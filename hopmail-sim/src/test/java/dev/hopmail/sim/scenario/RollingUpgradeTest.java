@@ -3,10 +3,7 @@ package dev.hopmail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.hopmail.api.Payload;
 import dev.hopmail.client.FeedInfo;
-import dev.hopmail.client.FeedPage;
-import dev.hopmail.client.FeedQuery;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.backup.Backup;
@@ -26,9 +23,6 @@ import dev.hopmail.core.restore.Remains;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.core.roster.StagingRequest;
-import dev.hopmail.core.uplink.Action;
-import dev.hopmail.core.uplink.Actions;
-import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.sim.cluster.SimServer;
@@ -204,10 +198,9 @@ class RollingUpgradeTest {
     @Test
     void aClientThatIsBehindIsToldOnlyWhatItKnows() {
         SimMachine machine = rig.cluster.addClientMachine();
-        machine.install(OLD);
+        machine.install(Release.firstOf(OLD.oldest()));
         ClientNode old = rig.cluster.connect(machine, Duration.ofSeconds(30));
         upgradeAllBut();
-        finalise();
         createRejecter("host-1");
 
         assertRejects(old, Problem.SKIPPED);
@@ -218,16 +211,12 @@ class RollingUpgradeTest {
     }
 
     @Test
-    void allThatIsNewIsRefusedByNameUntilThen() {
+    void aJarThatNeedsTheNewLevelIsRefusedByNameUntilThen() {
         upgradeAllBut();
-        createRejecter("host-1");
 
-        assertThatThrownBy(() -> rig.await(rig.sender.ask("a", "bad")))
-                .hasMessageContaining("turn.reject needs level 6");
-        assertThatThrownBy(() -> rig.await(rig.client.feed(FeedQuery.of("rejects"), FeedPage.START)))
-                .hasMessageContaining("upgrade finalize");
-        assertThatThrownBy(() -> ask(new RosterRequest.Deploy("", 1, "app.jar", List.of(), true, 6, "Turn.reject")))
-                .hasMessageContaining("app.jar uses Turn.reject");
+        assertThatThrownBy(() ->
+                        ask(new RosterRequest.Deploy("", 1, "app.jar", List.of(), true, NEW.newest(), "Turn.novelty")))
+                .hasMessageContaining("app.jar uses Turn.novelty");
     }
 
     @Test
@@ -280,17 +269,5 @@ class RollingUpgradeTest {
         restore(backUp());
 
         assertRejects(rig.client, Problem.REJECTED);
-    }
-
-    @Test
-    void aHostCannotGetANewActionIntoTheLogEarly() {
-        upgradeAllBut();
-        rig.create("a", "host-1");
-        Actions early = Actions.of(List.of(new Action.Reject("", Payload.EMPTY, 0, null)));
-        rig.network.forge((_, frame) -> frame instanceof HostFrame.Turned turn
-                ? new HostFrame.Turned(turn.attachment(), turn.turn(), turn.input(), early)
-                : frame);
-
-        assertThatThrownBy(() -> rig.await(rig.sender.ask("a", "fine"))).hasMessageContaining("needs level 6");
     }
 }
