@@ -20,6 +20,22 @@ public record History(long boot, String key, List<Reign> earlier) {
     /** One leader's entries, up to the last that this log has. */
     public record Reign(LogPosition end, long boot) {}
 
+    /** How a log stands to an entry of some log of its group. */
+    public enum Relation {
+        /** It has that entry, and so all before it. */
+        CONTAINS,
+        /** It ends before the entry. */
+        BEHIND,
+        /** It has gone on without the entry, though perhaps only in entries that never committed. */
+        FORKED,
+        /** The entry's term is too old to be remembered. */
+        UNKNOWN;
+
+        public boolean lacks() {
+            return this == BEHIND || this == FORKED;
+        }
+    }
+
     /** For a new leader, whose log ends there. */
     History continued(LogPosition end, long leaderBoot, Supplier<String> newKey) {
         List<Reign> reigns = Stream.concat(earlier.stream(), Stream.of(new Reign(end, boot)))
@@ -28,15 +44,28 @@ public record History(long boot, String key, List<Reign> earlier) {
         return new History(leaderBoot, key.isEmpty() ? newKey.get() : key, reigns);
     }
 
+    /** How the log, which ends there, stands to that entry. Indexes and terms repeat after a rollback, so they never settle it alone. */
+    public Relation relationTo(Landmark landmark, LogPosition end) {
+        LogPosition entry = landmark.position();
+        if (entry.index() == 0
+                || covers(new Reign(end, boot), landmark)
+                || earlier.stream().anyMatch(reign -> covers(reign, landmark))) {
+            return Relation.CONTAINS;
+        }
+        if (earlier.size() == MOST_REIGNS && precedes(entry, earlier.getFirst().end())) {
+            return Relation.UNKNOWN;
+        }
+        boolean sameReign = end.term() == entry.term() && boot == landmark.boot();
+        return sameReign || precedes(end, entry) ? Relation.BEHIND : Relation.FORKED;
+    }
+
     /** Whether the log, which ends there, is known not to have that entry. */
     boolean lacks(Landmark landmark, LogPosition end) {
-        LogPosition entry = landmark.position();
-        boolean forgotten = earlier.size() == MOST_REIGNS
-                && entry.term() < earlier.getFirst().end().term();
-        return entry.index() > 0
-                && !forgotten
-                && !covers(new Reign(end, boot), landmark)
-                && earlier.stream().noneMatch(reign -> covers(reign, landmark));
+        return relationTo(landmark, end).lacks();
+    }
+
+    private static boolean precedes(LogPosition one, LogPosition other) {
+        return one.term() < other.term() && one.index() < other.index();
     }
 
     private static boolean covers(Reign reign, Landmark landmark) {

@@ -56,6 +56,27 @@ class HistoryTest {
     }
 
     @Test
+    void aLogThatLacksAnEntryIsBehindItOrHasForked() {
+        History history = ofTerms(3);
+        LogPosition end = new LogPosition(30, 3);
+
+        assertThat(history.relationTo(landmark(20, 2, 102), end)).isEqualTo(History.Relation.CONTAINS);
+        assertThat(List.of(landmark(31, 3, 103), landmark(35, 4, 104)))
+                .allMatch(seen -> history.relationTo(seen, end) == History.Relation.BEHIND);
+        assertThat(List.of(landmark(40, 2, 102), landmark(31, 3, 7), landmark(25, 4, 104)))
+                .allMatch(seen -> history.relationTo(seen, end) == History.Relation.FORKED);
+    }
+
+    @Test
+    void anEntryOfAForgottenTermIsUnknownUnlessLaterTermsHaveItsIndex() {
+        History history = ofTerms(200);
+        LogPosition end = new LogPosition(2000, 200);
+
+        assertThat(history.relationTo(landmark(30, 3, 103), end)).isEqualTo(History.Relation.UNKNOWN);
+        assertThat(history.relationTo(landmark(900, 3, 103), end)).isEqualTo(History.Relation.FORKED);
+    }
+
+    @Test
     void aWitnessGivesUpOnlyTheLandmarkThatWasJudged() {
         Seen seen = Seen.in(new HashMap<>());
         seen.replace(2, 0, landmark(5, 1, 1));
