@@ -28,11 +28,15 @@ public final class Crew implements Agent {
     /** A late close can be dangerous, so a switch is not operated after the {@code deadline}. */
     public record Job(String dispatcher, Task task, String site, Instant deadline) {}
 
-    public record Found(String site, boolean faultCurrent) {}
+    public sealed interface Report {
+        String site();
+    }
 
-    public record Operated(String site) {}
+    public record Found(String site, boolean faultCurrent) implements Report {}
 
-    public record Failed(String site, String reason) {}
+    public record Operated(String site) implements Report {}
+
+    public record Failed(String site, String reason) implements Report {}
 
     record Jobs(List<Job> waiting) {}
 
@@ -43,6 +47,10 @@ public final class Crew implements Agent {
 
     @Override
     public void onMessage(Turn turn, Message message) {
+        if (!message.is(Job.class)) {
+            turn.reject("a crew takes only jobs");
+            return;
+        }
         turn.set(
                 JOBS,
                 new Jobs(Stream.concat(jobs(turn).stream(), Stream.of(message.as(Job.class)))

@@ -29,7 +29,9 @@ public final class Dispatcher implements Agent {
     public static final StateKey<Status> STATUS = StateKey.of("status", Status.class);
 
     private static final StateMap<String, Boolean> SAW_FAULT = StateMap.of("saw fault", String.class, Boolean.class);
-    private static final StateKey<Integer> JOBS_OPEN = StateKey.of("jobs open", Integer.class);
+
+    // The switches of this stage that have no report yet, each with the crew that was sent there.
+    private static final StateMap<String, String> AWAITED = StateMap.of("awaited", String.class, String.class);
 
     // The fault lies between the switch at this position and the next.
     private static final StateKey<Integer> SECTION = StateKey.of("section", Integer.class);
@@ -38,14 +40,18 @@ public final class Dispatcher implements Agent {
 
     @Override
     public void onMessage(Turn turn, Message message) {
-        if (turn.get(Feeder.KEY).isEmpty()) {
+        if (message.is(Feeder.class) && turn.get(Feeder.KEY).isEmpty()) {
             Feeder feeder = message.as(Feeder.class);
             turn.set(Feeder.KEY, feeder);
             // The tie is open, so it carried no current.
             List<String> closed = feeder.switches().subList(0, feeder.switches().size() - 1);
             dispatch(turn, new Status(Stage.LOCATING, "reading the fault indicators"), Task.READ, closed);
-        } else if (turn.get(JOBS_OPEN, 0) > 0) {
-            report(turn, message);
+        } else if (message.is(Crew.Report.class) && turn.map(AWAITED).containsValue(message.sender())) {
+            // A crew reports once for each job. No other mail says that a switch has moved.
+            Crew.Report report = message.as(Crew.Report.class);
+            if (turn.map(AWAITED).remove(report.site(), message.sender())) {
+                note(turn, report);
+            }
         }
     }
 
@@ -54,18 +60,14 @@ public final class Dispatcher implements Agent {
         end(turn, Stage.HANDED_OVER, "the crew did not report in time");
     }
 
-    private static void report(Turn turn, Message message) {
-        if (message.is(Crew.Found.class)) {
-            Crew.Found found = message.as(Crew.Found.class);
+    private static void note(Turn turn, Crew.Report report) {
+        if (report instanceof Crew.Found found) {
             turn.map(SAW_FAULT).put(found.site(), found.faultCurrent());
-        } else if (message.is(Crew.Failed.class)) {
-            Crew.Failed failed = message.as(Crew.Failed.class);
+        } else if (report instanceof Crew.Failed failed) {
             end(turn, Stage.HANDED_OVER, failed.site() + ": " + failed.reason());
             return;
         }
-        int open = turn.get(JOBS_OPEN, 0) - 1;
-        turn.set(JOBS_OPEN, open);
-        if (open == 0) {
+        if (turn.map(AWAITED).isEmpty()) {
             Status status = turn.get(STATUS).orElseThrow();
             List<String> switches = turn.get(Feeder.KEY).orElseThrow().switches();
             switch (status.stage()) {
@@ -110,10 +112,11 @@ public final class Dispatcher implements Agent {
         for (int i = 0; i < sites.size(); i++) {
             Crew.Job job =
                     new Crew.Job(turn.self(), task, sites.get(i), turn.now().plus(STAGE_LIMIT));
-            turn.send(crew.get(i % crew.size()), job);
+            String member = crew.get(i % crew.size());
+            turn.send(member, job);
+            turn.map(AWAITED).put(job.site(), member);
         }
         announce(turn, status);
-        turn.set(JOBS_OPEN, sites.size());
         turn.setTimer("stage", STAGE_LIMIT);
     }
 
@@ -125,7 +128,7 @@ public final class Dispatcher implements Agent {
 
     private static void end(Turn turn, Stage stage, String summary) {
         announce(turn, new Status(stage, summary));
-        turn.set(JOBS_OPEN, 0);
+        turn.map(AWAITED).clear();
         turn.cancelTimer("stage");
     }
 }

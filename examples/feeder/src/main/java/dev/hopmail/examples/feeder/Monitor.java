@@ -18,6 +18,8 @@ public final class Monitor implements Agent {
     public void onMessage(Turn turn, Message message) {
         if (message.is(Feeder.class)) {
             turn.set(Feeder.KEY, message.as(Feeder.class));
+        } else if (!message.is(Alarm.class)) {
+            turn.reject("a monitor takes only alarms");
         } else if (message.as(Alarm.class).event().equals("lockout")) {
             turn.because("lockout, in alarm " + message.as(Alarm.class).seq());
             openIncident(turn);

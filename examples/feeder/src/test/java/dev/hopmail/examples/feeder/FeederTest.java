@@ -17,6 +17,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class FeederTest {
+    record Storm(int level) {}
+
     private static final Feeder FEEDER =
             new Feeder(List.of("breaker", "s1", "s2", "s3", "tie"), List.of("crew-1", "crew-2", "crew-3"));
     private static final Map<String, String> HOSTS =
@@ -107,6 +109,26 @@ class FeederTest {
         cluster.advance(Duration.ofMinutes(2));
 
         assertThat(operations()).containsExactlyInAnyOrder("open-s1", "open-s2");
+    }
+
+    @Test
+    void takesNoOtherMailForTheReportOfASwitch() {
+        cluster.crash("bridge");
+        assertThat(lockOut("breaker", "s1", "s2", "s3").stage()).isEqualTo(Stage.ISOLATING);
+
+        for (Object stray : List.of(new Storm(2), new Crew.Operated("tie"), new Crew.Found("tie", false), FEEDER)) {
+            cluster.send(INCIDENT, stray);
+        }
+
+        assertThat(statusAfter(10).stage()).isEqualTo(Stage.ISOLATING);
+        assertThat(operations()).containsExactly("open-s3");
+    }
+
+    @Test
+    void otherMailStopsNeitherTheMonitorNorTheCrew() {
+        List.of("f12", "crew-1").forEach(agent -> cluster.send(agent, new Storm(2)));
+
+        assertThat(lockOut("breaker", "s1").stage()).isEqualTo(Stage.RESTORED);
     }
 
     @Test
