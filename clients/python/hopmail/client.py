@@ -109,7 +109,12 @@ class Client:
         broadcast = _broadcast(self._transport.call("PUT", f"/v1/broadcasts/{quote(id)}", body))
         while wait and not broadcast.done:
             time.sleep(POLL_SECONDS)
-            broadcast = self.broadcast_status(id)
+            try:
+                broadcast = self.broadcast_status(id)
+            except HopmailError as error:
+                if error.code != "timeout":
+                    detail = f"the broadcast is saved, but its progress cannot be read: {error.detail}"
+                    raise HopmailError(error.code, detail, error.problem, in_doubt=True) from None
         return broadcast
 
     def broadcast_status(self, id: str) -> Broadcast:
@@ -121,6 +126,9 @@ class Client:
 
         It raises `FeedBreak` if the feed does not go on from there.
         """
+        if after == "end" and wait:
+            # A repeat of a wait at "end" would skip whatever had come meanwhile.
+            after = self.feed(name, after, topic=topic, agent=agent, prefix=prefix, device=device).cursor
         query = {"topic": topic, "agent": agent, "prefix": prefix, "device": device, "limit": limit, "wait": wait}
         path = f"/v1/feeds/{quote(name)}"
         try:
@@ -137,7 +145,6 @@ class Client:
         """As `feed`, page after page for ever. A page without records still has a cursor that is worth storing."""
         while True:
             page = self.feed(name, after, topic=topic, agent=agent, prefix=prefix, device=device, limit=limit,
-                             # A repeat of a wait at "end" would skip whatever had come meanwhile.
                              wait=0 if after == "end" else FOLLOW_WAIT_SECONDS)
             yield page
             after = page.cursor

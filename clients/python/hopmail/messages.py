@@ -3,12 +3,16 @@
 import base64
 import dataclasses
 import json
+import uuid
 from collections.abc import Iterable
+from decimal import Decimal
 from typing import Any
 
 Json = dict[str, Any]
 
 BATCH_BYTES = 1 << 20
+# `json` can write a Decimal only as a string. This marks the quotes that must then go.
+_NUMBER = uuid.uuid4().hex
 
 
 @dataclasses.dataclass(frozen=True)
@@ -20,7 +24,26 @@ class Message:
 
 
 def encode(data: object) -> bytes:
-    return json.dumps(data, ensure_ascii=False, allow_nan=False, separators=(",", ":")).encode()
+    text = json.dumps(data, ensure_ascii=False, allow_nan=False, separators=(",", ":"), default=_marked)
+    return text.replace(f'"{_NUMBER}', "").replace(f'{_NUMBER}"', "").encode()
+
+
+def _marked(value: object) -> str:
+    if not isinstance(value, Decimal):
+        raise TypeError(f"a {type(value).__name__} has no form in JSON")
+    if not value.is_finite():
+        raise ValueError(f"{value} has no form in JSON")
+    return f"{_NUMBER}{value}{_NUMBER}"
+
+
+def decode(text: bytes) -> Json:
+    answer: Json = json.loads(text, parse_float=_number)
+    return answer
+
+
+def _number(text: str) -> float | Decimal:
+    nearest, exact = float(text), Decimal(text)
+    return nearest if Decimal(repr(nearest)) == exact else exact
 
 
 def fields_of(message: object) -> Json:

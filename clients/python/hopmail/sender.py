@@ -1,14 +1,13 @@
 """Mail that the client numbers itself."""
 
-import collections
 import dataclasses
 import threading
 import uuid
 from collections.abc import Iterable
 
 from .errors import HopmailError, Unsettled
-from .messages import Message, batch_body, encode, fields_of, first_batch, value_in
-from .transport import Transport
+from .messages import Json, Message, batch_body, encode, fields_of, first_batch, value_in
+from .transport import Transport, may_pass
 
 LANE_WINDOW = 256
 
@@ -21,25 +20,47 @@ class Receipt:
     number: int
 
 
+@dataclasses.dataclass
+class _Mail:
+    """One call's messages. An interrupt may come between any two steps, so each step changes one field."""
+
+    first: int
+    messages: list[bytes] = dataclasses.field(default_factory=list)
+    headers: dict[str, str] = dataclasses.field(default_factory=dict)
+    saved: int = 0
+    # The messages up to here have been sent, and not refused for sure.
+    risked: int = 0
+
+    @property
+    def next(self) -> int:
+        return self.first + self.saved
+
+    @property
+    def waiting(self) -> bool:
+        return self.saved < len(self.messages)
+
+    @property
+    def in_doubt(self) -> bool:
+        return self.saved < self.risked
+
+
 class _Lane:
     """One sender's mail to one agent. Its users hold its lock."""
 
     def __init__(self, transport: Transport, sender: str | None, agent: str) -> None:
         self.lock = threading.Lock()
+        self.agent = agent
         self.path = ""
-        self.next = 0
-        # These have the numbers from `next` on, and keep them until they are acknowledged or refused for good.
-        self.waiting: collections.deque[bytes] = collections.deque()
-        self.headers: dict[str, str] = {}
-        # Whether a copy of unacknowledged mail may have been saved. With none waiting, `next` is unknown for good.
-        self._in_doubt = False
+        self.mail = _Mail(0)
+        # What ended mail that had outlived its call. It is kept, since nothing says which flush is that caller's.
+        self.failure: HopmailError | None = None
         self._transport = transport
         self._opening = encode({"agent": agent, "sender": sender})
         self._opening_headers = {"Idempotency-Key": uuid.uuid4().hex}
 
     def open(self) -> None:
         """Takes the lane over only once, so that a sender which has been fenced cannot fence its successor."""
-        if self._in_doubt and not self.waiting:
+        if self.failure or (self.mail.in_doubt and not self.mail.waiting):
             raise HopmailError("fenced", "earlier mail was left in doubt; make a new sender, and read its last_number")
         while not self.path:
             try:
@@ -50,31 +71,53 @@ class _Lane:
                     raise
                 self._opening_headers["If-Match"] = refusal.problem["etag"]
             else:
-                self.next = lane["next"]
+                self.mail = _Mail(lane["next"])
                 self.path = f"/v1/lanes/{lane['id']}"
 
-    def flush(self) -> None:
-        first = self.next
-        while self.waiting:
-            batch = first_batch(self.waiting, LANE_WINDOW)
-            # Beforehand, since an interrupt may end the call.
-            earlier_doubt, self._in_doubt = self._in_doubt, True
+    def send(self, messages: list[bytes], headers: dict[str, str]) -> range:
+        self.open()
+        if self.mail.waiting:
+            raise HopmailError("unsettled", f"earlier mail to {self.agent} may yet be saved; call flush() first")
+        mail = self.mail = _Mail(self.mail.next, messages, headers)
+        try:
+            self._post(mail)
+        except HopmailError as error:
+            if not isinstance(error, Unsettled):
+                mail.messages = []
+            raise
+        return range(mail.first, mail.next)
+
+    def settle(self) -> None:
+        try:
+            if not self.failure:
+                self._post(self.mail)
+        except Unsettled:
+            raise
+        except HopmailError as error:
+            self.failure = error
+
+    def _post(self, mail: _Mail) -> None:
+        def repeats(problem: Json) -> bool:
+            # A batch may be saved in part, and its repeat then refused as a whole.
+            mail.saved = max(mail.saved, problem.get("number", 0) - mail.first)
+            return may_pass(problem)
+
+        while mail.waiting:
+            batch = first_batch(mail.messages[mail.saved:mail.saved + LANE_WINDOW], LANE_WINDOW)
+            body = batch_body({"first": mail.next}, batch)
+            earlier, mail.risked = mail.risked, mail.saved + len(batch)
             try:
-                self._transport.call(
-                    "POST", f"{self.path}/messages", batch_body({"first": self.next}, batch), self.headers)
+                self._transport.call("POST", f"{self.path}/messages", body, mail.headers, repeats=repeats)
             except HopmailError as error:
-                self._in_doubt = error.in_doubt = error.in_doubt or earlier_doubt
+                if not error.in_doubt:
+                    mail.risked = earlier
+                error.in_doubt = mail.in_doubt
                 if error.code == "timeout":
                     error = Unsettled(error.code, error.detail, in_doubt=True)
-                else:
-                    self.next = error.problem.get("number", self.next)
-                    self.waiting.clear()
-                error.saved = self.next - first
+                error.saved = mail.saved
                 raise error from None
-            self._in_doubt = False
-            for _ in batch:
-                self.waiting.popleft()
-                self.next += 1
+            mail.saved = mail.risked
+        mail.messages = []
 
 
 class Sender:
@@ -106,16 +149,12 @@ class Sender:
     def send_all(self, agent: str, messages: Iterable[object], *, traceparent: str | None = None) -> list[Receipt]:
         """Sends them in order and in batches, which is much faster. It is not atomic: see `HopmailError.saved`."""
         encoded = [encode(fields_of(message)) for message in messages]
+        if traceparent and not (traceparent.isascii() and traceparent.isprintable()):
+            raise ValueError(f"{traceparent!r} is no traceparent")
         lane = self._lane(agent)
         with lane.lock:
-            if lane.waiting:
-                raise HopmailError("unsettled", f"earlier mail to {agent} may yet be saved; call flush() first")
-            lane.open()
-            first = lane.next
-            lane.headers = {"traceparent": traceparent} if traceparent else {}
-            lane.waiting.extend(encoded)
-            lane.flush()
-            return [Receipt(agent, number) for number in range(first, lane.next)]
+            numbers = lane.send(encoded, {"traceparent": traceparent} if traceparent else {})
+        return [Receipt(agent, number) for number in numbers]
 
     def ask(self, agent: str, message: object, *, traceparent: str | None = None) -> Message | None:
         """Sends a message, and gives the reply of the turn that handles it, if that gives one."""
@@ -140,17 +179,30 @@ class Sender:
         lane = self._lane(agent)
         with lane.lock:
             lane.open()
-            return lane.next - 1
+            return lane.mail.next - 1
 
-    def flush(self) -> None:
-        """Goes on with the mail of every call that raised `Unsettled`, and may raise that again."""
-        for lane in self._all_lanes():
+    def flush(self, agent: str | None = None) -> None:
+        """Goes on with the mail, to that agent or to all, whose call raised `Unsettled`. It may raise that again.
+
+        It returns only if all such mail is saved. Once any has failed, each flush that covers it raises that error.
+        """
+        self._settle(self._all_lanes() if agent is None else [self._lane(agent)])
+
+    @staticmethod
+    def _settle(lanes: list[_Lane]) -> None:
+        for lane in lanes:
             with lane.lock:
-                lane.flush()
+                lane.settle()
+        for lane in lanes:
+            if failure := lane.failure:
+                detail = f"unsettled mail to {lane.agent} failed: {failure.detail}"
+                error = HopmailError(failure.code, detail, failure.problem, in_doubt=True)
+                error.saved = failure.saved if len(lanes) == 1 else 0
+                raise error
 
     def close(self) -> None:
         """Flushes and closes its lanes. Their next openings go on from their last numbers."""
-        self.flush()
+        self._settle([lane for lane in self._all_lanes() if not lane.failure])
         for lane in self._all_lanes():
             try:
                 if lane.path:

@@ -5,6 +5,7 @@ import dataclasses
 import datetime
 import threading
 from collections.abc import Iterable
+from weakref import WeakKeyDictionary
 
 from .errors import DeadLetters, HopmailError, Unsettled
 from .messages import Json, batch_body, encode, fields_of, first_batch
@@ -51,7 +52,9 @@ class Source:
         self._fields = {"source": name, "era": era, "createAs": create_as}
         self._lock = threading.RLock()
         self._waiting: collections.deque[tuple[Record, bytes]] = collections.deque()
-        self._dead: list[tuple[Record, HopmailError]] = []
+        self._writer = threading.current_thread()
+        # What each thread has yet to hear. A flush by one must not hide dead letters from the one that sent them.
+        self._dead: WeakKeyDictionary[threading.Thread, list[tuple[Record, HopmailError]]] = WeakKeyDictionary()
 
     def send(self, agent: str, position: int, message: object, time: datetime.datetime | None = None) -> None:
         self.send_all([Record(agent, position, message, time)])
@@ -63,6 +66,7 @@ class Source:
             # A later position would turn the unsettled ones into duplicates, and so lose them.
             if self._waiting:
                 raise HopmailError("unsettled", "earlier records may yet be saved; call flush() first")
+            self._writer = threading.current_thread()
             self._waiting.extend(encoded)
             self.flush()
 
@@ -73,11 +77,11 @@ class Source:
             while self._waiting:
                 batch = first_batch((encoded for _, encoded in self._waiting), most)
                 most = min(2 * most, MOST_RECORDS) if self._settle(batch) else len(batch) // 2
-            if self._dead:
-                record, reason = self._dead[0]
-                error = DeadLetters("dead-letters", f"{len(self._dead)} of the records cannot be delivered; the first "
+            if dead := self._dead.get(threading.current_thread()):
+                record, reason = dead[0]
+                error = DeadLetters("dead-letters", f"{len(dead)} of the records cannot be delivered; the first "
                                                     f"is position {record.position} for {record.agent}: {reason}")
-                error.records, self._dead = self._dead, []
+                error.records = self._dead.pop(threading.current_thread())
                 raise error
 
     def _settle(self, batch: list[bytes]) -> bool:
@@ -97,8 +101,11 @@ class Source:
             elif receipts is None or error.problem["retry"]:
                 raise Unsettled(error.code, error.detail, error.problem, in_doubt=True) from None
         for receipt in receipts:
-            record, _ = self._waiting.popleft()
+            record, _ = self._waiting[0]
             if receipt.get("outcome") not in ("saved", "duplicate"):
                 in_doubt = receipt.get("outcome") == "unknown"
-                self._dead.append((record, HopmailError(receipt["code"], receipt["detail"], receipt, in_doubt)))
+                reason = HopmailError(receipt["code"], receipt["detail"], receipt, in_doubt)
+                for thread in {self._writer, threading.current_thread()}:
+                    self._dead.setdefault(thread, []).append((record, reason))
+            self._waiting.popleft()
         return True

@@ -1,7 +1,6 @@
 """Takes a request to any server that will answer it."""
 
 import http.client
-import json
 import random
 import ssl
 import threading
@@ -11,7 +10,7 @@ from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 from .errors import HopmailError
-from .messages import Json
+from .messages import Json, decode
 
 CONNECT_SECONDS = 3.0
 # A server waits 15 s for the cluster, and then says so.
@@ -107,7 +106,7 @@ class Transport:
     def _read(response: http.client.HTTPResponse) -> tuple[int, Json]:
         text = response.read()
         if response.headers.get_content_type() == "application/problem+json" or (text and response.status < 300):
-            return response.status, json.loads(text)
+            return response.status, decode(text)
         if response.status < 300:
             return response.status, {}
         # It comes from something between here and the server.

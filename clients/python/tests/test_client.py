@@ -1,17 +1,21 @@
 """The client against scripted servers, for the answers that a real cluster cannot be made to give at will."""
 
 import http.server
+import itertools
 import json
 import pickle
 import shutil
 import ssl
 import subprocess
+import sys
 import tempfile
 import threading
 import unittest
+from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
 from pathlib import Path
 
-from hopmail import Client, DeadLetters, FeedBreak, Filter, HopmailError, Message, Record, Unsettled
+from hopmail import Client, DeadLetters, FeedBreak, Filter, HopmailError, Message, Record, Sender, Unsettled
 
 HANG_UP = None
 NOTE = Message("Note", 1)
@@ -59,11 +63,12 @@ class ClientTest(unittest.TestCase):
 
         class Handler(http.server.BaseHTTPRequestHandler):
             def do_GET(self):
-                self.body = json.loads(self.rfile.read(int(self.headers.get("Content-Length", 0))) or "null")
+                self.text = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                self.body = json.loads(self.text or "null")
                 test.requests.append(self)
                 answer = test.answers.pop(0) if test.answers else HANG_UP
                 if answer is not HANG_UP:
-                    text = json.dumps(answer[1]).encode()
+                    text = answer[1] if isinstance(answer[1], bytes) else json.dumps(answer[1]).encode()
                     self.send_response_only(answer[0])
                     self.send_header("Content-Type", "application/" + ("json" if answer[0] < 300 else "problem+json"))
                     self.send_header("Content-Length", len(text))
@@ -153,6 +158,96 @@ class ClientTest(unittest.TestCase):
         self.assertFalse(self.failure(HopmailError, sender.send, "a", NOTE).in_doubt)
         self.assertEqual(sender.send("a", NOTE).number, 6)
 
+    def test_no_caller_of_flush_takes_the_fate_of_other_mail_for_its_own(self):
+        self.answers = [OPENED, OPENED]
+        sender = self.connect(timeout=2).sender()
+        for agent in ("gone", "alive"):
+            sender.last_number(agent)
+        for agent in ("gone", "alive"):
+            self.failure(Unsettled, sender.send, agent, NOTE)
+        self.answers = [refusal(410, "retired", retry=False, outcome="not-saved", number=5)] + [DONE] * 4
+
+        for _ in ("the caller that wrote to alive", "the caller that wrote to gone"):
+            self.assertTrue(self.failure(HopmailError, sender.flush).in_doubt)
+        sender.flush("alive")
+        self.assertEqual(self.failure(HopmailError, sender.flush, "gone").code, "retired")
+        self.assertEqual(sender.send("alive", NOTE).number, 6)
+        sender.close()
+
+    def test_what_an_overloaded_mailbox_took_counts_as_saved(self):
+        self.answers = [OPENED, refusal(429, "overloaded", retry=True, outcome="not-saved", number=7),
+                        refusal(403, "denied", retry=False, outcome="not-saved")]
+
+        self.assertEqual(self.failure(HopmailError, self.client.sender().send_all, "a", [NOTE] * 4).saved, 2)
+
+    def test_an_interrupt_at_any_line_leaves_each_message_its_number(self):
+        class Depot:
+            def call(self, _, path, body, *args, **options):
+                batch = json.loads(body)
+                for number, message in enumerate(batch.get("messages", []), batch.get("first", 0)):
+                    posted.add((number, message["value"]))
+                return {"id": "L", "next": 1}
+
+        def interrupt(frame, event, _):
+            # A trace function can raise as a lock is about to be released, which a signal cannot.
+            if event == "line" and "with " not in source[frame.f_lineno - 1] and next(lines) == fatal:
+                raise KeyboardInterrupt
+            return interrupt if frame.f_code.co_filename == file else None
+
+        file = sys.modules[Sender.__module__].__file__
+        source = Path(file).read_text().splitlines()
+        for fatal in range(80):
+            posted, lines, sender = set(), itertools.count(), Sender(Depot(), None)
+            try:
+                sys.settrace(interrupt)
+                sender.send_all("a", [Message("Note", number) for number in (1, 2, 3)])
+            except KeyboardInterrupt:
+                sender.flush()
+            finally:
+                sys.settrace(None)
+
+            self.assertIn((posted, sender.last_number("a")), [(set(), 0), ({(1, 1), (2, 2), (3, 3)}, 3)])
+
+    def test_a_saved_broadcast_is_awaited_through_an_outage_and_never_called_refused(self):
+        waiting = {"id": "b", "receivers": 1, "sent": 0, "returned": 0, "done": False, "couriers": []}
+        self.answers = [(200, waiting), refusal(504, "timeout", retry=False), (200, waiting | {"done": True}),
+                        (200, waiting), refusal(403, "denied", retry=False)]
+
+        def broadcast():
+            return self.client.broadcast("b", Filter(), NOTE, wait=True)
+
+        self.assertTrue(broadcast().done)
+        self.assertTrue(self.failure(HopmailError, broadcast).in_doubt)
+
+    def test_a_number_that_no_float_holds_keeps_its_digits_both_ways(self):
+        self.answers = [(200, b'{"values":{"total":{"value":[123456789012.345678,0.1]}}}'), OPENED, DONE]
+
+        total = self.client.state("a")["total"]
+        self.client.sender().send("a", Message("Note", total))
+
+        self.assertEqual(total, [Decimal("123456789012.345678"), 0.1])
+        self.assertIn(b"[123456789012.345678,0.1]", self.requests[-1].text)
+
+    def test_a_wait_at_the_end_of_a_feed_is_repeated_from_the_same_place(self):
+        page = 200, {"records": [], "cursor": "C1", "more": False}
+        self.answers = [page, HANG_UP, page]
+
+        self.client.feed("emits", "end", wait=5)
+
+        self.assertEqual(["after=C1" in request.path for request in self.requests], [False, True, True])
+
+    def test_a_thread_hears_of_its_dead_letters_though_another_has_flushed_them(self):
+        unknown = {"outcome": "not-saved", "code": "unknown-agent", "detail": "why", "retry": True}
+        self.answers = [refusal(404, "unknown-agent", retry=True, receipts=[unknown]),
+                        refusal(410, "retired", retry=False, receipts=[unknown | {"code": "retired"}])]
+        source = self.client.source("scada", 1)
+        with ThreadPoolExecutor(1) as writer:
+            self.failure(Unsettled, writer.submit(source.send, "a", 10, NOTE).result)
+
+            self.failure(DeadLetters, source.flush)
+            self.failure(DeadLetters, writer.submit(source.flush).result)
+            writer.submit(source.flush).result()
+
     def test_large_messages_go_in_requests_of_their_own(self):
         self.answers = [OPENED, DONE, DONE, DONE]
 
@@ -219,6 +314,7 @@ class ClientTest(unittest.TestCase):
     def test_slips_are_refused_before_anything_is_sent(self):
         self.failure(TypeError, self.client.sender().send, "a", {"no": "kind"})
         self.failure(ValueError, self.client.sender().send, "a", Message("Note", float("nan")))
+        self.failure(ValueError, lambda: self.client.sender().send("a", NOTE, traceparent="00-1\n"))
         self.failure(ValueError, self.client.find, Filter(region=""))
         self.failure(ValueError, self.client.source, "", 1)
         self.failure(ValueError, Client, "http://127.0.0.1:7401", self.credentials)
