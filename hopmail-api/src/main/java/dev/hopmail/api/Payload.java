@@ -1,5 +1,6 @@
 package dev.hopmail.api;
 
+import dev.hopmail.api.json.EnumMarks;
 import dev.hopmail.api.json.GetterMarks;
 import dev.hopmail.api.json.Kinds;
 import dev.hopmail.api.json.Values;
@@ -57,9 +58,9 @@ public record Payload(String kind, byte[] bytes) {
         if (value instanceof Payload || value instanceof byte[]) {
             return payload.kind.isEmpty()
                     ? payload
-                    : new Payload(payload.kind, GetterMarks.removedIfJson(payload.bytes));
+                    : new Payload(payload.kind, GetterMarks.removedIfJson(EnumMarks.removed(payload.bytes)));
         }
-        return new Payload(payload.kind, GetterMarks.removed(payload.bytes));
+        return new Payload(payload.kind, GetterMarks.removed(EnumMarks.removed(payload.bytes)));
     }
 
     /** Whether its kind is that class, or one that a sealed type permits. */
@@ -96,6 +97,6 @@ public record Payload(String kind, byte[] bytes) {
     public String toString() {
         return kind.isEmpty()
                 ? bytes.length + " bytes"
-                : kind + " " + new String(GetterMarks.removed(bytes), StandardCharsets.UTF_8);
+                : kind + " " + new String(GetterMarks.removed(EnumMarks.removed(bytes)), StandardCharsets.UTF_8);
     }
 }

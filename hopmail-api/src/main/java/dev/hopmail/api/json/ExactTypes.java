@@ -179,7 +179,7 @@ final class ExactTypes {
     private Predicate<@Nullable Object> record(JavaType type) {
         Class<?> raw = type.getRawClass();
         // A constructor or accessor of its own may do anything with what the reader gives it.
-        if (!mapsByComponents(type) || !RecordCode.isGenerated(raw)) {
+        if (!mapsByComponents(type) || !RecordCode.isGenerated(raw) || !hasReader(type)) {
             return UNLESS_PRESENT;
         }
         List<Predicate<Object>> checks = new ArrayList<>();
@@ -205,6 +205,14 @@ final class ExactTypes {
                 .noneMatch(component -> Arrays.stream(raw.getMethods())
                         .anyMatch(method -> method.getName().equalsIgnoreCase("get" + component.getName())
                                 || method.getName().equalsIgnoreCase("is" + component.getName())));
+    }
+
+    private boolean hasReader(JavaType type) {
+        try {
+            return mapper.readValue("null", type) == null;
+        } catch (JacksonException e) {
+            return false;
+        }
     }
 
     private boolean readsBack(Object[] constants) {

@@ -34,7 +34,7 @@ public final class JsonText extends JacksonSerializable.Base {
 
     /** Throws {@link IllegalArgumentException} unless the bytes are exactly one value, in UTF-8. */
     public static JsonText of(byte[] bytes) {
-        JsonText text = new JsonText(bytes);
+        JsonText text = new JsonText(EnumMarks.removed(bytes));
         try (JsonParser parser = CHECKER.createParser(text.reader())) {
             if (parser.nextToken() == null || parser.skipChildren().nextToken() != null) {
                 throw new IllegalArgumentException("it must be exactly one value");

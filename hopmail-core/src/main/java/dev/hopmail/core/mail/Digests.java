@@ -2,6 +2,7 @@ package dev.hopmail.core.mail;
 
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.json.CanonicalJson;
+import dev.hopmail.api.json.EnumMarks;
 import dev.hopmail.api.json.GetterMarks;
 import dev.hopmail.api.json.Kinds;
 import java.nio.ByteBuffer;
@@ -18,7 +19,7 @@ public final class Digests {
         return ofBytes(
                 payload.kind().isEmpty()
                         ? payload
-                        : new Payload(payload.kind(), CanonicalJson.orAsItIs(payload.bytes())));
+                        : new Payload(payload.kind(), CanonicalJson.orAsItIs(EnumMarks.removed(payload.bytes()))));
     }
 
     public static long ofBytes(Payload payload) {

@@ -1,0 +1,218 @@
+package dev.hopmail.api.json;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.DeserializationConfig;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.KeyDeserializer;
+import tools.jackson.databind.ObjectWriter;
+import tools.jackson.databind.SerializationConfig;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.deser.ValueDeserializerModifier;
+import tools.jackson.databind.deser.std.DelegatingDeserializer;
+import tools.jackson.databind.jsontype.TypeSerializer;
+import tools.jackson.databind.ser.ValueSerializerModifier;
+import tools.jackson.databind.ser.std.DelegatingSerializer;
+
+/** An enum whose constants are written as their {@code toString()}. Those that differ from their names get {@link EnumMarks}. */
+final class EnumLabels {
+    private final Map<String, Enum<?>> byName = new LinkedHashMap<>();
+    private final Map<String, Enum<?>> byLabel = new HashMap<>();
+    private final Map<Enum<?>, Long> marks = new HashMap<>();
+
+    private EnumLabels(Class<?> type) {
+        for (Enum<?> constant : (Enum<?>[]) type.getEnumConstants()) {
+            byName.put(constant.name(), constant);
+            byLabel.put(constant.toString(), constant);
+        }
+        if (!areDistinct((Enum<?>[]) type.getEnumConstants())) {
+            byLabel.clear();
+            byLabel.putAll(byName);
+        }
+        Arrays.stream(type.getFields())
+                .filter(field -> field.isAnnotationPresent(JsonProperty.class))
+                .forEach(field -> {
+                    byLabel.values().remove(byName.remove(field.getName()));
+                    byName.remove(field.getAnnotation(JsonProperty.class).value());
+                    byLabel.remove(field.getAnnotation(JsonProperty.class).value());
+                });
+        byLabel.forEach((label, constant) -> {
+            if (!label.equals(constant.name())) {
+                marks.put(constant, EnumMarks.of(constant, label));
+            }
+        });
+    }
+
+    static boolean areDistinct(Enum<?>[] constants) {
+        return Arrays.stream(constants)
+                        .map(Enum::toString)
+                        .filter(text -> text != null)
+                        .distinct()
+                        .count()
+                == constants.length;
+    }
+
+    /** Gives null for any other type, and for an enum whose annotations choose its form. */
+    private static @Nullable EnumLabels of(JavaType declared) {
+        Class<?> raw = declared.getRawClass();
+        // A constant with a body has a class of its own.
+        Class<?> type = raw.isAnonymousClass() ? raw.getSuperclass() : raw;
+        boolean plain = type.isEnum()
+                && !Kinds.inJdk(type)
+                && !Mapping.isCustomised(type)
+                && Arrays.stream(type.getDeclaredFields())
+                        .noneMatch(field -> field.isAnnotationPresent(JsonValue.class));
+        return plain ? new EnumLabels(type) : null;
+    }
+
+    /** Gives null if the text is no constant's. */
+    private @Nullable Enum<?> read(String text, DeserializationContext context) {
+        Enum<?> labelled = byLabel.get(text);
+        if (context.getAttribute(SpareValues.class) instanceof SpareValues reading
+                && !reading.enums().isEmpty()) {
+            if (reading.enums().contains(marks.getOrDefault(labelled, 0L))) {
+                return labelled;
+            }
+            for (Enum<?> constant : byName.values()) {
+                if (reading.enums().contains(EnumMarks.of(constant, text))) {
+                    return constant;
+                }
+            }
+        }
+        Enum<?> named = byName.get(text);
+        if (named != null && labelled != null && !named.equals(labelled)) {
+            Class<?> type = named.getDeclaringClass();
+            return context.reportInputMismatch(
+                    type,
+                    "\"%s\" is the label of %s.%s and the name of another constant; say which with @JsonProperty",
+                    text,
+                    type.getSimpleName(),
+                    labelled.name());
+        }
+        return labelled == null ? named : labelled;
+    }
+
+    static final class Writing extends ValueSerializerModifier {
+        private static final long serialVersionUID = 1;
+
+        private volatile boolean labelsMet;
+
+        byte[] write(ObjectWriter writer, Object value) {
+            if (!labelsMet) {
+                byte[] json = writer.writeValueAsBytes(value);
+                if (!labelsMet) {
+                    return json;
+                }
+            }
+            EnumMarks marks = new EnumMarks();
+            return marks.after(writer.withAttribute(EnumMarks.class, marks).writeValueAsBytes(value));
+        }
+
+        @Override
+        public ValueSerializer<?> modifyEnumSerializer(
+                SerializationConfig config, JavaType type, BeanDescription.Supplier bean, ValueSerializer<?> plain) {
+            EnumLabels labels = of(type);
+            if (labels == null || labels.marks.isEmpty()) {
+                return plain;
+            }
+            labelsMet = true;
+            return labels.new Marking(plain);
+        }
+
+        @Override
+        public ValueSerializer<?> modifyKeySerializer(
+                SerializationConfig config, JavaType type, BeanDescription.Supplier bean, ValueSerializer<?> plain) {
+            return modifyEnumSerializer(config, type, bean, plain);
+        }
+    }
+
+    private final class Marking extends DelegatingSerializer {
+        Marking(ValueSerializer<?> plain) {
+            super(plain);
+        }
+
+        @Override
+        protected ValueSerializer<Object> newDelegatingInstance(ValueSerializer<?> plain) {
+            return new Marking(plain);
+        }
+
+        @Override
+        public void serialize(Object constant, JsonGenerator out, SerializationContext context) {
+            mark(constant, context);
+            super.serialize(constant, out, context);
+        }
+
+        @Override
+        public void serializeWithType(
+                Object constant, JsonGenerator out, SerializationContext context, TypeSerializer types) {
+            mark(constant, context);
+            super.serializeWithType(constant, out, context, types);
+        }
+
+        private void mark(Object constant, SerializationContext context) {
+            Long mark = marks.get(constant);
+            if (mark != null && context.getAttribute(EnumMarks.class) instanceof EnumMarks written) {
+                written.add(mark);
+            }
+        }
+    }
+
+    static final class Reading extends ValueDeserializerModifier {
+        private static final long serialVersionUID = 1;
+
+        @Override
+        public ValueDeserializer<?> modifyEnumDeserializer(
+                DeserializationConfig config,
+                JavaType type,
+                BeanDescription.Supplier bean,
+                ValueDeserializer<?> plain) {
+            EnumLabels labels = of(type);
+            return labels == null ? plain : labels.new Resolving(plain);
+        }
+
+        @Override
+        public KeyDeserializer modifyKeyDeserializer(
+                DeserializationConfig config, JavaType type, KeyDeserializer plain) {
+            EnumLabels labels = of(type);
+            if (labels == null) {
+                return plain;
+            }
+            return new KeyDeserializer() {
+                @Override
+                public Object deserializeKey(String key, DeserializationContext context) {
+                    Enum<?> constant = labels.read(key, context);
+                    return constant == null ? plain.deserializeKey(key, context) : constant;
+                }
+            };
+        }
+    }
+
+    private final class Resolving extends DelegatingDeserializer {
+        Resolving(ValueDeserializer<?> plain) {
+            super(plain);
+        }
+
+        @Override
+        protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> plain) {
+            return new Resolving(plain);
+        }
+
+        @Override
+        public Object deserialize(JsonParser in, DeserializationContext context) {
+            Enum<?> constant = in.hasToken(JsonToken.VALUE_STRING) ? read(in.getString(), context) : null;
+            return constant == null ? super.deserialize(in, context) : constant;
+        }
+    }
+}

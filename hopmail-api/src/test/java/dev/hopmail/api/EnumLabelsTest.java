@@ -1,0 +1,114 @@
+package dev.hopmail.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.api.json.Values;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An enum's labels may differ between its writer and its reader, by a deploy or a locale. */
+class EnumLabelsTest {
+    sealed interface Reading {}
+
+    enum Position implements Reading {
+        OPEN,
+        CLOSED {};
+
+        @Override
+        public String toString() {
+            return this == OPEN ? labels.getFirst() : labels.getLast();
+        }
+    }
+
+    record Bay(
+            Position plain,
+            Reading sealed,
+            Optional<Position> optional,
+            Set<Position> set,
+            EnumSet<Position> enumSet,
+            Map<Position, Integer> keys,
+            EnumMap<Position, Integer> enumKeys) {}
+
+    record Counts(Map<Position, Integer> counts) {}
+
+    private static final StateKey<Position> POSITION = StateKey.of("position", Position.class);
+    private static List<String> labels = List.of("On", "Off");
+
+    private static void relabel(String open, String closed) {
+        labels = List.of(open, closed);
+        Values.forgetClasses();
+    }
+
+    private static Position read(String json) {
+        return new Payload("Position", json.getBytes(UTF_8)).as(Position.class);
+    }
+
+    @BeforeEach
+    void label() {
+        relabel("On", "Off");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Off, On", "Ein, Aus", "OPEN, CLOSED", "CLOSED, OPEN", "Same, Same"})
+    void aConstantIsReadAsItWasWritten(String open, String closed) {
+        List<Object> values = List.of(
+                Position.OPEN,
+                new Counts(Map.of(Position.CLOSED, 1)),
+                new Bay(
+                        Position.OPEN,
+                        Position.CLOSED,
+                        Optional.of(Position.OPEN),
+                        Set.of(Position.CLOSED),
+                        EnumSet.of(Position.OPEN),
+                        Map.of(Position.OPEN, 1, Position.CLOSED, 2),
+                        new EnumMap<>(Map.of(Position.OPEN, 3))));
+        List<Payload> written = values.stream().map(Payload::of).toList();
+        byte[] state = POSITION.encode(Position.CLOSED);
+
+        relabel(open, closed);
+
+        for (int i = 0; i < values.size(); i++) {
+            assertThat(written.get(i).as(values.get(i).getClass())).isEqualTo(values.get(i));
+            assertThat(Payload.of(values.get(i)).as(values.get(i).getClass())).isEqualTo(values.get(i));
+        }
+        assertThat(POSITION.decode(state)).isEqualTo(Position.CLOSED);
+    }
+
+    @Test
+    void plainJsonMayGiveTheLabelOrTheName() {
+        assertThat(List.of(read("\"Off\""), read("\"CLOSED\""))).containsOnly(Position.CLOSED);
+    }
+
+    @Test
+    void plainJsonThatCouldMeanTwoConstantsIsRefused() {
+        relabel("CLOSED", "OPEN");
+
+        assertThatThrownBy(() -> read("\"OPEN\"")).hasMessageContaining("the label of Position.CLOSED");
+    }
+
+    @Test
+    void aDeviceIsSentTheLabelAlone() {
+        Counts counts = new Counts(Map.of(Position.OPEN, 1));
+
+        assertThat(Payload.forDevice(Position.OPEN).bytes()).asString(UTF_8).isEqualTo("\"On\"");
+        assertThat(Payload.forDevice(Payload.of(Position.OPEN)).bytes())
+                .asString(UTF_8)
+                .isEqualTo("\"On\"");
+        assertThat(Payload.forDevice(Payload.of(counts)).bytes())
+                .asString(UTF_8)
+                .isEqualTo("{\"counts\":{\"On\":1}}");
+        assertThat(Payload.forDevice(new Payload("Frame", " ".repeat(128).getBytes(UTF_8)))
+                        .bytes())
+                .hasSize(128);
+    }
+}
