@@ -15,6 +15,7 @@ public abstract class FrameCopy {
 
     private byte[] bytes = new byte[USUAL_BYTES];
     private int length;
+    private int format;
     /** Where the frame starts in the array that is being parsed. */
     private int start;
 
@@ -23,6 +24,7 @@ public abstract class FrameCopy {
         In in = frame.in();
         start = in.position();
         length = in.remaining();
+        format = in.format();
         if (length > bytes.length) {
             bytes = new byte[length + USUAL_BYTES];
         }
@@ -72,7 +74,9 @@ public abstract class FrameCopy {
     }
 
     protected final Frame decodeFrame() {
-        return FRAMES.read(new In(bytes, 0, length));
+        In in = new In(bytes, 0, length);
+        in.useFormat(format);
+        return FRAMES.read(in);
     }
 
     /** Whether a large frame has left it too big to keep for the next. */
