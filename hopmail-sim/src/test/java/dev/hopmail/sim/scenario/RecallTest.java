@@ -15,6 +15,7 @@ import dev.hopmail.sim.world.SimNode;
 import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -94,6 +95,61 @@ class RecallTest {
         assertThat(rig.await(rig.client.audit()))
                 .anyMatch(entry ->
                         entry.action().equals("recall") && entry.detail().equals("2 messages, to all"));
+    }
+
+    @Test
+    void recalledMailIsNotSentWhileItsBarIsOnTheWay() {
+        rig.create("r", "host-3");
+        Runnable resume = delayMail();
+        send("one");
+        Runnable bar = rig.drop(frame -> Rig.carries(frame, Body.Bar.class));
+        var recall = rig.client.recall("s", null, true);
+        rig.runSeconds(1);
+
+        resume.run();
+        send("two");
+        rig.runSeconds(5);
+        bar.run();
+
+        rig.await(recall);
+        rig.until(() -> rig.inspect("s").outbox() == 0);
+        assertThat(rig.awaitDiary("r", 1)).containsExactly("two");
+    }
+
+    @Test
+    void aLongOutboxIsNotSentBetweenTheReturnsOfItsParts() {
+        rig.create("r", "host-3");
+        rig.on("flood", (turn, _) -> Rig.numbered("letter-", 500).forEach(text -> turn.send("r", text)));
+        Runnable resume = delayMail();
+        for (int i = 0; i < 20; i++) {
+            rig.await(rig.sender.ask("s", "flood"));
+        }
+        rig.await(rig.client.pause("s"));
+
+        var recall = rig.client.recall("s", null, false);
+        rig.until(() -> rig.inspect("s").outbox() < 10_000);
+        resume.run();
+
+        rig.await(recall);
+        assertThat(rig.inspect("s").mailbox()).isEqualTo(10_000);
+        assertThat(rig.diary("r")).isEmpty();
+    }
+
+    @Test
+    void aFirstCopyThatItsRepeatOvertookReachesNoHandler() {
+        AtomicInteger runs = new AtomicInteger();
+        rig.on("two", (_, _) -> runs.incrementAndGet());
+        var _ = rig.drop(frame -> Rig.carries(frame, Body.AskMark.class));
+        rig.create("r", "host-3");
+        send("one");
+        Runnable resume = delayMail();
+        send("two");
+        resume.run();
+        rig.awaitDiary("r", 2);
+
+        deliverTheDelayedCopies(rig.depotOf("host-3"));
+
+        assertThat(runs).hasValue(1);
     }
 
     @Test

@@ -5,7 +5,6 @@ import dev.hopmail.core.depot.leader.host.EnvelopePool;
 import dev.hopmail.core.depot.leader.host.PooledEnvelope;
 import dev.hopmail.core.depot.leader.host.Uplinks;
 import dev.hopmail.core.depot.leader.mail.LoneLetters;
-import dev.hopmail.core.depot.leader.mail.Mailroom;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Lookahead;
 import dev.hopmail.core.depot.state.Resident;
@@ -134,9 +133,7 @@ public final class Intake {
     private void plan(EnvelopeBytes envelope) {
         switch (envelope.kind()) {
             case MAIL -> {
-                visit(
-                        envelope,
-                        Lookahead.SESSION | Lookahead.HANDED | (Mailroom.isFirstCopy(envelope) ? 0 : Lookahead.LANE));
+                visit(envelope, Lookahead.SESSION | Lookahead.HANDED | Lookahead.LANE);
                 lookahead.hint(envelope.peer().hash());
             }
             case SAVED -> {

@@ -22,7 +22,8 @@ final class Acknowledgments {
 
     /** Takes mail that has been saved, unless its sender needs a whole answer, with the receiver's place. */
     boolean add(Resident receiver, EnvelopeBytes mail) {
-        if (!Mailroom.isFirstCopy(mail) || mail.seek() != receiver.incarnation || mail.depot() == context.group()) {
+        boolean firstCopy = LoneRounds.isRound(mail.round()) && mail.legs() == 1;
+        if (!firstCopy || mail.seek() != receiver.incarnation || mail.depot() == context.group()) {
             return false;
         }
         Rounds rounds = byDepot.computeIfAbsent(mail.depot(), (int _) -> new Rounds(8));

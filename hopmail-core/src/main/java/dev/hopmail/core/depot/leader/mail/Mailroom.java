@@ -38,9 +38,7 @@ public final class Mailroom {
     public void mail(Resident agent, PooledEnvelope mail) {
         // A reply is likely, and this spares it a lookup.
         router.learn(mail);
-        Lanes.Verdict byLane = isFirstCopy(mail) && !agent.lanes().mayDoubt(mail.seq())
-                ? Lanes.Verdict.NEXT
-                : agent.lanes().judge(mail.peer(), mail.seq(), mail.prev(), mail.vouched());
+        Lanes.Verdict byLane = agent.lanes().judge(mail.peer(), mail.seq(), mail.prev(), mail.vouched());
         boolean tight = memory.roomForNewWork() < 0 || agent.mailbox().halfFull();
         if (byLane == Lanes.Verdict.REPEAT) {
             context.count(Counter.MESSAGES_DUPLICATE);
@@ -50,14 +48,6 @@ public final class Mailroom {
         } else if (!earlyDelivery.hand(agent, mail, byLane)) {
             CompactRecords.writeAccept(context.proposeInPlace(true), mail);
         }
-    }
-
-    /**
-     * Whether it is a lone letter straight from its sender, which is spared a look at its lane until its commit. If a
-     * repeat has overtaken it after all, that commit fences its turn.
-     */
-    public static boolean isFirstCopy(EnvelopeBytes mail) {
-        return LoneRounds.isRound(mail.round()) && mail.legs() == 1;
     }
 
     /** The turn on mail that was handed over has committed, and so saved it. */

@@ -46,6 +46,7 @@ public final class OutboxSender {
     private final SenderShares shares;
     private final TimerPasses timerPasses;
     private final Channels channels;
+    private final TransmissionList recalled = new TransmissionList(true, () -> "it is being recalled");
     private int rounds;
 
     public OutboxSender(GroupContext<DepotRecord> context, DepotState state, Router router, MemoryGuard memory) {
@@ -141,6 +142,12 @@ public final class OutboxSender {
         if (next == queue.size()) {
             if (idle) {
                 finish(transmission);
+            }
+        } else if (transmission.sender.outbox().recallOf(queue, queue.seq(next)) != null) {
+            // Later mail follows once the recall has taken these letters out.
+            if (idle) {
+                finish(transmission);
+                recalled.addLast(transmission);
             }
         } else if (transmission.allowance == 0 && waitlists.bars(transmission)) {
             if (idle) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How far one queue of an outbox has been sent. Until all of it is acknowledged it is on exactly one list: a channel's
- * unanswered or waiting mail, or a receiver's waitlist.
+ * unanswered or waiting mail, a receiver's waitlist, or the mail that is being recalled.
  */
 public final class Transmission implements ReceiverQueue.Tracker {
     /** What a letter costs besides its payload, in windows and shares. */
