@@ -58,7 +58,6 @@ class SimulationTest {
                         "MESSAGES_REJECTED",
                         "client told REJECTED",
                         "a hook hears of a failure",
-                        "a rejection is refused before finalising",
                         "a process went back a release",
                         "a link to a process that is too old ends",
                         "an upgrade was finalised",

@@ -49,12 +49,7 @@ public final class PickyWorker extends Worker {
     private void reject(Turn turn, Message message, boolean truly) {
         String reason = "reason " + stage.ledger.nextId();
         if (truly) {
-            try {
-                turn.reject(reason);
-            } catch (IllegalArgumentException tooEarly) {
-                stage.world.reach("a rejection is refused before finalising");
-                return;
-            }
+            turn.reject(reason);
         }
         deeds.add(new Step.Rejected(message.sender(), Letter.idOf(message.payload()), reason));
     }
