@@ -79,6 +79,13 @@ public final class RestoreCommand implements Callable<Integer> {
                     "Go on from each group's newest log, on the servers or in DIR. It lists what is lost, and asks.")
     private boolean salvage;
 
+    @Option(
+            names = "--prefer",
+            paramLabel = "SERVER",
+            split = ",",
+            description = "Where --salvage finds that a group's copies have forked, take this server's side.")
+    private String[] preferred = {};
+
     @Option(names = "--accept-loss", description = "Answers the question of --salvage with yes.")
     private boolean acceptLoss;
 
@@ -90,11 +97,11 @@ public final class RestoreCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (!salvage && (source == null || acceptLoss)) {
+        if (!salvage && (source == null || acceptLoss || preferred.length > 0)) {
             throw new IllegalArgumentException(
                     source == null
                             ? "name the backup's folder, or give --salvage"
-                            : "--accept-loss goes with --salvage");
+                            : "--accept-loss and --prefer go with --salvage");
         }
         List<Path> folders = source == null ? List.of() : CopiedFolders.under(source);
         if (cut != null && (source == null || !folders.isEmpty())) {
@@ -118,11 +125,11 @@ public final class RestoreCommand implements Callable<Integer> {
                                 + " is of a cluster with another authority. New servers for it are made with: hopmail init --like");
             }
             if (copies != null) {
-                restore(client, site, salvage ? copies.salvaged() : copies.even(), credentials, () -> {});
+                restore(client, site, salvage ? copies.salvaged(preferred) : copies.even(), credentials, () -> {});
             } else if (salvage) {
                 output.progress("Pausing the cluster, until this command ends");
                 ServerLogs logs = new ServerLogs(client, site);
-                restore(client, site, logs.remains(backup), credentials, logs::requireStillFrozen);
+                restore(client, site, logs.remains(backup, preferred), credentials, logs::requireStillFrozen);
             } else {
                 output.progress("Verifying cut "
                         + Objects.requireNonNull(backup).manifest().cut());

@@ -25,11 +25,15 @@ final class SalvageConsent {
     void obtain(boolean given) throws IOException {
         list("Nothing is left of these groups", losses.emptyGroups());
         list("These groups go back to the backup, and lose all that they took since", losses.groupsFromBackup());
+        list("These copies are dropped, with every agent and message that only they have", losses.droppedCopies());
+        list(
+                "These homes may forget names that had retired, so mail for an old agent can reach a new one of its name",
+                losses.forgetfulHomes());
         list("The logs end at different moments", losses.conflicts());
         list("These agents are lost, and their names will be retired", losses.lost());
         list("These agents go back to an earlier stay, and lose all that they did since", losses.outdated());
         list("These agents have a second, older copy, which is dropped", losses.doubled());
-        if (losses.lost().isEmpty()) {
+        if (losses.lost().isEmpty() && losses.droppedCopies().isEmpty()) {
             output.progress("No agent is known to be lost.");
         }
         output.progress(

@@ -1,6 +1,8 @@
 package dev.hopmail.core.backup;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.log.History.Relation;
+import dev.hopmail.core.log.Pedigree;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +15,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A backup's folder, for the one job that writes it. A data file stays while a manifest names it or a copy writes it.
@@ -24,6 +28,7 @@ final class Archive {
     private final BackupStore store;
     private final Catalog catalog;
     private final RandomGenerator random;
+    private final Consumer<String> warn;
     private final Map<Catalog.Id, Manifest> manifests = new TreeMap<>(Catalog.Id.OLDEST_FIRST);
     private final Map<String, Integer> users = new HashMap<>();
     private final Set<DataFile> open = new LinkedHashSet<>();
@@ -33,6 +38,7 @@ final class Archive {
         this.store = store;
         this.catalog = new Catalog(store);
         this.random = random;
+        this.warn = warn;
         List<Catalog.Id> cuts = catalog.cuts();
         for (Catalog.Id id : cuts) {
             try {
@@ -72,21 +78,54 @@ final class Archive {
     }
 
     /**
-     * Why that cut may not be added, or empty. Every group passes a cut's number before that cut is written. A cluster that
-     * has not, or that has begun afresh, has lost data, and its cuts would hide, overwrite or prune the ones that have it.
+     * Why that cut may not be added, or empty. A cluster that does not continue the newest cut has lost data, and its cuts
+     * would hide, overwrite or prune the ones that have it. Before level 7 only the number and the founding can show that.
+     *
+     * @param logs by group, as their leaders have them
      */
-    String objectionTo(Catalog.Id next, long founding) {
+    String objectionTo(Catalog.Id next, long founding, Map<Integer, Pedigree> logs) {
         List<Catalog.Id> cuts = catalog.cuts();
         if (cuts.isEmpty()) {
             return "";
         }
         boolean later = Catalog.Id.OLDEST_FIRST.compare(next, cuts.getLast()) > 0;
-        boolean afresh =
-                manifests.values().stream().anyMatch(cut -> cut.era() == next.era() && cut.founding() != founding);
-        return later && !afresh
+        Manifest newest = newestOf(next.era());
+        return later
+                        && (newest == null
+                                || (newest.founding() == founding
+                                        && relations(logs, newest).noneMatch(Relation::lacks)))
                 ? ""
                 : "the cluster has gone back behind cut " + cuts.getLast().cut()
                         + ", as when its servers have lost their data. Restore it, or use another folder";
+    }
+
+    /** For {@link Manifest#continuesFrom} of a cut of those logs, to which there is no objection. */
+    long continuedFrom(long era, Map<Integer, Pedigree> logs) {
+        Manifest newest = newestOf(era);
+        if (newest == null) {
+            return 0;
+        } else if (relations(logs, newest).allMatch(Relation.CONTAINS::equals)) {
+            return newest.continuesFrom();
+        }
+        warn.accept(
+                "cut " + newest.cut() + " and those before it will not be pruned, since the cluster has had too many"
+                        + " elections to tell whether it still has all of them");
+        return newest.cut() + 1;
+    }
+
+    private @Nullable Manifest newestOf(long era) {
+        return catalog.cuts().reversed().stream()
+                .filter(id -> id.era() == era)
+                .flatMap(id -> Stream.ofNullable(manifests.get(id)))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static Stream<Relation> relations(Map<Integer, Pedigree> logs, Manifest cut) {
+        return cut.parts().stream().filter(part -> part.mark().known()).map(part -> {
+            Pedigree log = logs.get(part.group());
+            return log == null ? Relation.BEHIND : log.relationTo(part.mark());
+        });
     }
 
     /** The start of the names of a new copy's files. */
@@ -137,10 +176,11 @@ final class Archive {
     }
 
     /** An earlier era's cuts stay, since they may be all that is left of what a restore gave up. */
-    void prune(Manifest newest, Retention retention) {
+    void prune(Manifest newest, Retention retention, Map<Integer, Long> clocks) {
         List<Manifest> candidates = new ArrayList<>(manifests.values());
-        candidates.removeIf(each -> !each.prunable() || each.era() != newest.era());
-        for (Manifest expired : retention.expired(candidates)) {
+        candidates.removeIf(
+                each -> !each.prunable() || each.era() != newest.era() || each.cut() < newest.continuesFrom());
+        for (Manifest expired : retention.expired(candidates, clocks)) {
             store.delete(Catalog.Id.of(expired).file());
             forget(expired);
         }

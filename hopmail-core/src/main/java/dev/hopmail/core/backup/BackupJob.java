@@ -9,6 +9,7 @@ import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.log.Pedigree;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.roster.RosterRequest;
 import java.time.Duration;
@@ -213,34 +214,6 @@ public final class BackupJob {
                 .toList();
     }
 
-    /**
-     * Gives the roster's founding if the cluster is still that map's, and the archive would take that cut of it. Otherwise
-     * it starts again. A client never returns to an era, so all that it has read until then is of the map's.
-     */
-    private void admit(ClusterMap map, long number, boolean mayHaveGrown, LongConsumer then) {
-        askLeaders(
-                List.of(ClusterMap.ROSTER),
-                new BackupRequest.RaiseCut(0),
-                answers -> readMap(later -> {
-                    boolean grown = later.groups().size() != map.groups().size();
-                    if (later.era() != map.era() || (!mayHaveGrown && grown)) {
-                        copy(later);
-                        return;
-                    }
-                    long founding =
-                            ((BackupAnswer.Raised) Objects.requireNonNull(answers.get(ClusterMap.ROSTER))).founding();
-                    objection = archive().objectionTo(new Catalog.Id(map.era(), number), founding);
-                    if (objection.isEmpty()) {
-                        then.accept(founding);
-                    } else if (settings.every() == null) {
-                        throw new BackupException("no cut was taken, since " + objection);
-                    } else {
-                        dropCopies();
-                        later(REPORT_NANOS, () -> readMap(this::copy));
-                    }
-                }));
-    }
-
     /** One attempt, with the copies as they were when it began. */
     private final class Cut {
         private final ClusterMap map;
@@ -248,6 +221,10 @@ public final class BackupJob {
         private final long beganNanos = env.nanos();
         private final Map<Integer, Long> through = new TreeMap<>();
         private final Map<Integer, Long> copiedBefore = new TreeMap<>();
+        private final Map<Integer, Pedigree.Mark> marks = new TreeMap<>();
+        /** Each group's log, as its leader last told of it. */
+        private final Map<Integer, Pedigree> logs = new TreeMap<>();
+
         private long number;
 
         Cut(ClusterMap map) {
@@ -256,11 +233,48 @@ public final class BackupJob {
                     (group, copy) -> copiedBefore.put(group, copy.current().lastIndex()));
         }
 
+        private void raise(List<Integer> groups, long atLeast, Consumer<Map<Integer, BackupAnswer.Raised>> then) {
+            askLeaders(groups, new BackupRequest.RaiseCut(atLeast), answers -> {
+                Map<Integer, BackupAnswer.Raised> raised = new TreeMap<>();
+                answers.forEach((group, answer) -> raised.put(group, (BackupAnswer.Raised) answer));
+                raised.forEach((group, answer) -> logs.put(group, answer.pedigree()));
+                then.accept(raised);
+            });
+        }
+
+        /**
+         * Gives the roster's founding if the cluster is still that of its map, and the archive would take this cut. Otherwise
+         * it starts again. A client never returns to an era, so all that it has read until then is of the map's.
+         */
+        private void admit(boolean mayHaveGrown, LongConsumer then) {
+            raise(
+                    List.of(ClusterMap.ROSTER),
+                    0,
+                    answers -> readMap(later -> {
+                        boolean grown = later.groups().size() != map.groups().size();
+                        if (later.era() != map.era() || (!mayHaveGrown && grown)) {
+                            copy(later);
+                            return;
+                        }
+                        long founding = Objects.requireNonNull(answers.get(ClusterMap.ROSTER))
+                                .founding();
+                        objection = archive().objectionTo(new Catalog.Id(map.era(), number), founding, logs);
+                        if (objection.isEmpty()) {
+                            then.accept(founding);
+                        } else if (settings.every() == null) {
+                            throw new BackupException("no cut was taken, since " + objection);
+                        } else {
+                            dropCopies();
+                            later(REPORT_NANOS, () -> readMap(BackupJob.this::copy));
+                        }
+                    }));
+        }
+
         /** Finds its number, and goes on if the archive would take it. So a refused cut ends no group's part. */
         void propose(Runnable then) {
-            askLeaders(depotsAndHomes(map), new BackupRequest.RaiseCut(archive().leastNumber(map.era())), answers -> {
-                answers.values().forEach(answer -> number = Math.max(number, ((BackupAnswer.Raised) answer).cut()));
-                admit(map, number, false, _ -> then.run());
+            raise(depotsAndHomes(map), archive().leastNumber(map.era()), answers -> {
+                answers.values().forEach(answer -> number = Math.max(number, answer.cut()));
+                admit(false, _ -> then.run());
             });
         }
 
@@ -272,13 +286,14 @@ public final class BackupJob {
 
         /** A group that is added after this check is in no part of the cut, the roster's included. */
         private void sealed() {
-            admit(map, number, false, _ -> awaitLogs());
+            admit(false, _ -> awaitLogs());
         }
 
         private void seal(List<Integer> groups, long atLeast, Runnable then) {
-            askLeaders(groups, new BackupRequest.RaiseCut(atLeast), answers -> {
+            raise(groups, atLeast, answers -> {
                 answers.forEach((group, answer) -> {
-                    long index = ((BackupAnswer.Raised) answer).index();
+                    long index = answer.index();
+                    marks.put(group, answer.pedigree().committed());
                     through.put(group, index);
                     if (index > copiedBefore.getOrDefault(group, 0L)) {
                         copyOf(group).hurryTo(index);
@@ -300,10 +315,11 @@ public final class BackupJob {
                     () -> lost()
                             || through.entrySet().stream()
                                     .allMatch(end -> copyOf(end.getKey()).lastIndex() >= end.getValue()),
-                    () -> admit(map, number, true, this::finish));
+                    () -> admit(true, this::finish));
         }
 
         private void finish(long founding) {
+            through.keySet().forEach(group -> copyOf(group).checkFiles());
             if (lost()) {
                 if (cutsFirst()) {
                     // The others have not followed their logs, so fresh snapshots are nearer to the next cut.
@@ -318,7 +334,8 @@ public final class BackupJob {
 
         private Manifest manifest(long founding) {
             List<Manifest.Part> parts = new ArrayList<>();
-            through.forEach((group, index) -> parts.add(copyOf(group).part(index)));
+            through.forEach(
+                    (group, index) -> parts.add(copyOf(group).part(index, Objects.requireNonNull(marks.get(group)))));
             return new Manifest(
                     map.cluster(),
                     settings.authority(),
@@ -328,7 +345,8 @@ public final class BackupJob {
                     Codec.FORMAT,
                     beganMicros,
                     settings.keep() != null,
-                    parts);
+                    parts,
+                    archive().continuedFrom(map.era(), logs));
         }
     }
 
@@ -337,7 +355,9 @@ public final class BackupJob {
         cutting = false;
         listener.taken(manifest);
         if (settings.keep() != null) {
-            archive().prune(manifest, settings.keep());
+            Map<Integer, Long> clocks = new TreeMap<>();
+            copies.forEach((group, copy) -> clocks.put(group, copy.current().lastMicros()));
+            archive().prune(manifest, settings.keep(), clocks);
         }
         copies.values().forEach(settings.follow() ? GroupCopy::renew : GroupCopy::pause);
         Request note = new BackupRequest.NoteCut(

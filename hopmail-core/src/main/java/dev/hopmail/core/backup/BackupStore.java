@@ -23,6 +23,9 @@ public interface BackupStore {
         /** Makes all that was appended durable. */
         void sync();
 
+        /** Whether its name still leads to this very file, and that has so many bytes. */
+        boolean inPlace(long bytes);
+
         @Override
         void close();
     }

@@ -51,6 +51,11 @@ final class DataFile {
         return new Manifest.File(name, bytes, digest.hex());
     }
 
+    /** False once someone has moved, deleted, replaced or shortened it, which no write would show. */
+    boolean inPlace() {
+        return writer.inPlace(bytes);
+    }
+
     void close() {
         writer.close();
     }

@@ -4,7 +4,10 @@ import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.BackupAnswer;
 import dev.hopmail.core.call.BackupRequest;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.codec.In;
+import dev.hopmail.core.group.EntryHeader;
 import dev.hopmail.core.log.LogPosition;
+import dev.hopmail.core.log.Pedigree;
 import dev.hopmail.core.log.Storage;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +51,7 @@ final class LogCopy {
 
     private LogPosition base = LogPosition.START;
     private LogPosition last = LogPosition.START;
+    private long lastMicros;
     private long newestSnapshot;
     /** How many entries it was behind after its last read. Only what a read gains on that is paced. */
     private long lag = UNKNOWN;
@@ -189,6 +193,10 @@ final class LogCopy {
         BackupAnswer.Extent extent = read.extent();
         int bytes = log.append(read.entries());
         last = read.last();
+        read.entries().reversed().stream()
+                .filter(entry -> entry.length > 0)
+                .findFirst()
+                .ifPresent(entry -> lastMicros = EntryHeader.read(new In(entry)).micros());
         newestSnapshot = extent.snapshot().index();
         int count = read.entries().size();
         long lagBefore = lag;
@@ -334,9 +342,30 @@ final class LogCopy {
         whenItsTurn(this::readLog);
     }
 
+    /** It is lost if its files are no longer in the folder as it wrote them. */
+    void checkFiles() {
+        if (!snapshot.inPlace() || !log.inPlace()) {
+            lose();
+        }
+    }
+
+    /** When the last entry that it has copied was written, by its leader's clock. */
+    long lastMicros() {
+        return lastMicros;
+    }
+
     /** Makes all that it has durable. */
-    Manifest.Part part(long through) {
-        return new Manifest.Part(group.id(), group.kind(), base.index(), snapshot.sync(), log.sync(), through);
+    Manifest.Part part(long through, Pedigree.Mark mark) {
+        // A cluster that gives no mark may yet go back to a release that could not read a time.
+        return new Manifest.Part(
+                group.id(),
+                group.kind(),
+                base.index(),
+                snapshot.sync(),
+                log.sync(),
+                through,
+                mark,
+                mark.known() ? lastMicros : 0);
     }
 
     void close() {

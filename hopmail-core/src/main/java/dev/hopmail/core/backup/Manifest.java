@@ -1,6 +1,8 @@
 package dev.hopmail.core.backup;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.codec.Since;
+import dev.hopmail.core.log.Pedigree;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -14,6 +16,7 @@ import java.util.stream.Stream;
  * @param beganMicros by the backup's clock. It has all that was acknowledged before then.
  * @param prunable whether a later backup may delete it
  * @param parts one for each group, the roster first
+ * @param continuesFrom the cuts of its era with lower numbers are not known to be of its history
  */
 public record Manifest(
         String cluster,
@@ -24,15 +27,26 @@ public record Manifest(
         int format,
         long beganMicros,
         boolean prunable,
-        List<Part> parts) {
+        List<Part> parts,
+        @Since(7) long continuesFrom) {
     /**
      * One group's share.
      *
      * @param snapshot its chunks, which are none if {@code snapshotIndex} is 0
      * @param log the entries that follow the snapshot, with an empty one in place of each roll
      * @param through the cut ends with this entry, or before the first with a higher cut number
+     * @param mark that entry or a committed one soon after, which every log that continues the cut has. Unknown before level 7.
+     * @param micros when that entry was written, by its leader's clock, or 0 before level 7
      */
-    public record Part(int group, ClusterMap.Kind kind, long snapshotIndex, File snapshot, File log, long through) {
+    public record Part(
+            int group,
+            ClusterMap.Kind kind,
+            long snapshotIndex,
+            File snapshot,
+            File log,
+            long through,
+            @Since(7) Pedigree.Mark mark,
+            @Since(7) long micros) {
         public String label() {
             return new ClusterMap.Group(group, kind, List.of()).label();
         }

@@ -81,6 +81,11 @@ public final class MemoryStore implements BackupStore {
             }
 
             @Override
+            public boolean inPlace(long bytes) {
+                return file.equals(files.get(name)) && file.size() == bytes;
+            }
+
+            @Override
             public void close() {}
         };
     }

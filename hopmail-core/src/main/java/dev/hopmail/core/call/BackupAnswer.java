@@ -1,14 +1,17 @@
 package dev.hopmail.core.call;
 
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.log.LogPosition;
+import dev.hopmail.core.log.Pedigree;
 import java.util.List;
 
 /** Answers to a {@link BackupRequest}. */
 public sealed interface BackupAnswer extends Answer {
     /** The entry at that index has that cut number, and committed after the request came. For {@code founding} see {@code ReplicatedLog}. */
     @Tag(100)
-    record Raised(long cut, long index, long founding) implements BackupAnswer {}
+    record Raised(
+            long cut, long index, long founding, @Since(7) Pedigree pedigree) implements BackupAnswer {}
 
     /** What a member has: a snapshot, unless its index is 0, and the committed entries from there on. */
     @Tag(101)
@@ -33,6 +36,12 @@ public sealed interface BackupAnswer extends Answer {
      * @param whole false if it knows that it has lost something
      */
     @Tag(109)
-    record Frozen(long freeze, LogPosition snapshot, LogPosition end, List<String> voters, boolean whole)
+    record Frozen(
+            long freeze,
+            LogPosition snapshot,
+            LogPosition end,
+            List<String> voters,
+            boolean whole,
+            @Since(7) Pedigree pedigree)
             implements BackupAnswer {}
 }

@@ -44,8 +44,11 @@ final class BackupDesk {
         switch (request) {
             case BackupRequest.RaiseCut(long atLeast) -> {
                 cut.raise(atLeast);
-                context.afterCommit(
-                        () -> reply.accept(new BackupAnswer.Raised(state.cut(), log.appliedIndex(), log.founding())));
+                context.afterCommit(() -> reply.accept(new BackupAnswer.Raised(
+                        state.cut(),
+                        log.appliedIndex(),
+                        log.founding(),
+                        log.committed().pedigree())));
             }
             case BackupRequest.Freeze _ -> reply.accept(freeze.hold(link));
             case BackupRequest.NoteCut _ -> throw new IllegalArgumentException("that is for the roster's service");

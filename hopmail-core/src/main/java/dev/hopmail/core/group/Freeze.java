@@ -54,7 +54,8 @@ final class Freeze {
                 log.committed().snapshot(),
                 end,
                 status.voters(),
-                status.knownLoss().isEmpty());
+                status.knownLoss().isEmpty(),
+                log.committed().pedigree());
     }
 
     /** The last entry that this link may read. A salvage also gets those that are not known to have committed. */

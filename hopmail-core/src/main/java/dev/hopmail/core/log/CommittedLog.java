@@ -51,6 +51,11 @@ public final class CommittedLog {
         return log.end();
     }
 
+    public Pedigree pedigree() {
+        long commit = log.commit();
+        return Pedigree.of(log.end(), log.roll(), new LogPosition(commit, log.termAt(commit)), log.rollAt(commit));
+    }
+
     public long commitIndex() {
         return log.commit();
     }

@@ -44,6 +44,11 @@ public record History(long boot, String key, List<Reign> earlier) {
         return new History(leaderBoot, key.isEmpty() ? newKey.get() : key, reigns);
     }
 
+    /** The same for all logs of one key, and gives nothing of it away. */
+    long founding() {
+        return new Seals(key).seal(LogPosition.START, 0).seal();
+    }
+
     /** How the log, which ends there, stands to that entry. Indexes and terms repeat after a rollback, so they never settle it alone. */
     public Relation relationTo(Landmark landmark, LogPosition end) {
         LogPosition entry = landmark.position();

@@ -2,6 +2,7 @@ package dev.hopmail.core.restore;
 
 import dev.hopmail.core.group.GroupState;
 import dev.hopmail.core.log.LogPosition;
+import dev.hopmail.core.log.Pedigree;
 import java.util.List;
 
 /** One member's snapshot and log, which no longer change. */
@@ -11,6 +12,10 @@ public interface LogCopy {
     String server();
 
     LogPosition end();
+
+    default Pedigree pedigree() {
+        return Pedigree.UNKNOWN;
+    }
 
     /** By its last roll. */
     List<String> voters();

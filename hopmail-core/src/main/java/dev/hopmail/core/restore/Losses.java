@@ -1,13 +1,17 @@
 package dev.hopmail.core.restore;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Restore;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * What a restore is known to lack, beyond all that came after its data.
  *
  * @param emptyGroups of which nothing is left
- * @param groupsFromBackup that go back to a backup while others do not
+ * @param groupsFromBackup that a salvage takes back to a backup
+ * @param droppedCopies of groups, which may have agents and acknowledged mail that nothing else has
+ * @param forgetfulHomes that lack what they last knew, so that names which had retired can be used again
  * @param conflicts proof that groups are of different moments, as clauses
  * @param lost agents of which no copy is left. Their names are retired.
  * @param outdated agents that had moved on from the only copy that is left
@@ -16,25 +20,42 @@ import java.util.List;
 public record Losses(
         List<String> emptyGroups,
         List<String> groupsFromBackup,
+        List<String> droppedCopies,
+        List<String> forgetfulHomes,
         List<String> conflicts,
         List<String> lost,
         List<String> outdated,
         List<String> doubled) {
     static Losses of(ClusterMap map, Remains remains, Census census) {
-        boolean anyLog = map.groups().stream().anyMatch(group -> remains.log(group.id()) != null);
+        boolean salvage = remains.source() == Restore.Source.SALVAGE;
         return new Losses(
-                map.groups().stream()
-                        .filter(group -> !remains.groups().contains(group.id()))
-                        .map(ClusterMap.Group::label)
+                labels(map, group -> !remains.groups().contains(group.id())),
+                labels(
+                        map,
+                        group -> salvage && remains.groups().contains(group.id()) && remains.log(group.id()) == null),
+                remains.dropped().stream()
+                        .map(copies -> labels(map, group -> group.id() == copies.group()).stream()
+                                        .findFirst()
+                                        .orElse("group " + copies.group())
+                                + " " + copies.what())
                         .toList(),
-                map.groups().stream()
-                        .filter(group ->
-                                anyLog && remains.groups().contains(group.id()) && remains.log(group.id()) == null)
-                        .map(ClusterMap.Group::label)
-                        .toList(),
+                labels(
+                        map,
+                        group -> salvage && group.kind() == ClusterMap.Kind.HOME && mayLackItsEnd(remains, group.id())),
                 census.evenness.conflicts(),
                 List.copyOf(census.lost),
                 List.copyOf(census.outdated),
                 List.copyOf(census.doubled));
+    }
+
+    private static boolean mayLackItsEnd(Remains remains, int group) {
+        LogCopy log = remains.log(group);
+        return log == null
+                || log.pedigree().halted()
+                || 2 * remains.holders(group).size() <= log.voters().size();
+    }
+
+    private static List<String> labels(ClusterMap map, Predicate<ClusterMap.Group> which) {
+        return map.groups().stream().filter(which).map(ClusterMap.Group::label).toList();
     }
 }

@@ -26,7 +26,8 @@ public final class Remains {
     private final Restore.Source source;
     private final @Nullable Backup backup;
     private final Map<Integer, Manifest.Part> parts = new TreeMap<>();
-    private final Map<Integer, LogCopy> logs = new TreeMap<>();
+    private final Map<Integer, LogCopy> logs;
+    private final List<LogChoice.Dropped> dropped;
     private final List<LogCopy> copies;
     /** The newest that the servers of those copies had. */
     private final @Nullable ClusterMap seen;
@@ -39,50 +40,44 @@ public final class Remains {
             Restore.Source source,
             @Nullable Backup backup,
             Collection<? extends LogCopy> copies,
-            @Nullable ClusterMap seen) {
-        this.seen = seen;
+            @Nullable ClusterMap seen,
+            List<String> preferred) {
         this.source = source;
         this.backup = backup;
         this.copies = List.copyOf(copies);
-        // As an election would. Entries that had not committed may have been acknowledged by a leader that is lost.
-        copies.stream()
-                .filter(copy -> copy.end().index() > 0)
-                .forEach(copy ->
-                        logs.merge(copy.group(), copy, (a, b) -> b.end().after(a.end()) ? b : a));
+        LogChoice choice = new LogChoice(copies);
+        this.seen =
+                backup == null || seen == null || choice.keepThoseAfter(backup.manifest(), seen.era()) ? seen : null;
+        logs = choice.choose(preferred);
+        dropped = choice.dropped();
         if (backup != null) {
             backup.manifest().parts().forEach(part -> parts.put(part.group(), part));
+            parts.keySet().removeAll(logs.keySet());
         }
     }
 
     /** One cut, which must have been verified. */
     public static Remains of(Backup backup) {
-        return new Remains(Restore.Source.BACKUP, backup, List.of(), null);
+        return new Remains(Restore.Source.BACKUP, backup, List.of(), null, List.of());
     }
 
     /** Copies of folders that 0.4.0 wrote, whose logs say which entries of other groups they rest on. */
     public static Remains ofStoppedServers(Collection<? extends LogCopy> copies, @Nullable ClusterMap seen) {
-        return new Remains(Restore.Source.OLD_RELEASE, null, copies, seen);
+        return new Remains(Restore.Source.OLD_RELEASE, null, copies, seen, List.of());
     }
 
     /**
-     * Whatever is left.
+     * Whatever is left. Throws a {@link HopmailException} if no copy of some group has all that the others have committed.
      *
      * @param seen the newest map that the servers of those copies had
+     * @param preferred servers whose side is taken in that case
      */
     public static Remains salvaged(
-            Collection<? extends LogCopy> copies, @Nullable ClusterMap seen, @Nullable Backup backup) {
-        Remains remains = new Remains(Restore.Source.SALVAGE, backup, copies, seen);
-        if (backup != null && seen != null && backup.manifest().era() > seen.era()) {
-            // Servers that have lost their disks begin again in the era of their cluster files.
-            remains.logs.clear();
-        } else if (backup != null && seen != null && backup.manifest().era() == seen.era()) {
-            remains.parts
-                    .values()
-                    .forEach(part -> remains.logs.computeIfPresent(
-                            part.group(), (_, log) -> log.end().index() < part.through() ? null : log));
-        }
-        remains.parts.keySet().removeAll(remains.logs.keySet());
-        return remains;
+            Collection<? extends LogCopy> copies,
+            @Nullable ClusterMap seen,
+            @Nullable Backup backup,
+            String... preferred) {
+        return new Remains(Restore.Source.SALVAGE, backup, copies, seen, List.of(preferred));
     }
 
     /** Sets where its replays put what does not fit the heap. */
@@ -124,6 +119,10 @@ public final class Remains {
         Set<Integer> groups = new TreeSet<>(parts.keySet());
         groups.addAll(logs.keySet());
         return groups;
+    }
+
+    List<LogChoice.Dropped> dropped() {
+        return dropped;
     }
 
     /** Null unless the group comes from a log. */

@@ -10,6 +10,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.group.GroupState;
 import dev.hopmail.core.log.LogPosition;
+import dev.hopmail.core.log.Pedigree;
 import dev.hopmail.core.log.Storage;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,9 +56,9 @@ public final class ServerLogs {
         }
     }
 
-    /** Each group's newest log, or its part of that backup if that is newer. */
-    public Remains remains(@Nullable Backup backup) {
-        return Remains.salvaged(logs, map, backup);
+    /** As {@link Remains#salvaged}. */
+    public Remains remains(@Nullable Backup backup, String... preferred) {
+        return Remains.salvaged(logs, map, backup, preferred);
     }
 
     /** Throws if any member may have served since it was frozen. */
@@ -94,6 +95,11 @@ public final class ServerLogs {
         @Override
         public LogPosition end() {
             return frozen.end();
+        }
+
+        @Override
+        public Pedigree pedigree() {
+            return frozen.pedigree();
         }
 
         @Override

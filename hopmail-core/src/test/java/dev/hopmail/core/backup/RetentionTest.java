@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 final class RetentionTest {
@@ -12,8 +13,8 @@ final class RetentionTest {
     private static List<Long> kept(Retention retention, int everySeconds, int lastSecond) {
         List<Manifest> kept = new ArrayList<>();
         for (long second = 0; second <= lastSecond; second += everySeconds) {
-            kept.add(new Manifest("grid", "ours", 1, 0, second, 5, second * 1_000_000, true, List.of()));
-            kept.removeAll(retention.expired(kept));
+            kept.add(new Manifest("grid", "ours", 1, 0, second, 5, second * 1_000_000, true, List.of(), 0));
+            kept.removeAll(retention.expired(kept, Map.of()));
         }
         return kept.stream().map(Manifest::cut).toList();
     }

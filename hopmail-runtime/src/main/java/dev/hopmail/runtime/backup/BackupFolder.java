@@ -15,9 +15,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -92,7 +94,8 @@ public final class BackupFolder implements BackupStore {
 
     @Override
     public Writer create(String name) {
-        Set<StandardOpenOption> fresh = Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+        // A write at its own position would fill a shortened file with zeros, up to the right length.
+        Set<StandardOpenOption> fresh = Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.APPEND);
         return attempt(
                 name, "written", () -> new OpenFile(name, FileChannel.open(folder.resolve(name), fresh, PRIVATE)));
     }
@@ -132,7 +135,34 @@ public final class BackupFolder implements BackupStore {
         }
     }
 
-    private record OpenFile(String name, FileChannel channel) implements Reader, Writer {
+    /** What tells the file of that name from any other that is open, or null if there is none. */
+    private @Nullable Object keyOf(String name) throws IOException {
+        try {
+            return Objects.requireNonNullElse(
+                    Files.readAttributes(folder.resolve(name), BasicFileAttributes.class)
+                            .fileKey(),
+                    name);
+        } catch (NoSuchFileException missing) {
+            return null;
+        }
+    }
+
+    private final class OpenFile implements Reader, Writer {
+        private final String name;
+        private final FileChannel channel;
+        private final @Nullable Object key;
+
+        OpenFile(String name, FileChannel channel) throws IOException {
+            this.name = name;
+            this.channel = channel;
+            this.key = keyOf(name);
+        }
+
+        @Override
+        public boolean inPlace(long bytes) {
+            return attempt(name, "read", () -> key != null && key.equals(keyOf(name)) && channel.size() == bytes);
+        }
+
         @Override
         public long size() {
             return attempt(name, "read", channel::size);

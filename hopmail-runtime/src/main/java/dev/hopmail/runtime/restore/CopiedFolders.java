@@ -125,7 +125,7 @@ public final class CopiedFolders {
         return Remains.ofStoppedServers(logs, newest);
     }
 
-    public Remains salvaged() {
-        return Remains.salvaged(logs, newest, null);
+    public Remains salvaged(String... preferred) {
+        return Remains.salvaged(logs, newest, null, preferred);
     }
 }

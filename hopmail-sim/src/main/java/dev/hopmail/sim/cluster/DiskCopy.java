@@ -3,6 +3,7 @@ package dev.hopmail.sim.cluster;
 import dev.hopmail.core.group.GroupState;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.MemoryStorage;
+import dev.hopmail.core.log.Pedigree;
 import dev.hopmail.core.log.Storage;
 import dev.hopmail.core.restore.LogCopy;
 import java.util.List;
@@ -23,6 +24,11 @@ public record DiskCopy(String server, int group, Storage.Recovered disk, List<by
     @Override
     public LogPosition end() {
         return disk.end();
+    }
+
+    @Override
+    public Pedigree pedigree() {
+        return Pedigree.of(disk);
     }
 
     @Override

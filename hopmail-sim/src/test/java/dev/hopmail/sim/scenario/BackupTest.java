@@ -318,7 +318,8 @@ final class BackupTest {
                         late.format(),
                         0,
                         false,
-                        parts));
+                        parts,
+                        0));
         var _ = verify();
     }
 

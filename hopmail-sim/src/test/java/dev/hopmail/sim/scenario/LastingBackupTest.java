@@ -17,11 +17,15 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.SpillDisk;
 import dev.hopmail.core.restore.Remains;
 import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.sim.cluster.Folder;
 import dev.hopmail.sim.cluster.SimRestore;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.SimMachine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,7 +122,7 @@ final class LastingBackupTest implements BackupJob.Listener {
     @Test
     void aClusterOfAnEarlierEraHidesNoCutOfALaterOne() {
         Manifest cut = rig.await(start(ONCE));
-        catalog.add(new Manifest(cut.cluster(), "ours", cut.era() + 1, 7, 0, cut.format(), 0, false, cut.parts()));
+        catalog.add(new Manifest(cut.cluster(), "ours", cut.era() + 1, 7, 0, cut.format(), 0, false, cut.parts(), 0));
 
         assertThatThrownBy(() -> rig.await(start(ONCE))).hasMessageContaining("gone back behind cut 0");
     }
@@ -163,6 +167,83 @@ final class LastingBackupTest implements BackupJob.Listener {
         assertThat(catalog.latest().era()).isEqualTo(era);
         assertThat(agentsInTheNewestCut()).isOne();
         assertThat(catalog.cuts()).containsAll(before);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aJobCopiesAfreshWhatIsDeletedOrReplacedInItsFolder(boolean follow) {
+        var _ = keepCurrent(follow);
+        rig.runSeconds(3.5);
+        store.names().forEach(store::delete);
+        taken.clear();
+        rig.until(() -> !taken.isEmpty());
+        assertThat(agentsInTheNewestCut()).isOne();
+
+        store.publish(taken.getLast().files().getFirst().name(), new byte[1]);
+        taken.clear();
+        rig.until(() -> taken.size() == 2);
+        assertThat(agentsInTheNewestCut()).isOne();
+    }
+
+    private static BackupJob.Settings keeping(int cuts, Duration age) {
+        return new BackupJob.Settings(
+                "ours", null, false, new Retention(cuts, age), ONCE.bytesPerSecond(), ONCE.patience(), Duration.ZERO);
+    }
+
+    @Test
+    void cutsIntoAnotherFolderDoNotHideThatTheClusterHasGoneBack() {
+        List<SimServer> servers = rig.cluster.servers();
+        rig.cluster
+                .founding()
+                .map()
+                .hosts()
+                .forEach(host -> rig.machine(host.name()).kill());
+        List<Folder> images = servers.stream()
+                .map(server -> server.folder().copyToAnotherMachine())
+                .toList();
+        var _ = rig.await(start(keeping(1, Duration.ZERO)));
+        List<String> before = store.names();
+        servers.forEach(server -> server.machine().cutPower());
+        servers.forEach(server -> server.swapFolder(images.get(servers.indexOf(server))));
+        servers.forEach(server -> rig.cluster.restart(server.machine()));
+
+        var _ = rig.await(BackupJob.start(rig.newClient(), new MemoryStore(), ONCE, this));
+
+        assertThatThrownBy(() -> rig.await(start(keeping(1, Duration.ZERO))))
+                .hasMessageContaining("gone back behind cut 0");
+        assertThat(store.names()).isEqualTo(before);
+    }
+
+    @Test
+    void aCutThatTheLogsNoLongerRememberIsNeverPruned() {
+        long forgotten = rig.await(start(keeping(1, Duration.ZERO))).cut();
+        for (int elections = 0; elections < 130; elections++) {
+            SimMachine leader = rig.leaderOf(ClusterMap.ROSTER).machine();
+            leader.kill();
+            rig.cluster.restart(leader);
+            rig.until(() -> rig.cluster.leadingServer(ClusterMap.ROSTER).isPresent());
+        }
+
+        var _ = rig.await(start(keeping(1, Duration.ZERO)));
+        long newest = rig.await(start(keeping(1, Duration.ZERO))).cut();
+
+        assertThat(catalog.cuts()).extracting(Catalog.Id::cut).containsExactly(forgotten, newest);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {30, -30})
+    void aBackupUnderAWrongClockNeitherPrunesNorIsPrunedEarly(int days) {
+        BackupJob.Settings settings = keeping(1, Duration.ofSeconds(20));
+        var _ = rig.await(start(settings));
+        SimMachine wrong = rig.cluster.addClientMachine();
+        wrong.skewClock(TimeUnit.DAYS.toMicros(days));
+        var _ = rig.await(BackupJob.start(rig.cluster.connect(wrong, Duration.ofSeconds(5)), store, settings, this));
+        var _ = rig.await(start(settings));
+        assertThat(catalog.cuts()).hasSize(3);
+
+        rig.runSeconds(25);
+        var _ = rig.await(start(settings));
+        assertThat(catalog.cuts()).extracting(Catalog.Id::cut).doesNotContain(0L, 2L);
     }
 
     @Test

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.hopmail.client.Sender;
+import dev.hopmail.core.call.BackupRequest;
+import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.depot.state.CompactRecords;
@@ -15,8 +17,10 @@ import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.MemoryStorage;
 import dev.hopmail.core.log.Storage;
 import dev.hopmail.core.restore.Losses;
+import dev.hopmail.core.restore.Plan;
 import dev.hopmail.core.restore.Remains;
 import dev.hopmail.core.restore.ServerLogs;
+import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.sim.cluster.DiskCopy;
 import dev.hopmail.sim.cluster.Folder;
 import dev.hopmail.sim.cluster.SimRestore;
@@ -94,6 +98,8 @@ class SalvageTest {
         sending[0] = false;
         ask("a", "last");
         assertThat(losses.lost()).isEmpty();
+        assertThat(losses.droppedCopies()).isEmpty();
+        assertThat(losses.forgetfulHomes()).isEmpty();
         assertThat(acknowledged).hasSizeGreaterThan(100);
         assertThat(rig.awaitDiary("a", acknowledged.size()))
                 .containsSubsequence(acknowledged)
@@ -178,12 +184,120 @@ class SalvageTest {
     }
 
     @Test
+    void aBusyClusterThatEmptiedServersBeganGivesWayToTheBackup() {
+        Backup backup = new Backup(rig.cluster);
+        rig.cluster.machines().forEach(SimMachine::kill);
+        servers.forEach(server -> server.swapFolder(server.folder().empty()));
+        servers.forEach(server -> rig.cluster.restart(server.machine()));
+        ClientNode client = rig.newClient();
+        for (int entries = 0; entries < 100; entries++) {
+            rig.cluster
+                    .founding()
+                    .map()
+                    .groups()
+                    .forEach(group -> rig.await(client.call(group.id(), new BackupRequest.RaiseCut(5))));
+        }
+        ClusterMap.Host host =
+                new ClusterMap.Host("host-7", rig.machine("host-1").region(), "host-7", 0, false);
+        rig.await(client.call(ClusterMap.ROSTER, new RosterRequest.AddHosts(List.of(host), true)));
+        rig.runSeconds(3);
+
+        Plan plan = backup.salvage();
+
+        assertThat(plan.agents()).isEqualTo(2);
+        assertThat(plan.map().groups())
+                .hasSameSizeAs(rig.cluster.founding().map().groups());
+        assertThat(plan.losses().droppedCopies())
+                .hasSize(plan.map().groups().size() + 1)
+                .allMatch(copy -> copy.contains("began afresh"));
+    }
+
+    /** Two servers go back behind a message, with their memory, while the third is cut off. Their depot halts. Gives what mends the cut. */
+    private Runnable fork(int depot) {
+        List<SimServer> others = servers.subList(0, 2);
+        others.forEach(server -> server.machine().kill());
+        List<MemoryStorage> images = new ArrayList<>();
+        for (SimServer server : others) {
+            MemoryStorage disk = server.folder().disks().get(depot);
+            images.add(disk.copyToAnotherMachine());
+            images.getLast().leaveEvidence(disk.evidence());
+            rig.cluster.restart(server.machine());
+        }
+        rig.send("a", "second");
+        rig.awaitDiary("a", 2);
+        rig.runSeconds(3);
+        Runnable mend = rig.network.partition(
+                List.of(servers.getLast().machine()),
+                others.stream().map(SimServer::machine).toList(),
+                true);
+        others.forEach(server -> server.machine().kill());
+        others.forEach(server -> server.folder().put(depot, images.get(others.indexOf(server))));
+        others.forEach(server -> rig.cluster.restart(server.machine()));
+        rig.until(() -> !Images.halt(rig.cluster, depot).isEmpty());
+        return mend;
+    }
+
+    @Test
+    void logsThatHaveForkedAreRefusedUntilASideIsChosen() {
+        int depot = rig.depotOf("host-1");
+        Runnable mend = fork(depot);
+        SimRestore restore = new SimRestore(rig.cluster);
+        ServerLogs logs = new ServerLogs(restore, restore.site());
+
+        assertThatThrownBy(() -> logs.remains(null))
+                .hasMessageContaining("group " + depot + " has one history on server-1, server-2 (halted")
+                .hasMessageContaining("and another on server-3.");
+        mend.run();
+        Plan plan = Backup.tellClients(rig.cluster, restore.run(logs.remains(null, "server-3")));
+
+        assertThat(plan.losses().droppedCopies())
+                .containsExactly("depot " + depot + " on server-1, server-2, which has forked from server-3");
+        ask("a", "new");
+        assertThat(rig.diary("a")).containsExactly("first", "second", "new");
+    }
+
+    @Test
+    void andSoAreTheirDisksThoughTheseKnowOfNoCommit() {
+        var _ = fork(rig.depotOf("host-1"));
+
+        assertThatThrownBy(() -> Remains.salvaged(disks().toList(), null, null))
+                .hasMessageContaining("another on server-3");
+    }
+
+    @Test
+    void aDeposedLeadersTailIsNoFork() {
+        int depot = rig.depotOf("host-1");
+        SimServer deposed = rig.leaderOf(depot);
+        Runnable mend = rig.network.partition(
+                List.of(deposed.machine()),
+                servers.stream()
+                        .filter(server -> !server.equals(deposed))
+                        .map(SimServer::machine)
+                        .toList(),
+                true);
+        rig.send("a", "second");
+        rig.awaitDiary("a", 2);
+
+        SimRestore restore = new SimRestore(rig.cluster);
+        ServerLogs logs = new ServerLogs(restore, restore.site());
+        mend.run();
+
+        Plan plan = Backup.tellClients(rig.cluster, restore.run(logs.remains(null)));
+
+        assertThat(plan.losses().droppedCopies()).isEmpty();
+        ask("a", "new");
+        assertThat(rig.diary("a")).containsExactly("first", "second", "new");
+    }
+
+    @Test
     void aLostHomeIsRebuiltFromTheDepots() {
         rig.move("a", "host-5");
         lose(rig.home());
 
-        assertThat(Backup.salvage(rig.cluster).losses().lost()).isEmpty();
+        Losses losses = Backup.salvage(rig.cluster).losses();
 
+        assertThat(losses.lost()).isEmpty();
+        assertThat(losses.forgetfulHomes()).containsExactly("home " + rig.home());
         ask("b", "write");
         assertThat(rig.awaitDiary("a", 2)).containsExactly("first", "letter");
         assertThatThrownBy(() -> rig.create("a", "host-1")).hasMessageContaining("has been used");
