@@ -6,6 +6,7 @@ import dev.hopmail.client.Receipt;
 import dev.hopmail.client.SourceRecord;
 import dev.hopmail.sim.check.Violation;
 import dev.hopmail.sim.world.World;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -40,7 +41,7 @@ final class Topic {
 
     SourceRecord record(int offset) {
         Entry entry = entries.get(offset);
-        return new SourceRecord(entry.agent(), offset, null, Payload.of(entry), null);
+        return new SourceRecord(entry.agent(), offset, Instant.ofEpochMilli(1L + offset), Payload.of(entry), null);
     }
 
     void settled(int offset, long era, Receipt receipt) {
