@@ -44,8 +44,14 @@ public interface Client extends AutoCloseable {
     /** How far an agent has got in each of its sources. */
     CompletableFuture<List<SourcePosition>> sources(String agent);
 
-    /** Forgets an agent's positions in {@code source} and in {@code source/anything}, so that any record of theirs is new. */
+    /**
+     * Forgets an agent's positions in {@code source} and in {@code source/anything}. Only a record that is later than all
+     * before is then new, so it fails with {@link Problem#CONFLICT} if those had no time.
+     */
     CompletableFuture<Void> forgetSources(String agent, String source);
+
+    /** Forgets all about those sources, so that any record of theirs is new, even a late copy of one that took effect. */
+    CompletableFuture<Void> forgetSourcesAcceptingRepeats(String agent, String source);
 
     /** Opens a lane for a caller that numbers its own mail, and fences any earlier holder. */
     CompletableFuture<Lane> openLane(String sender, String agent);

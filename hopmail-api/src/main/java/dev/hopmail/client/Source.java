@@ -26,10 +26,13 @@ public interface Source {
     /** The same source, whose records create their agents with that type. That needs a grant, or the admin role. */
     Source creating(String type);
 
-    /** The same source, which itself sends records again until they are settled or the cluster is restored. */
+    /**
+     * The same source, which itself sends records again until they are settled or the cluster is restored. While its
+     * client is full, {@code send} waits for room, except in a callback on the client's thread.
+     */
     Source retrying(Patience patience);
 
-    /** Lets an agent's later records pass those that were left unsettled, which may then never be saved. */
+    /** Lets an agent's later records pass those that were left unsettled, which may then never be saved. The next one tells the agent so. */
     void giveUp(String agent);
 
     /** Hears of each failed attempt, on the client's thread. */

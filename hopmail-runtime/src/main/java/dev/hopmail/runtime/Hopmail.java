@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,11 +89,17 @@ public final class Hopmail {
         NodeLoop loop = network.loop("hopmail-client");
         ClientNode client = new ClientNode(loop, seeds, timeout, onBehalfOf, loop::close);
         client.limitWaitingMail(Runtime.getRuntime().maxMemory() / 3);
+        client.ownSources().awaitRoomWith(() -> !loop.isOwnThread() && pause());
         client.onMap(map -> network.distrust(map.version(), map.revokedServers()));
         if (embedded) {
             loop.onBug(client::close);
         }
         loop.start(client);
         return client;
+    }
+
+    private static boolean pause() {
+        LockSupport.parkNanos(5_000_000);
+        return !Thread.currentThread().isInterrupted();
     }
 }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
+import dev.hopmail.client.Source;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Identity;
@@ -67,6 +69,27 @@ final class EmbeddedClientTest {
         closer.join();
 
         assertThat(receipt).isCompletedWithValueMatching(given -> given.status() == Receipt.Status.REFUSED);
+    }
+
+    @Test
+    void aRetryingSourceWaitsForRoomUntilItsClientCloses() {
+        String silent =
+                "127.0.0.1:" + networks.open(Identity.Role.SERVER, "server-1").listen("127.0.0.1:0");
+        ClientNode full =
+                Hopmail.client(networks.open(Identity.Role.SEND, "scada"), List.of(silent), Duration.ofHours(1), null);
+        full.limitWaitingMail(1);
+        Source source = full.source("scada", 1).retrying((_, _) -> true);
+        var _ = source.send("a", 1, "m");
+        CompletableFuture<Receipt> second = new CompletableFuture<>();
+        Thread reader = Thread.ofPlatform()
+                .start(() -> second.complete(source.send("a", 2, "m").join()));
+        while (reader.isAlive() && reader.getState() != Thread.State.TIMED_WAITING) {
+            Thread.onSpinWait();
+        }
+
+        full.close();
+
+        assertThat(second.join().problem()).isEqualTo(Problem.TIMEOUT);
     }
 
     @Test

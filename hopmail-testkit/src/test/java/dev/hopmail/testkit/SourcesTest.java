@@ -40,6 +40,17 @@ class SourcesTest {
     }
 
     @Test
+    void eventsForAMissingAgentLeaveRoomForOthers() {
+        cluster.allow("host-1", Feeder.class);
+        Source events = relay.events("host-1", "r1");
+        for (int number = 0; number < 20_000; number++) {
+            var _ = events.send("f-99", number, "trip");
+        }
+        assertThat(cluster.deliver(events.creating("Feeder").send("f-12", 1, "x".repeat(4_000_000))))
+                .matches(Receipt::acknowledged);
+    }
+
+    @Test
     void aDevicesEventTakesEffectOnceThoughItsHostCrashes() {
         cluster.allow("host-1", Feeder.class);
         assertThat(cluster.deliver(

@@ -15,15 +15,22 @@ public final class SourcesCommand extends AgentCommand {
             names = "--forget",
             paramLabel = "SOURCE",
             description =
-                    "Forget SOURCE and SOURCE/anything. Any record of theirs is then new, even one that was applied before.")
+                    "Forget SOURCE and SOURCE/anything. Any record of theirs is then new if it is later than all before.")
     private @Nullable String forget;
+
+    @Option(
+            names = "--accept-repeats",
+            description =
+                    "Forget the time too, which frees the source's place. A late copy of a record then takes effect again.")
+    private boolean acceptsRepeats;
 
     record Listing(String agent, List<SourcePosition> sources) {}
 
     @Override
     protected void run(ClientNode client) {
         if (forget != null) {
-            client.forgetSources(agent, forget).join();
+            (acceptsRepeats ? client.forgetSourcesAcceptingRepeats(agent, forget) : client.forgetSources(agent, forget))
+                    .join();
             done("forgotten", agent + " has forgotten " + forget + ". The audit trail records this.");
             return;
         }
@@ -31,7 +38,9 @@ public final class SourcesCommand extends AgentCommand {
         output.print(new Listing(agent, sources), () -> {
             Table table = new Table("SOURCE", "POSITION", "PROBLEM");
             sources.forEach(each -> table.row(
-                    each.source(), each.position(), each.reused() ? "has sent new records under old positions" : ""));
+                    each.source(),
+                    each.position() < 0 ? "forgotten" : each.position(),
+                    each.reused() ? "has sent new records under old positions" : ""));
             table.print(output.out());
         });
     }

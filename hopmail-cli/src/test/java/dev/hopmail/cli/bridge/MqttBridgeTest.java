@@ -148,7 +148,7 @@ class MqttBridgeTest {
                 .containsOnly("invalid", "retired", "unknown-agent", "repeated", "number-reused", "too-old");
         yard.awaitExactly("dead", "f-dead-a", 100);
 
-        yard.admin("sources f-dead-a --forget scada/dead/a");
+        yard.admin("sources f-dead-a --forget scada/dead/a --accept-repeats");
         publish("dead/a", events(0, 1, "third life"));
         yard.await("dead", () -> yard.count("f-dead-a") == 101);
         Yard.kill(bridge);

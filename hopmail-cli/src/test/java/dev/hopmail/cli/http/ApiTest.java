@@ -132,6 +132,10 @@ class ApiTest {
         assertThat(scada.get("/v1/grants").at("/grants/0/prefix")).isEqualTo("f-");
 
         scada.post("/v1/mail", records(era, 12, 10, 2)).expect(409, "out-of-order");
+        String invalid =
+                "{'agent':'f-1','position':11,'after':10,'time':'1969-01-01T00:00:00Z','kind':'Reading','value':{}},";
+        scada.post("/v1/mail", records(era, 12, null, 2).replace("[", "[" + invalid))
+                .expect(409, "out-of-order");
         assertThat(scada.post("/v1/mail", records(era, 10, null, 1)).expect(200).at("/receipts/0/position"))
                 .isEqualTo("10");
         scada.post("/v1/mail", records(era, 12, 10, 2)).expect(200);
@@ -148,6 +152,10 @@ class ApiTest {
         assertThat(scada.get("/v1/agents/f-1/sources").at("/sources/0/position"))
                 .isEqualTo("12");
         admin.order("/v1/agents/f-1/forget-sources", "{'source':'scada'}").expect(204);
+        assertThat(scada.post("/v1/mail", records(era, 12, null, 2)).at("/receipts/0/code"))
+                .isEqualTo("too-old");
+        admin.order("/v1/agents/f-1/forget-sources", "{'source':'scada','acceptRepeats':true}")
+                .expect(204);
         scada.post("/v1/mail", records(era, 10, null, 3)).expect(200);
         assertThat(admin.get("/v1/agents/f-1/state").at("/values/@scada~1log/value"))
                 .isEqualTo("[1,2,3]");

@@ -137,7 +137,10 @@ public sealed interface AgentRequest extends Request {
         /** Is always refused. It stands in for an order that a leader has refused, so that this is counted. */
         DECLINE,
         /** The source that is its argument, and every name under that one. */
-        FORGET_SOURCES
+        FORGET_SOURCES,
+        /** As FORGET_SOURCES, but only records that are later than all so far are then new. */
+        @Since(7)
+        RESTART_SOURCES
     }
 
     /**

@@ -382,6 +382,11 @@ public final class ClientNode implements Node, Client {
         return sources.open(name, era);
     }
 
+    /** Those that {@link #source} opens. */
+    public SourceWriters ownSources() {
+        return sources;
+    }
+
     /** Sources that keep no order with this client's others, as for one request to a gateway. They must not be told to retry. */
     public SourceWriters separateSources() {
         return new SourceWriters(
@@ -396,6 +401,11 @@ public final class ClientNode implements Node, Client {
 
     @Override
     public CompletableFuture<Void> forgetSources(String agent, String source) {
+        return done(order(agent, AgentRequest.Verb.RESTART_SOURCES, () -> Limits.checkName("a source's", source)));
+    }
+
+    @Override
+    public CompletableFuture<Void> forgetSourcesAcceptingRepeats(String agent, String source) {
         return done(order(agent, AgentRequest.Verb.FORGET_SOURCES, () -> Limits.checkName("a source's", source)));
     }
 

@@ -2,23 +2,24 @@ package dev.hopmail.core.client;
 
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
-import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Source;
-import dev.hopmail.client.SourceRecord;
 import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.source.Fate;
 import dev.hopmail.core.source.SourceLetter;
-import java.util.ArrayDeque;
+import dev.hopmail.core.source.SourceMark;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.SequencedCollection;
+import java.util.SequencedMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,44 +30,64 @@ final class SourceWriter {
     private static final int BATCH_BYTES = 256 << 10;
     private static final long FIRST_PAUSE_NANOS = 20_000_000;
     private static final long LONGEST_PAUSE_NANOS = 2_000_000_000;
-
-    /** One record. {@code after} is a position that another caller has left unsettled, or {@link SourceMark#NONE}. */
-    record Item(
-            SourceRecord record,
-            SourceLetter letter,
-            long after,
-            String createAs,
-            Source.@Nullable Patience patience,
-            Consumer<Receipt> end) {}
+    private static final long LONGEST_PROOF_NANOS = 30_000_000_000L;
 
     private final Env env;
     private final SourceWriters.Carrier carrier;
     private final SourceWriters.Key key;
+    private final long replayLullNanos;
     private final Runnable onIdle;
-    private final ArrayDeque<Item> queue = new ArrayDeque<>(2);
+    private final SequencedMap<SourceEntry.Id, SourceEntry> entries = new LinkedHashMap<>(2);
+    private final SequencedCollection<SourceEntry> queue = entries.sequencedValues();
     /** The positions of records that ended unsettled, and have not been sent again. */
     private final NavigableSet<Long> owed = new TreeSet<>();
+    /** The positions that later records may pass, until one has told the agent so. */
+    private final NavigableSet<Long> givenUp = new TreeSet<>();
 
+    private final Replay replay = new Replay();
     private boolean busy;
+    private boolean agentUnknown;
+    private long batches;
     private long pauseNanos = FIRST_PAUSE_NANOS;
 
-    SourceWriter(Env env, SourceWriters.Carrier carrier, SourceWriters.Key key, Runnable onIdle) {
+    SourceWriter(Env env, SourceWriters.Carrier carrier, SourceWriters.Key key, long replayLullNanos, Runnable onIdle) {
         this.env = env;
         this.carrier = carrier;
         this.key = key;
+        this.replayLullNanos = replayLullNanos;
         this.onIdle = onIdle;
     }
 
-    void add(Item item) {
-        if (owed.lower(item.letter().position()) != null) {
+    /** A repeat of a record that waits needs no room, and is never owed. */
+    void add(SourceEntry entry, SourceRoom room, boolean admitted) {
+        SourceEntry same = entries.get(entry.id());
+        if (same == null && admitted) {
+            addNew(entry);
+        } else if (same == null) {
+            leaveUnsettled(entry, room.refusal(key.agent()));
+        } else if (same.copies() < room.mostCopies()) {
+            same.absorb(entry);
+        } else {
+            entry.fail(room.refusal(key.agent()));
+        }
+    }
+
+    private void addNew(SourceEntry entry) {
+        Long earlier = owed.lower(entry.position());
+        if (earlier == null) {
+            owed.remove(entry.position());
+        } else if (queue.isEmpty()) {
+            // Another copy of the owed record may be saved, and then nobody sends it again. Only its depot knows.
+            entry.tryOnceAfter(earlier);
+            owed.add(entry.position());
+        } else {
             leaveUnsettled(
-                    item,
+                    entry,
                     new HopmailException(
                             Problem.OUT_OF_ORDER, "position " + owed.first() + " must be sent again first"));
             return;
         }
-        owed.remove(item.letter().position());
-        queue.add(item);
+        entries.put(entry.id(), entry);
         if (!busy) {
             busy = true;
             // Later, so that records which were sent together go together.
@@ -74,45 +95,87 @@ final class SourceWriter {
         }
     }
 
-    void leaveUnsettled(Item item, HopmailException failure) {
-        owed.add(item.letter().position());
-        item.end().accept(receipt(item, failure));
+    private void leaveUnsettled(SourceEntry entry, HopmailException failure) {
+        // After a restore no later record can be saved either, and each should say why.
+        if (failure.problem() != Problem.WENT_BACK) {
+            owed.add(entry.position());
+        }
+        entry.fail(failure);
     }
 
     void giveUp() {
+        owed.forEach(this::letPass);
         owed.clear();
-        if (!busy) {
+        endIfIdle();
+    }
+
+    /** An agent that is created later need not be told, since it knows its first position. */
+    private void letPass(long position) {
+        if (!agentUnknown) {
+            givenUp.add(position);
+        }
+    }
+
+    private void endIfIdle() {
+        if (!busy && owed.isEmpty() && givenUp.isEmpty() && !replay.holdsAny()) {
             onIdle.run();
         }
     }
 
     private void sendBatch() {
+        batches++;
         if (queue.isEmpty()) {
             busy = false;
-            if (owed.isEmpty()) {
-                onIdle.run();
-            }
+            awaitRestOfReplay();
+            endIfIdle();
             return;
         }
-        Item first = queue.getFirst();
-        List<SourceLetter> letters = new ArrayList<>();
-        int bytes = 0;
-        for (Item item : queue) {
-            bytes += item.letter().bytes();
-            if (!letters.isEmpty()
-                    && (bytes > BATCH_BYTES
-                            || letters.size() == AgentRequest.Ingest.MOST_LETTERS
-                            || item.after() > letters.getLast().position()
-                            || !item.createAs().equals(first.createAs()))) {
-                break;
-            }
-            letters.add(item.letter());
-        }
+        SourceEntry.Id first = queue.getFirst().id();
         var _ = carrier.carry(
                         key.agent(),
                         new AgentRequest.Ingest(
-                                key.source(), key.era(), first.after(), first.createAs(), false, letters))
+                                key.source(), key.era(), first.after(), first.createAs(), false, nextLetters()))
                 .whenComplete(this::answered);
+    }
+
+    private void awaitRestOfReplay() {
+        if (replay.holdsAny()) {
+            long before = batches;
+            env.schedule(env.nanos() - replay.heldSince() < LONGEST_PROOF_NANOS ? replayLullNanos : 0, () -> {
+                if (batches == before && !busy) {
+                    replay.endUnproven();
+                    endIfIdle();
+                }
+            });
+        }
+    }
+
+    private List<SourceLetter> nextLetters() {
+        SourceEntry first = queue.getFirst();
+        List<SourceLetter> letters = new ArrayList<>();
+        long previous = SourceMark.NONE;
+        int bytes = 0;
+        for (SourceEntry entry : queue) {
+            bytes += entry.letter.bytes();
+            if (!letters.isEmpty()
+                    && (bytes > BATCH_BYTES
+                            || letters.size() == AgentRequest.Ingest.MOST_LETTERS
+                            || first.tentative()
+                            || entry.id().after() > previous
+                            || !entry.id().createAs().equals(first.id().createAs()))) {
+                break;
+            }
+            Long passed = givenUp.lower(entry.position());
+            letters.add(passed != null && passed > previous && mayTell() ? entry.letter.passingOne() : entry.letter);
+            previous = entry.position();
+        }
+        return letters;
+    }
+
+    /** A client that has reached no server yet tells, and at worst is refused once. */
+    private boolean mayTell() {
+        Levels levels = env.levels();
+        return (levels.known() == 0 ? levels.release().newest() : levels.known()) >= SourceLetter.PASSING_LEVEL;
     }
 
     private void answered(@Nullable Answer answer, @Nullable Throwable thrown) {
@@ -120,9 +183,16 @@ final class SourceWriter {
             failed(Calls.cause(Objects.requireNonNull(thrown)));
             return;
         }
+        agentUnknown = false;
         for (Fate fate : ingested.fates()) {
-            Item item = queue.remove();
-            item.end().accept(receipt(item.letter().position(), fate));
+            SourceEntry entry = queue.removeFirst();
+            owed.remove(entry.position());
+            // A doubtful record may be from before the source was forgotten, and then says nothing of lower positions.
+            if (fate != Fate.DOUBTFUL) {
+                owed.headSet(entry.position()).clear();
+                givenUp.headSet(entry.position(), true).clear();
+            }
+            replay.take(entry, fate, env.nanos());
         }
         ServerAnswer.Refused hindrance = ingested.hindrance();
         if (hindrance == null) {
@@ -134,23 +204,28 @@ final class SourceWriter {
     }
 
     private void failed(HopmailException failure) {
-        Item first = queue.peek();
-        if (first == null || first.patience() == null || failure.problem() == Problem.WENT_BACK) {
+        agentUnknown = failure.problem() == Problem.UNKNOWN_AGENT;
+        SourceEntry first = queue.isEmpty() ? null : queue.getFirst();
+        if (first != null && first.tentative()) {
+            queue.removeFirst().fail(failure);
+            sendBatch();
+        } else if (first == null || first.patience == null || failure.problem() == Problem.WENT_BACK) {
             abandon(failure);
             sendBatch();
-        } else if (keepsTrying(first.patience(), first, failure)) {
+        } else if (keepsTrying(first.patience, first, failure)) {
             env.schedule(pauseNanos, this::sendBatch);
             pauseNanos = Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
         } else {
-            queue.remove().end().accept(receipt(first, failure));
+            letPass(first.position());
+            queue.removeFirst().fail(failure);
             env.execute(this::sendBatch);
         }
     }
 
     /** A caller's slip must neither stall the records nor give one up. */
-    private boolean keepsTrying(Source.Patience patience, Item item, HopmailException failure) {
+    private boolean keepsTrying(Source.Patience patience, SourceEntry entry, HopmailException failure) {
         try {
-            return patience.keepsTrying(item.record(), receipt(item, failure));
+            return patience.keepsTrying(entry.record, entry.receipt(failure));
         } catch (RuntimeException slip) {
             env.log("The patience of " + key.source() + " threw " + slip);
             return true;
@@ -159,52 +234,10 @@ final class SourceWriter {
 
     /** Ends every record that waits. An earlier copy of one may still be saved, which a replay will show. */
     void abandon(HopmailException failure) {
+        batches++;
+        replay.drain(entry -> leaveUnsettled(entry, failure));
         while (!queue.isEmpty()) {
-            Item item = queue.remove();
-            if (failure.problem() == Problem.WENT_BACK) {
-                // No later record can be saved either, and each should say why.
-                item.end().accept(receipt(item, failure));
-            } else {
-                leaveUnsettled(item, failure);
-            }
+            leaveUnsettled(queue.removeFirst(), failure);
         }
-    }
-
-    private static Receipt receipt(Item item, HopmailException failure) {
-        return Calls.receipt(item.letter().position(), null, failure);
-    }
-
-    private Receipt receipt(long position, Fate fate) {
-        return switch (fate) {
-            case SAVED -> new Receipt(Receipt.Status.SAVED, position, null, "");
-            case DUPLICATE -> new Receipt(Receipt.Status.DUPLICATE, position, null, "");
-            case PRESUMED_DUPLICATE ->
-                new Receipt(
-                        Receipt.Status.DUPLICATE,
-                        position,
-                        null,
-                        "its position is too old for its content to be compared");
-            case REUSED ->
-                new Receipt(
-                        Receipt.Status.REFUSED,
-                        position,
-                        Problem.NUMBER_REUSED,
-                        key.agent() + " is past position " + position + ", and never had this record"
-                                + restartAdvice());
-            case DOUBTFUL ->
-                new Receipt(
-                        Receipt.Status.UNKNOWN,
-                        position,
-                        Problem.TOO_OLD,
-                        key.agent() + " is past position " + position
-                                + ", and this source has sent new records under old positions" + restartAdvice());
-            case RETIRED ->
-                new Receipt(Receipt.Status.REFUSED, position, Problem.RETIRED, key.agent() + " has retired");
-        };
-    }
-
-    private String restartAdvice() {
-        return "; if the counter has started again, give the source a new name, or run: hopmail sources " + key.agent()
-                + " --forget " + key.source();
     }
 }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -40,28 +41,40 @@ public final class SourceWriters {
 
     private final Env env;
     private final Carrier carrier;
-    private final ClientPool pool;
+    private final SourceRoom room;
     private final Predicate<Runnable> handOver;
     private final Observer observer;
     private final Map<Key, SourceWriter> writers = new LinkedHashMap<>();
+    private volatile long replayLullNanos = 20_000_000;
+    private volatile BooleanSupplier pause = () -> false;
+    private volatile boolean closed;
 
     /** {@code handOver} runs a task on the node's thread, or says that the node has closed. */
     SourceWriters(Env env, Carrier carrier, ClientPool pool, Predicate<Runnable> handOver) {
-        this(env, carrier, pool, handOver, (_, _, _) -> {});
+        this(env, carrier, new SourceRoom.OfClient(pool), handOver, (_, _, _) -> {});
     }
 
-    private SourceWriters(Env env, Carrier carrier, ClientPool pool, Predicate<Runnable> handOver, Observer observer) {
+    private SourceWriters(Env env, Carrier carrier, SourceRoom room, Predicate<Runnable> handOver, Observer observer) {
         this.observer = observer;
         this.env = env;
         this.carrier = carrier;
-        this.pool = pool;
+        this.room = room;
         this.handOver = handOver;
     }
 
-    /** For a node that is no client. Its records may take that much memory. */
+    /** For a node that is no client. Its records may take that much memory, and one agent's half of it. */
     public SourceWriters(Env env, Carrier carrier, long mostBytes, Predicate<Runnable> handOver, Observer observer) {
-        this(env, carrier, new ClientPool(), handOver, observer);
-        pool.limitWaiting(mostBytes);
+        this(env, carrier, new SourceRoom.OfHost(mostBytes), handOver, observer);
+    }
+
+    /** Sets how long the records that a {@link Replay} holds wait for the next to be sent. */
+    public void allowLullInReplays(Duration lull) {
+        replayLullNanos = lull.toNanos();
+    }
+
+    /** Makes the caller of a retrying source wait for room. {@code pause} lets a moment pass, or says that this thread may not wait. */
+    public void awaitRoomWith(BooleanSupplier pause) {
+        this.pause = pause;
     }
 
     /** From any thread. */
@@ -71,6 +84,7 @@ public final class SourceWriters {
 
     /** Ends every record that waits. */
     public void close() {
+        closed = true;
         List.copyOf(writers.values()).forEach(writer -> writer.abandon(closed()));
     }
 
@@ -79,7 +93,17 @@ public final class SourceWriters {
     }
 
     private SourceWriter writer(Key key) {
-        return writers.computeIfAbsent(key, _ -> new SourceWriter(env, carrier, key, () -> writers.remove(key)));
+        return writers.computeIfAbsent(
+                key, _ -> new SourceWriter(env, carrier, key, replayLullNanos, () -> writers.remove(key)));
+    }
+
+    private boolean admit(String agent, Payload payload, boolean patient) {
+        while (!room.admit(agent, payload)) {
+            if (!patient || closed || !pause.getAsBoolean()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** The letter has its own bytes, since it is encoded later, when the caller may have used the array for another. */
@@ -92,7 +116,12 @@ public final class SourceWriters {
                 ? SourceLetter.NO_TIME
                 : TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, record.time()));
         SourceLetter letter = new SourceLetter(
-                record.position(), micros, Long.hashCode(Digests.of(payload) + micros), payload, record.traceparent());
+                record.position(),
+                micros,
+                Long.hashCode(Digests.of(payload) + micros),
+                payload,
+                record.traceparent(),
+                false);
         SourceChecks.check(letter);
         return letter;
     }
@@ -139,18 +168,14 @@ public final class SourceWriters {
             }
             Key key = new Key(name, era, record.agent());
             CompletableFuture<Receipt> receipt = new CompletableFuture<>();
-            boolean admitted = pool.admit(letter.payload());
-            SourceWriter.Item item = new SourceWriter.Item(record, letter, after, createAs, patience, given -> {
-                if (admitted) {
-                    pool.release(letter.payload());
-                }
-                observer.ended(name, record, given);
+            boolean admitted = admit(key.agent(), letter.payload(), patience != null);
+            Runnable freeRoom = admitted ? () -> room.release(key.agent(), letter.payload()) : () -> {};
+            SourceEntry entry = new SourceEntry(record, letter, after, createAs, patience, freeRoom, (sent, given) -> {
+                observer.ended(name, sent, given);
                 receipt.complete(given);
             });
-            Runnable task =
-                    admitted ? () -> writer(key).add(item) : () -> writer(key).leaveUnsettled(item, pool.refusal());
-            if (!handOver.test(task)) {
-                item.end().accept(Calls.receipt(record.position(), null, closed()));
+            if (!handOver.test(() -> writer(key).add(entry, room, admitted))) {
+                entry.fail(closed());
             }
             return receipt;
         }

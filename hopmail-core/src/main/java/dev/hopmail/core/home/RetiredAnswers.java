@@ -52,7 +52,7 @@ final class RetiredAnswers {
                 .findAny()
                 .orElse(SourceMark.EMPTY);
         List<Fate> fates = ingest.letters().stream()
-                .map(letter -> letter.position() <= mark.last() ? mark.ofRepeat(letter) : Fate.RETIRED)
+                .map(letter -> mark.hasPassed(letter) ? mark.ofRepeat(letter) : Fate.RETIRED)
                 .toList();
         return new AgentAnswer.Ingested(fates, null);
     }

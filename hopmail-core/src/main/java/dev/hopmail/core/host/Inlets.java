@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 /** Carries the events of a host's connectors over its uplink, as a client's sources are carried. The host keeps none that its device may forget. */
 final class Inlets {
     private static final Logger LOG = LoggerFactory.getLogger(Inlets.class);
-    private static final long MOST_WAITING_BYTES = 8 << 20;
+    private static final long MOST_WAITING_BYTES = 16 << 20;
     private static final long MOST_BACKLOG_BYTES = 256 << 10;
     private static final long PATIENCE_NANOS = 2_000_000_000;
     /** For a line of 80 kbit/s. */

@@ -1,18 +1,29 @@
 package dev.hopmail.core.source;
 
 import dev.hopmail.api.Payload;
+import dev.hopmail.core.codec.Since;
 import org.jspecify.annotations.Nullable;
 
-/** A source's record on its way to its agent. Its sender computes the {@code digest} of its content and time, so no member need. */
+/**
+ * A source's record on its way to its agent. Its sender computes the {@code digest} of its content and time, so no member need.
+ *
+ * @param passesOne whether a record just before it was given up
+ */
 public record SourceLetter(
         long position,
         long micros,
         int digest,
         Payload payload,
-        @Nullable String traceparent) {
+        @Nullable String traceparent,
+        @Since(PASSING_LEVEL) boolean passesOne) {
+    public static final int PASSING_LEVEL = 7;
     public static final long NO_TIME = 0;
 
     private static final int OVERHEAD_BYTES = 100;
+
+    public SourceLetter passingOne() {
+        return new SourceLetter(position, micros, digest, payload, traceparent, true);
+    }
 
     /** At least its encoded size. */
     public int bytes() {

@@ -1,5 +1,6 @@
 package dev.hopmail.core.source;
 
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.node.Invariant;
 import java.nio.ByteBuffer;
 
@@ -11,24 +12,41 @@ import java.nio.ByteBuffer;
  * @param gapped whether records between the first and the latest have been forgotten
  * @param newestMicros the latest time of any record that was saved
  * @param reused whether the source has sent a new record under an old position
+ * @param lastMicros the time of the last record that had one. Unlike the newest, it recovers from a fast clock
+ * @param era the one in which the last record was saved
+ * @param holes as {@link Holes} has them
+ * @param forgottenMicros the latest time of any record from before the source was forgotten
  */
-public record SourceMark(byte[] kept, boolean gapped, long newestMicros, boolean reused) {
+public record SourceMark(
+        byte[] kept,
+        boolean gapped,
+        long newestMicros,
+        boolean reused,
+        @Since(7) long lastMicros,
+        @Since(7) long era,
+        @Since(7) long[] holes,
+        @Since(7) long forgottenMicros) {
     /** Below every position. */
     public static final long NONE = -1;
 
-    public static final SourceMark EMPTY = new SourceMark(new byte[0], false, SourceLetter.NO_TIME, false);
+    public static final SourceMark EMPTY = emptySince(SourceLetter.NO_TIME);
+    public static final int LATEST = 16;
 
     private static final int FIRST = 8;
-    private static final int LATEST = 16;
     private static final int ENTRY_BYTES = Long.BYTES + Integer.BYTES;
     private static final int OBJECT_BYTES = 160;
+
+    private static SourceMark emptySince(long micros) {
+        return new SourceMark(
+                new byte[0], false, SourceLetter.NO_TIME, false, SourceLetter.NO_TIME, 0, new long[0], micros);
+    }
 
     public long last() {
         return kept.length == 0 ? NONE : position(size() - 1);
     }
 
-    /** This mark once that letter has been saved. */
-    public SourceMark with(SourceLetter letter) {
+    /** This mark once that letter has been saved. The first of an era may pass records that a restore has lost. */
+    public SourceMark with(SourceLetter letter, long savedIn) {
         Invariant.check(letter.position() > last(), "a source's position only rises");
         boolean full = size() == FIRST + LATEST;
         ByteBuffer next = ByteBuffer.allocate(kept.length + (full ? 0 : ENTRY_BYTES));
@@ -38,32 +56,76 @@ public record SourceMark(byte[] kept, boolean gapped, long newestMicros, boolean
             next.put(kept);
         }
         next.putLong(letter.position()).putInt(letter.digest());
-        return new SourceMark(next.array(), full, Math.max(newestMicros, letter.micros()), reused);
+        boolean leavesHole = (letter.passesOne() || savedIn != era) && size() >= FIRST;
+        return new SourceMark(
+                next.array(),
+                full,
+                Math.max(newestMicros, letter.micros()),
+                reused,
+                letter.micros() == SourceLetter.NO_TIME ? lastMicros : letter.micros(),
+                savedIn,
+                leavesHole ? Holes.with(holes, last(), letter.position()) : holes,
+                forgottenMicros);
     }
 
     public SourceMark afterReuse() {
-        return new SourceMark(kept, gapped, newestMicros, true);
+        return new SourceMark(kept, gapped, newestMicros, true, lastMicros, era, holes, forgottenMicros);
     }
 
-    /** Judges a letter whose position has passed. */
+    /** Whether a copy of one of its records could still be told from a new one once it is {@link #forgotten}. */
+    public boolean hasTimes() {
+        return Math.max(forgottenMicros, newestMicros) != SourceLetter.NO_TIME;
+    }
+
+    /** A mark that takes any position, but only from a record that is later than all so far. */
+    public SourceMark forgotten() {
+        return emptySince(Math.max(forgottenMicros, newestMicros));
+    }
+
+    /** Whether that letter can no longer be saved. */
+    public boolean hasPassed(SourceLetter letter) {
+        return letter.position() <= last() || mayBeForgotten(letter);
+    }
+
+    private boolean mayBeForgotten(SourceLetter letter) {
+        return forgottenMicros != SourceLetter.NO_TIME && letter.micros() <= forgottenMicros;
+    }
+
+    /** Judges a letter that has passed. */
     public Fate ofRepeat(SourceLetter letter) {
-        if (gapped && letter.position() > position(FIRST - 1) && letter.position() < position(FIRST)) {
-            if (letter.micros() > newestMicros) {
-                return Fate.REUSED;
-            }
-            return reused ? Fate.DOUBTFUL : Fate.PRESUMED_DUPLICATE;
+        if (mayBeForgotten(letter)) {
+            return Fate.DOUBTFUL;
+        } else if (gapped && letter.position() > position(FIRST - 1) && letter.position() < position(FIRST)) {
+            return Holes.fateAt(holes, letter.position()).orElseGet(() -> ofUncompared(letter));
         }
-        for (int i = 0; i < size(); i++) {
-            if (position(i) == letter.position() && digest(i) == letter.digest()) {
-                return Fate.DUPLICATE;
-            }
+        int i = indexOf(letter.position());
+        return i >= 0 && digest(i) == letter.digest() ? Fate.DUPLICATE : Fate.REUSED;
+    }
+
+    private Fate ofUncompared(SourceLetter letter) {
+        if (letter.micros() > newestMicros) {
+            return Fate.REUSED;
         }
-        return Fate.REUSED;
+        boolean later = lastMicros != SourceLetter.NO_TIME && letter.micros() > lastMicros;
+        return reused ? Fate.DOUBTFUL : later ? Fate.UNPROVEN : Fate.PRESUMED_DUPLICATE;
+    }
+
+    /** Whether a letter that was never saved is from a counter that has started again, and was not merely left out. */
+    public boolean provesReuse(SourceLetter letter) {
+        return indexOf(letter.position()) >= 0 || letter.micros() > newestMicros;
     }
 
     /** The most heap that it takes under that name. */
     public static long footprint(String source) {
         return OBJECT_BYTES + (FIRST + LATEST) * ENTRY_BYTES + 3L * source.length();
+    }
+
+    private int indexOf(long position) {
+        int i = size() - 1;
+        while (i >= 0 && position(i) != position) {
+            i--;
+        }
+        return i;
     }
 
     private int size() {

@@ -3,6 +3,7 @@ package dev.hopmail.core.route;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Payload;
+import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.Damage;
 import dev.hopmail.core.codec.Out;
@@ -15,6 +16,7 @@ import dev.hopmail.core.mail.Spawn;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.FrameBytes;
 import dev.hopmail.core.node.FrameDraft;
+import dev.hopmail.core.source.SourceLetter;
 import dev.hopmail.core.store.Name;
 import java.util.Arrays;
 import java.util.List;
@@ -58,6 +60,19 @@ class EnvelopeBytesTest {
             }
         }
         assertThat(sound).isBetween(4_000, 36_000);
+    }
+
+    @Test
+    void aCopyIsDecodedInTheFormatInWhichItCame() {
+        SourceLetter letter = new SourceLetter(41, 0, 0, Payload.of("trip"), null, false);
+        Body body = new Body.Query(
+                new Ticket(4, 1, 1, "scada"), new AgentRequest.Ingest("scada", 1, -1, "", false, List.of(letter)));
+        Envelope envelope = new Envelope("to", 4, Envelope.Via.HOME, 2, 1, true, body);
+        byte[] bytes = FRAMES.encode(envelope, Codec.FIRST_LEVEL);
+        FrameBytes frame = new FrameBytes().at(bytes, 0, bytes.length);
+        frame.in().useFormat(Codec.FIRST_LEVEL);
+        read.copy(frame);
+        assertThat(read.decode()).isEqualTo(envelope);
     }
 
     private EnvelopeBytes readBehindOtherBytes(byte[] frame) {

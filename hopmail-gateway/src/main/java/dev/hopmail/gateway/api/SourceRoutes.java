@@ -19,6 +19,7 @@ import io.javalin.http.HandlerType;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -92,8 +93,11 @@ final class SourceRoutes {
         String traceparent = Traceparent.orNull(call.context().header("traceparent"));
         List<Posted> posted =
                 messages.stream().map(message -> read(message, traceparent)).toList();
+        // An invalid record is never sent, so those behind it must wait in its place.
+        Map<String, Long> awaited = new HashMap<>();
         List<CompletableFuture<Receipt>> sent = posted.stream()
-                .map(each -> source.sendAfter(each.after(), each.record()))
+                .map(each ->
+                        source.sendAfter(awaited.merge(each.record().agent(), each.after(), Math::max), each.record()))
                 .toList();
         List<Receipt> receipts = sent.stream().map(CompletableFuture::join).toList();
         List<RecordReceipt> told = IntStream.range(0, receipts.size())
@@ -136,8 +140,10 @@ final class SourceRoutes {
     }
 
     private static void forget(Call call) {
-        String source = Limits.checkName("a source's", call.body("source").text("source"));
-        call.finish(call.order(AgentRequest.Verb.FORGET_SOURCES, source));
+        Fields body = call.body("source", "acceptRepeats");
+        String source = Limits.checkName("a source's", body.text("source"));
+        boolean wholly = body.has("acceptRepeats") && body.bool("acceptRepeats");
+        call.finish(call.order(wholly ? AgentRequest.Verb.FORGET_SOURCES : AgentRequest.Verb.RESTART_SOURCES, source));
     }
 
     private static void allow(Call call, boolean allowed) {

@@ -65,9 +65,9 @@ class SourceTest {
         assertThat(send(source(rig.client), "new", 100))
                 .noneMatch(Receipt::acknowledged)
                 .allMatch(Source::settles)
-                .allMatch(receipt -> receipt.detail().contains("--forget ops/log"));
+                .allMatch(receipt -> receipt.detail().contains("needs a new source name"));
         assertThat(rig.await(rig.client.sources("a")).getFirst().reused()).isTrue();
-        rig.await(rig.client.forgetSources("a", "ops"));
+        rig.await(rig.client.forgetSourcesAcceptingRepeats("a", "ops"));
         assertThat(send(source(rig.client), "new", 100)).allMatch(receipt -> receipt.status() == Receipt.Status.SAVED);
     }
 

@@ -315,8 +315,9 @@ public final class ClientRules {
                 }
                 senders.forEach(agent::closeLaneKeepingNumber);
             }
-            case FORGET_SOURCES -> {
-                return SourceRules.forget(agent, command.argument());
+            case FORGET_SOURCES, RESTART_SOURCES -> {
+                return SourceRules.forget(
+                        agent, command.argument(), command.verb() == AgentRequest.Verb.FORGET_SOURCES);
             }
             case RECALL, DISCARD -> {
                 String receiver = command.argument();

@@ -7,6 +7,8 @@ import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.depot.state.compat.Format6Marks;
+import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.source.Fate;
@@ -21,14 +23,15 @@ public final class SourceRules {
     private SourceRules() {}
 
     static Answer ingest(Rules rules, Resident agent, AgentRequest.Ingest ingest, String caller) {
-        SourceMark mark = markOf(agent, ingest);
+        SourceMark mark = markOf(agent, ingest.source());
+        boolean old = rules.follows(OldRule.MARKS_WITHOUT_HOLES);
         String sender = "@" + ingest.source();
         List<Fate> fates = new ArrayList<>(ingest.letters().size());
         ServerAnswer.Refused hindrance = null;
         for (SourceLetter letter : ingest.letters()) {
-            if (letter.position() <= mark.last()) {
+            if (mark.hasPassed(letter)) {
                 Fate fate = mark.ofRepeat(letter);
-                mark = fate == Fate.REUSED ? mark.afterReuse() : mark;
+                mark = fate == Fate.REUSED && (old || mark.provesReuse(letter)) ? mark.afterReuse() : mark;
                 fates.add(fate);
             } else if (agent.mailbox().closed()) {
                 fates.add(Fate.RETIRED);
@@ -37,7 +40,7 @@ public final class SourceRules {
                 if (hindrance != null) {
                     break;
                 }
-                mark = mark.with(letter);
+                mark = mark.with(letter, ingest.era());
                 long sent = letter.micros() == SourceLetter.NO_TIME
                         ? rules.micros
                         : Math.min(letter.micros(), rules.micros);
@@ -49,7 +52,7 @@ public final class SourceRules {
             }
         }
         if (mark.last() != SourceMark.NONE) {
-            agent.markSource(ingest.source(), mark);
+            agent.markSource(ingest.source(), old ? Format6Marks.of(mark) : mark);
         }
         return new AgentAnswer.Ingested(fates, hindrance);
     }
@@ -60,31 +63,43 @@ public final class SourceRules {
             return new ServerAnswer.Refused(
                     Problem.OUT_OF_ORDER, "position " + ingest.after() + " must be saved first");
         }
-        if (mark.last() == SourceMark.NONE
+        if (!agent.sources.containsKey(ingest.source())
                 && agent.sources.size() >= Limits.SOURCES
                 && under(agent, caller).size() >= Limits.RESERVED_LANES) {
             return new ServerAnswer.Refused(
                     Problem.OVERLOADED,
                     agent.name + " has its limit of " + Limits.SOURCES
-                            + " sources; an admin can forget unused ones with: hopmail sources");
+                            + " sources; an admin can forget unused ones with: hopmail sources AGENT --forget SOURCE --accept-repeats");
         }
         return null;
     }
 
     /** Whether it has a letter that would need room in the mailbox. */
     public static boolean maySave(Resident agent, AgentRequest.Ingest ingest) {
-        long last = markOf(agent, ingest).last();
-        return !agent.mailbox().closed() && ingest.letters().stream().anyMatch(letter -> letter.position() > last);
+        SourceMark mark = markOf(agent, ingest.source());
+        return !agent.mailbox().closed() && !ingest.letters().stream().allMatch(mark::hasPassed);
     }
 
-    private static SourceMark markOf(Resident agent, AgentRequest.Ingest ingest) {
-        return agent.sources.getOrDefault(ingest.source(), SourceMark.EMPTY);
+    private static SourceMark markOf(Resident agent, String source) {
+        return agent.sources.getOrDefault(source, SourceMark.EMPTY);
     }
 
     /** Obeys an order to forget, or says why it cannot. */
-    static @Nullable String forget(Resident agent, String name) {
+    static @Nullable String forget(Resident agent, String name, boolean acceptsRepeats) {
         List<String> sources = under(agent, name);
-        sources.forEach(agent::forgetSource);
+        for (String source : sources) {
+            if (!acceptsRepeats && !markOf(agent, source).hasTimes()) {
+                return "the records of " + source + " have no time, so a late copy of one would take effect again;"
+                        + " give the source a new name, or accept repeats";
+            }
+        }
+        for (String source : sources) {
+            if (acceptsRepeats) {
+                agent.forgetSource(source);
+            } else {
+                agent.markSource(source, markOf(agent, source).forgotten());
+            }
+        }
         return sources.isEmpty() ? agent.name + " has had no record of " + name : null;
     }
 

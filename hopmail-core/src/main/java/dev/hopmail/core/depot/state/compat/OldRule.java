@@ -82,6 +82,9 @@ public enum OldRule {
     /** Deaths during different inputs added up. */
     STRIKES_ACROSS_INPUTS(1, 4),
 
+    /** A source's mark was as {@link Format6Marks} has it, and any record that it lacked counted as a restart. */
+    MARKS_WITHOUT_HOLES(5, 6),
+
     /** A lane remembered a digest of a message's spelling, which the depot made. */
     DIGESTS_OF_SPELLING(1, 4);
 

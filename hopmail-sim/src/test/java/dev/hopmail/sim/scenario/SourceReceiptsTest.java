@@ -1,0 +1,169 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.client.Problem;
+import dev.hopmail.client.Receipt;
+import dev.hopmail.client.Source;
+import dev.hopmail.core.backup.Backup;
+import dev.hopmail.core.backup.BackupJob;
+import dev.hopmail.core.backup.MemoryStore;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.restore.Remains;
+import dev.hopmail.sim.cluster.SimRestore;
+import dev.hopmail.sim.load.Backups;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A receipt needs evidence. */
+class SourceReceiptsTest {
+    private static final Instant NOON = Instant.parse("2020-01-01T12:00:00Z");
+    private static final String FILLER = "x".repeat(9_000);
+
+    private final Rig rig = Rig.brisk();
+    private Source source = rig.client.source("ops/log", rig.await(rig.client.era()));
+
+    private CompletableFuture<Receipt> send(int position) {
+        return source.send("a", position, NOON.plusSeconds(position), "r" + position);
+    }
+
+    private List<Receipt> sendAll(int from, int until, IntFunction<CompletableFuture<Receipt>> send) {
+        return IntStream.range(from, until).mapToObj(send).toList().stream()
+                .map(rig::await)
+                .toList();
+    }
+
+    private void refuseForLackOfRoom(int position) {
+        rig.client.limitWaitingMail(FILLER.length());
+        CompletableFuture<Receipt> filler = rig.client.sender("ops/filler").send("a", FILLER);
+        assertThat(rig.await(send(position)).problem()).isEqualTo(Problem.OVERLOADED);
+        rig.await(filler);
+        rig.client.limitWaitingMail(1 << 30);
+    }
+
+    private boolean calledRestarted() {
+        return rig.await(rig.client.sources("a")).getFirst().reused();
+    }
+
+    @Test
+    void aRecordThatWasGivenUpIsNeverADuplicate() {
+        rig.create("a", "host-1");
+        for (int first = 0; first < 60; first += 10) {
+            sendAll(first, first + 9, this::send);
+            refuseForLackOfRoom(first + 9);
+            source.giveUp("a");
+        }
+        sendAll(60, 90, this::send);
+        rig.move("a", "host-5");
+
+        List<Receipt> replay = sendAll(0, 90, this::send);
+        assertThat(replay)
+                .filteredOn(receipt -> receipt.number() < 60 && receipt.number() % 10 == 9)
+                .noneMatch(Receipt::acknowledged);
+        assertThat(replay.subList(30, 90)).filteredOn(Receipt::acknowledged).hasSize(57);
+        assertThat(replay.get(15).status()).as("between holes that were merged").isEqualTo(Receipt.Status.UNKNOWN);
+        assertThat(calledRestarted()).isFalse();
+    }
+
+    @Test
+    void aRecordThatARestoreLostAndALaterOnePassedIsNoDuplicate() {
+        rig.create("a", "host-1");
+        sendAll(0, 20, this::send);
+        MemoryStore store = new MemoryStore();
+        rig.await(BackupJob.start(
+                rig.newClient(), store, BackupJob.Settings.once(Backups.AUTHORITY), BackupJob.Listener.NONE));
+        sendAll(20, 30, this::send);
+        new SimRestore(rig.cluster).run(Remains.of(Backup.open(store)));
+        rig.runSeconds(5);
+        ClientNode later = rig.newClient();
+        source = later.source("ops/log", rig.await(later.era()));
+        sendAll(30, 60, this::send);
+
+        assertThat(sendAll(0, 60, this::send))
+                .allMatch(receipt -> receipt.acknowledged() == (receipt.number() < 20 || receipt.number() >= 30));
+    }
+
+    @Test
+    void newRecordsWithNoTimeAreNotTakenForOldOnes() {
+        rig.create("a", "host-1");
+        sendAll(0, 50, i -> source.send("a", i, "old" + i));
+        assertThat(sendAll(9, 20, i -> source.send("a", i, "new" + i)))
+                .extracting(Receipt::problem)
+                .containsOnly(Problem.TOO_OLD);
+        assertThat(sendAll(33, 36, i -> source.send("a", i, i == 33 ? "new" : "old" + i))
+                        .getFirst()
+                        .problem())
+                .as("though a few behind it match")
+                .isEqualTo(Problem.TOO_OLD);
+        assertThat(sendAll(9, 50, i -> source.send("a", i, "old" + i))).allMatch(Receipt::acknowledged);
+    }
+
+    @Test
+    void oneFastClockHidesNoLaterRestart() {
+        rig.create("a", "host-1");
+        IntFunction<CompletableFuture<Receipt>> old =
+                i -> i == 12 ? source.send("a", i, NOON.plusSeconds(9_000), "fast") : send(i);
+        sendAll(0, 50, old);
+        assertThat(rig.await(source.send("a", 20, NOON.plusSeconds(60), "new")).problem())
+                .isEqualTo(Problem.TOO_OLD);
+        assertThat(sendAll(0, 50, old)).allMatch(Receipt::acknowledged);
+    }
+
+    @Test
+    void aSkippedRecordSpoilsNoOther() {
+        assertThat(rig.await(send(5)).problem()).isEqualTo(Problem.UNKNOWN_AGENT);
+        source.giveUp("a");
+        rig.create("a", "host-1");
+        sendAll(6, 60, this::send);
+        assertThat(sendAll(5, 60, this::send)).allMatch(receipt -> receipt.acknowledged() == receipt.number() > 5);
+        assertThat(calledRestarted()).isFalse();
+    }
+
+    @Test
+    void aLateCopyTakesNoEffectAfterItsSourceIsForgotten() {
+        rig.create("a", "host-1");
+        rig.await(send(41));
+        rig.await(rig.client.forgetSources("a", "ops/log"));
+        rig.move("a", "host-5");
+        assertThat(rig.await(send(41)).problem()).isEqualTo(Problem.TOO_OLD);
+        rig.await(source.send("a", 0, NOON.plusSeconds(42), "new"));
+        assertThat(rig.await(send(41)).problem()).isEqualTo(Problem.TOO_OLD);
+        assertThat(rig.awaitDiary("a", 2)).containsExactly("r41", "new");
+    }
+
+    @Test
+    void aSourceWithoutTimesIsNotForgottenUnlessRepeatsAreAccepted() {
+        rig.create("a", "host-1");
+        rig.await(source.send("a", 41, "trip"));
+        assertThatThrownBy(() -> rig.await(rig.client.forgetSources("a", "ops/log")))
+                .hasMessageContaining("have no time");
+    }
+
+    @Test
+    void repeatsOfWaitingRecordsTakeNoRoomAndHoldUpNothing() {
+        rig.client.limitWaitingMail(20_000);
+        source = source.retrying((_, _) -> true);
+        List<CompletableFuture<Receipt>> copies =
+                IntStream.range(0, 50).mapToObj(i -> send(i % 10)).toList();
+        rig.client.limitWaitingMail(1 << 30);
+        rig.create("a", "host-1");
+        assertThat(copies.stream().map(rig::await))
+                .allMatch(Receipt::acknowledged)
+                .filteredOn(receipt -> receipt.status() == Receipt.Status.SAVED)
+                .hasSize(10);
+        assertThat(rig.await(send(10)).status()).isEqualTo(Receipt.Status.SAVED);
+    }
+
+    @Test
+    void aRefusedCopyOfASavedRecordHoldsUpNothing() {
+        rig.create("a", "host-1");
+        rig.await(send(1));
+        refuseForLackOfRoom(1);
+        assertThat(rig.await(send(2)).status()).isEqualTo(Receipt.Status.SAVED);
+    }
+}
