@@ -2,15 +2,22 @@ package dev.hopmail.runtime.disk;
 
 import dev.hopmail.runtime.files.PrivateFiles;
 import java.io.IOException;
+import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /**
  * The folders in a data folder that hold other eras' data: {@code restore-ERA}, which a restore stages, and
  * {@code before-ERA}, where the switch to that era keeps what it replaced. They are inside, since a data folder may be a
  * mount point, which cannot be renamed.
+ *
+ * <p>A switch moves only the server's own files, and no folder. So mounts and links stay, and so does whatever else an
+ * operator keeps there, such as a backup.
  */
 public final class EraFolders {
     /** The empty file, written last, that says that a staged folder is complete. */
@@ -21,7 +28,9 @@ public final class EraFolders {
     private static final String STAGED = "restore-";
     private static final String KEPT = "before-";
     private static final Set<String> COPIED = Set.of("format", "identity");
-    private static final Set<String> LEFT = Set.of("lock", "lost+found", SpillFolder.NAME);
+    private static final List<String> FOLDERS = List.of("wal", "snapshots");
+    // None of those beside the folders has an extension.
+    private static final Pattern OWN_FILE = Pattern.compile("(?!lock$)[a-z0-9-]+");
 
     private EraFolders() {}
 
@@ -52,7 +61,7 @@ public final class EraFolders {
         }
         Path staged = staged(data, era);
         if (Files.exists(staged)) {
-            PrivateFiles.deleteTree(staged);
+            delete(staged);
         }
         PrivateFiles.replace(staged.resolve(MARK), new byte[0]);
     }
@@ -66,12 +75,11 @@ public final class EraFolders {
             PrivateFiles.sync(staged);
         }
         for (Path part : Disk.list(staged)) {
-            if (!nameOf(part).equals(CLEARED) && !COPIED.contains(nameOf(part)) && !LEFT.contains(nameOf(part))) {
-                Files.move(part, data.resolve(nameOf(part)), StandardCopyOption.ATOMIC_MOVE);
+            if (FOLDERS.contains(nameOf(part))) {
+                moveFiles(part, PrivateFiles.folder(data.resolve(nameOf(part))), _ -> true);
             }
         }
-        PrivateFiles.sync(data);
-        PrivateFiles.sync(staged);
+        moveFiles(staged, data, name -> isMoved(name) && !name.equals(CLEARED));
     }
 
     private static void setAside(Path data, Path kept) throws IOException {
@@ -79,19 +87,79 @@ public final class EraFolders {
             String name = nameOf(part);
             if (COPIED.contains(name)) {
                 PrivateFiles.replace(kept.resolve(name), Files.readAllBytes(part));
-            } else if (!LEFT.contains(name) && !name.startsWith(STAGED) && !name.startsWith(KEPT)) {
-                Files.move(part, kept.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+            } else if (FOLDERS.contains(name)) {
+                moveFiles(part, counterpart(part, kept), _ -> true);
             }
         }
-        PrivateFiles.sync(kept);
-        PrivateFiles.sync(data);
+        moveFiles(data, kept, EraFolders::isMoved);
+    }
+
+    private static boolean isMoved(String name) {
+        return OWN_FILE.matcher(name).matches() && !COPIED.contains(name);
+    }
+
+    private static void moveFiles(Path from, Path to, Predicate<String> which) throws IOException {
+        for (Path file : Disk.list(from)) {
+            if (Files.isRegularFile(file) && which.test(nameOf(file))) {
+                Files.move(file, to.resolve(nameOf(file)), StandardCopyOption.ATOMIC_MOVE);
+            }
+        }
+        PrivateFiles.sync(to);
+        PrivateFiles.sync(from);
+    }
+
+    /** Makes that era's staged folder. It tries each kind of move that the switch will need, while a refusal is still harmless. */
+    static Path beginStaging(Path data, long era) throws IOException {
+        Path staged = PrivateFiles.folder(staged(data, era));
+        for (String name : FOLDERS) {
+            var _ = counterpart(PrivateFiles.folder(data.resolve(name)), staged);
+        }
+        return staged;
+    }
+
+    /**
+     * Gives an era's folder its namesake of {@code own}, with which it can exchange files by renaming them. If the two would be
+     * on different mounts, that is a link to a folder inside {@code own}.
+     */
+    private static Path counterpart(Path own, Path ofEra) throws IOException {
+        Path twin = ofEra.resolve(nameOf(own));
+        if (Files.exists(twin) || canRename(own, ofEra)) {
+            return PrivateFiles.folder(twin);
+        }
+        Path inside = Files.createTempDirectory(own, nameOf(ofEra) + "-");
+        PrivateFiles.sync(own);
+        Files.createSymbolicLink(twin, ofEra.relativize(inside));
+        PrivateFiles.sync(ofEra);
+        return twin;
+    }
+
+    /** Only a try can tell, since a bind mount has the device of what it shows. */
+    private static boolean canRename(Path from, Path to) throws IOException {
+        Path probe = Files.createTempFile(from, ".probe", "");
+        try {
+            Files.delete(Files.move(probe, to.resolve(nameOf(probe)), StandardCopyOption.ATOMIC_MOVE));
+            return true;
+        } catch (AtomicMoveNotSupportedException otherMount) {
+            return false;
+        } finally {
+            Files.deleteIfExists(probe);
+        }
+    }
+
+    private static void delete(Path staged) throws IOException {
+        for (Path part : Disk.list(staged)) {
+            if (Files.isSymbolicLink(part) && Files.isDirectory(part)) {
+                PrivateFiles.deleteTree(part.toRealPath());
+            }
+        }
+        PrivateFiles.deleteTree(staged);
     }
 
     /** Deletes what was staged for that era or an earlier one, which can never be entered again. */
     static void tidy(Path data, long era) throws IOException {
         for (Path part : Disk.list(data)) {
             if (stagedEra(part) > 0 && stagedEra(part) <= era) {
-                PrivateFiles.deleteTree(part);
+                delete(part);
             }
         }
     }
@@ -100,7 +168,7 @@ public final class EraFolders {
     static void deleteUnfinished(Path data) throws IOException {
         for (Path part : Disk.list(data)) {
             if (stagedEra(part) > 0 && !ready(data, stagedEra(part))) {
-                PrivateFiles.deleteTree(part);
+                delete(part);
             }
         }
     }

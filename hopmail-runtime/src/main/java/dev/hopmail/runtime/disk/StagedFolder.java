@@ -53,8 +53,7 @@ public final class StagedFolder implements StagingArea {
             if (EraFolders.ready(data, map.era())) {
                 throw new IOException("era " + map.era() + " has been staged already");
             }
-            folder = EraFolders.staged(data, map.era());
-            PrivateFiles.folder(snapshots());
+            folder = EraFolders.beginStaging(data, map.era());
             maps.write(folder, map);
         });
     }

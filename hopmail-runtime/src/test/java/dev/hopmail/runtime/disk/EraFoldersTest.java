@@ -3,13 +3,17 @@ package dev.hopmail.runtime.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.node.Era;
+import dev.hopmail.runtime.files.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -71,6 +75,53 @@ class EraFoldersTest {
         assertThat(data.resolve("map")).doesNotExist();
         assertThat(kept.resolve("wal/1.log")).hasContent("old");
         assertThat(data.resolve(kept.getFileName() + "-1/wal/1.log")).hasContent("earlier");
+    }
+
+    @Test
+    void whatAnOperatorKeepsInTheDataFolderStaysWhereItIs() throws IOException {
+        List<String> theirs = List.of("backups/latest", "snapshots/backups/latest", "cluster.toml");
+        for (String file : theirs) {
+            Files.createDirectories(data.resolve(file).getParent());
+            Files.writeString(data.resolve(file), "theirs");
+        }
+        Files.createFile(staged.resolve(EraFolders.MARK));
+        announce();
+
+        assertThat(reopen().era()).isEqualTo(NEW);
+        theirs.forEach(file -> assertThat(data.resolve(file)).hasContent("theirs"));
+    }
+
+    /** Shared memory is a file system of its own, where there is such a folder. */
+    static final class OtherDisk implements TempDirFactory {
+        @Override
+        public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext context) throws IOException {
+            Path memory = Path.of("/dev/shm");
+            return Files.isWritable(memory)
+                    ? Files.createTempDirectory(memory, "junit")
+                    : Files.createTempDirectory("junit");
+        }
+    }
+
+    @Test
+    void foldersOnAnotherDiskStayThere(@TempDir(factory = OtherDisk.class) Path disk) throws IOException {
+        PrivateFiles.deleteTree(staged);
+        for (String file : List.of("wal/1.log", "snapshots/1.snapshot")) {
+            Path elsewhere = Files.createDirectory(disk.resolve(file).getParent());
+            Files.move(data.resolve(file), disk.resolve(file));
+            Files.delete(data.resolve(file).getParent());
+            Files.createSymbolicLink(data.resolve(file).getParent(), data.relativize(elsewhere));
+        }
+        Files.writeString(EraFolders.beginStaging(data, NEW.number()).resolve("snapshots/1.snapshot"), "new");
+        Files.createFile(staged.resolve(EraFolders.MARK));
+        announce();
+
+        assertThat(reopen().era()).isEqualTo(NEW);
+        assertThat(data.resolve("wal")).isSymbolicLink();
+        assertThat(disk.resolve("wal/1.log")).doesNotExist();
+        assertThat(disk.resolve("snapshots/1.snapshot")).hasContent("new");
+        assertThat(disk.resolve("snapshots")).isDirectoryNotContaining("glob:**/restore-*");
+        assertThat(kept.resolve("wal/1.log")).hasContent("old");
+        assertThat(kept.resolve("snapshots/1.snapshot")).hasContent("old");
     }
 
     @ParameterizedTest
