@@ -28,6 +28,7 @@ import picocli.CommandLine.Parameters;
             CredentialsCommand.Issue.class,
             CredentialsCommand.Renew.class,
             CredentialsCommand.Revoke.class,
+            AdmitCommand.class,
             ExportCommand.class
         })
 public final class CredentialsCommand {

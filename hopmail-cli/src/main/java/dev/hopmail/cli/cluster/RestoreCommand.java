@@ -8,6 +8,7 @@ import dev.hopmail.core.backup.Backup;
 import dev.hopmail.core.backup.BackupException;
 import dev.hopmail.core.backup.Catalog;
 import dev.hopmail.core.backup.Verifier;
+import dev.hopmail.core.cluster.Admissions;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.codec.MalformedException;
@@ -45,7 +46,8 @@ import picocli.CommandLine.Parameters;
                 "Replace all that the running servers hold with a backup. They need no quorum, and keep their old data.")
 public final class RestoreCommand implements Callable<Integer> {
     /** What {@code --json} prints. */
-    public record Report(long era, long agents, List<String> servers, List<String> leftOut, Losses losses) {}
+    public record Report(
+            long era, long agents, List<String> servers, List<String> leftOut, Losses losses, boolean clientsHeld) {}
 
     @Mixin
     private final Connection connection = new Connection();
@@ -88,6 +90,14 @@ public final class RestoreCommand implements Callable<Integer> {
 
     @Option(names = "--accept-loss", description = "Answers the question of --salvage with yes.")
     private boolean acceptLoss;
+
+    @Option(
+            names = "--switched-off",
+            paramLabel = "SERVER",
+            split = ",",
+            description =
+                    "Your word that these servers, which the restore cannot reach, are off. If they are only cut off, agents act twice.")
+    private String[] switchedOff = {};
 
     @Option(
             names = "--wait",
@@ -151,14 +161,18 @@ public final class RestoreCommand implements Callable<Integer> {
 
     private void restore(RestoreClient client, Site site, Remains remains, Credentials credentials, Runnable lastCheck)
             throws IOException {
-        Plan plan = client.plan(remains, site, this::layout, output::progress);
+        Plan plan = client.plan(remains, site, this::layout, output::progress, switchedOff);
         if (salvage) {
             new SalvageConsent(output, plan.losses()).obtain(acceptLoss);
         }
         Restorer restorer = new Restorer(client, plan, output::progress);
         restorer.stage();
         lastCheck.run();
-        restorer.announce();
+        List<String> strays = restorer.announce();
+        if (!strays.isEmpty()) {
+            output.progress(
+                    "hopmail: switch off " + Names.summary(strays) + " now, or they may go on serving the old era");
+        }
         ClusterMap map = plan.map();
         refreshFolder(map, credentials);
         output.progress("Waiting for the groups to load their data");
@@ -170,7 +184,8 @@ public final class RestoreCommand implements Callable<Integer> {
                 plan.agents(),
                 names.stream().filter(name -> !leftOut.contains(name)).toList(),
                 leftOut,
-                plan.losses());
+                plan.losses(),
+                new Admissions(map.revoked()).holdsAny());
         output.print(report, () -> describe(report));
     }
 
@@ -210,6 +225,11 @@ public final class RestoreCommand implements Callable<Integer> {
             output.line(Names.summary(report.leftOut())
                     + " did not answer, and got no groups. Start each and it takes its share,"
                     + " or run: hopmail servers remove");
+        }
+        if (report.clientsHeld()) {
+            output.line(
+                    "The servers may have forgotten revocations, so other clients are refused for now. Repeat each revocation"
+                            + " of a client or host since the backup, and then run: hopmail credentials admit --all");
         }
         output.line("Each server keeps its old data in before-" + report.era()
                 + " in its data folder, until you delete that.");

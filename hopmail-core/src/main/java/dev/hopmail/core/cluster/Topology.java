@@ -24,6 +24,7 @@ public final class Topology {
     private final List<Integer> depots;
     private final List<String> revokedServers;
     private final Set<String> revoked;
+    private final Admissions admissions;
     private final MapStamp stamp;
 
     /** By group, a version from which on nothing has changed that all of its hosts are told. */
@@ -46,6 +47,7 @@ public final class Topology {
                         .add(depot)));
         revokedServers = map.revokedServers();
         revoked = Set.copyOf(map.revoked());
+        admissions = new Admissions(revoked);
         stamp = new MapStamp(map.version(), Digests.ofAllButHosts(map) + hosts.digest());
     }
 
@@ -137,6 +139,11 @@ public final class Topology {
 
     public boolean revokes(Identity identity) {
         return !revoked.isEmpty() && revoked.contains(ClusterMap.revocationOf(identity));
+    }
+
+    /** Whether it is revoked, or {@linkplain Admissions held}. */
+    public boolean bars(Identity identity) {
+        return revokes(identity) || admissions.holds(identity);
     }
 
     /** A host that this map merely lacks may be newer than the map. */

@@ -302,7 +302,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         Identity peer = link.peer();
         Identity caller = peer.role() == Identity.Role.SERVER && call.onBehalfOf() != null ? call.onBehalfOf() : peer;
         Request request = call.request();
-        if (topology.revokes(caller)) {
+        if (topology.bars(caller)) {
             // A gateway that was away may not know yet.
             link.send(CallFrame.Return.of(call.id(), ServerAnswer.Refused.revoked(caller)));
         } else if (caller.role() != Identity.Role.SERVER

@@ -3,6 +3,7 @@ package dev.hopmail.core.restore;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AuditEntry;
+import dev.hopmail.core.cluster.Admissions;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Reseating;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** All that a restore will do, worked out before it changes anything. */
 public final class Plan {
@@ -23,8 +25,14 @@ public final class Plan {
      * Who restores, and when.
      *
      * @param layout turns the site's map into the one whose servers and sizes of groups are wanted
+     * @param switchedOff servers that the operator says are off, and will not come back by themselves
      */
-    public record Order(String operator, long micros, RandomGenerator random, UnaryOperator<ClusterMap> layout) {}
+    public record Order(
+            String operator,
+            long micros,
+            RandomGenerator random,
+            UnaryOperator<ClusterMap> layout,
+            List<String> switchedOff) {}
 
     private final Remains remains;
     private final Site site;
@@ -53,6 +61,7 @@ public final class Plan {
         requireNewNames(contents, site.map());
         ClusterMap wanted = order.layout().apply(site.map());
         map = place(contents, wanted);
+        requireOneCluster();
         owed = site.silent().stream()
                 .filter(server -> wanted.groups().stream()
                         .anyMatch(group -> group.members().contains(server)))
@@ -89,14 +98,34 @@ public final class Plan {
         long version = Math.max(restored.restoreStamp(), Math.max(contents.version(), wanted.version()) + 1);
         List<String> running =
                 site.running().stream().map(ClusterMap.Server::name).toList();
+        boolean informed = remains.continuedAt(site, contents.era());
+        List<String> revoked = Stream.of(
+                        contents.revoked(),
+                        site.revoked(),
+                        informed ? List.<String>of() : Admissions.holding(era, order.operator()))
+                .flatMap(List::stream)
+                .toList();
         try {
-            return Reseating.of(restored.numbered(version), wanted, running);
+            return Reseating.of(
+                    restored.reseated(contents.servers(), contents.groups(), contents.hosts(), revoked)
+                            .numbered(version),
+                    wanted,
+                    running);
         } catch (IllegalArgumentException e) {
             throw refusal(
                     site.silent().isEmpty()
                             ? String.valueOf(e.getMessage())
                             : "too few servers answer (" + e.getMessage() + "). Start " + Names.summary(site.silent())
                                     + ", if need be with empty data folders, or make new servers with: hopmail init --like");
+        }
+    }
+
+    private void requireOneCluster() {
+        List<String> strays = Strays.among(site.silent(), site.map());
+        if (!order.switchedOff().containsAll(strays)) {
+            throw refusal("the old cluster could go on serving on " + Names.summary(strays)
+                    + ", which this restore cannot stop, and each agent would then act twice. Switch off every server of it that"
+                    + " the restore does not reach, and add: --switched-off " + String.join(",", strays));
         }
     }
 
@@ -128,6 +157,10 @@ public final class Plan {
     /** The new era's. */
     public ClusterMap map() {
         return map;
+    }
+
+    Site site() {
+        return site;
     }
 
     /** That of its data, which every server must be able to read. */

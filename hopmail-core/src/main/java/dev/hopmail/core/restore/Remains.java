@@ -12,6 +12,7 @@ import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.group.GroupState;
 import dev.hopmail.core.home.Home;
 import dev.hopmail.core.log.LogPosition;
+import dev.hopmail.core.log.Pedigree;
 import dev.hopmail.core.node.SpillDisk;
 import java.util.Collection;
 import java.util.List;
@@ -112,6 +113,22 @@ public final class Remains {
 
     boolean newerMapThan(ClusterMap map) {
         return seen != null && Site.OLDEST_FIRST.compare(seen, map) > 0;
+    }
+
+    /** Whether the site's roster has come from this data's. */
+    boolean continuedAt(Site site, long era) {
+        if (backup == null) {
+            LogCopy log = logs.get(ClusterMap.ROSTER);
+            return log != null
+                    && site.rosterContinues(era, start(log.pedigree().last().founding()));
+        }
+        Manifest cut = backup.manifest();
+        Pedigree.Mark mark = cut.parts().getFirst().mark();
+        return site.rosterContinues(cut.era(), mark.known() ? mark : start(cut.founding()));
+    }
+
+    private static Pedigree.Mark start(long founding) {
+        return new Pedigree.Mark(founding, LogPosition.START, 0);
     }
 
     /** Those of which anything is left. */

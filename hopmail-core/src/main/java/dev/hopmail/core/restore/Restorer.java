@@ -6,13 +6,17 @@ import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.group.GroupState;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.StagingRequest;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Carries out a {@link Plan}. It may die at any point. Until it announces the era, servers only write beside their data.
@@ -45,11 +49,25 @@ public final class Restorer {
             }
             progress.accept("Sealing the servers' new folders");
             await(call(plan.servers(), new StagingRequest.Seal(era)));
+            requireNoNews();
         } catch (HopmailException e) {
             throw new HopmailException(
                     e.problem(),
                     e.getMessage()
                             + ". The cluster is as it was. Run the restore again, which leaves out servers that are off");
+        }
+    }
+
+    /** The old era has served all this while. Each server must still be in reach, and must have revoked nobody meanwhile. */
+    private void requireNoNews() {
+        List<Call> surveys = call(plan.site().running(), new StagingRequest.Survey());
+        await(surveys);
+        Set<String> known = Set.copyOf(plan.site().revoked());
+        for (Call survey : surveys) {
+            if (!known.containsAll(
+                    ((RosterAnswer.Standing) survey.answer().join()).map().revoked())) {
+                throw new HopmailException(Problem.CONFLICT, "someone has been revoked since the restore began");
+            }
         }
     }
 
@@ -76,16 +94,28 @@ public final class Restorer {
         underWay.forEach(this::await);
     }
 
-    /** Begins the era. A server that does not answer hears of it from the others. */
-    public void announce() {
+    /**
+     * Begins the era, which also stops the servers that it leaves out. One that does not answer hears of it from the others.
+     *
+     * @return those that may serve the old era until then
+     */
+    public List<String> announce() {
         progress.accept("Announcing era " + era);
-        for (Call call : call(plan.servers(), new StagingRequest.Announce(era))) {
+        Site site = plan.site();
+        List<String> unheard = new ArrayList<>();
+        for (Call call : call(site.running(), new StagingRequest.Announce(era))) {
             try {
                 connection.await(call.answer());
             } catch (HopmailException e) {
+                unheard.add(call.server());
                 progress.accept(call.server() + " did not answer, and will hear of it from the others");
             }
         }
+        List<String> silent =
+                Stream.concat(unheard.stream(), site.silent().stream()).toList();
+        return Strays.among(silent, site.map()).stream()
+                .filter(unheard::contains)
+                .toList();
     }
 
     private record Call(String server, CompletableFuture<Answer> answer) {}

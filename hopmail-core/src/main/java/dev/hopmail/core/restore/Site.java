@@ -3,7 +3,10 @@ package dev.hopmail.core.restore;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.BackupAnswer;
+import dev.hopmail.core.call.BackupRequest;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.log.Pedigree;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.StagingRequest;
@@ -12,11 +15,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The servers that a restore goes to: those of the newest map that any of them has. */
 public final class Site {
@@ -28,13 +33,19 @@ public final class Site {
     private final Connection connection;
     private final Set<ClusterMap.Server> asked = new HashSet<>();
     private final Map<ClusterMap.Server, RosterAnswer.Standing> answers = new HashMap<>();
+    private final Set<String> revoked = new LinkedHashSet<>();
+    /** What the roster's leader has said of its log, or null if the roster does not serve. */
+    private final BackupAnswer.@Nullable Raised roster;
+
     private ClusterMap map;
 
     /** Asks the servers of that map, and those that they know of. */
     public Site(Connection connection, ClusterMap known) {
         this.connection = connection;
         this.map = known;
+        revoked.addAll(known.revoked());
         ask();
+        roster = askRoster();
     }
 
     private void ask() {
@@ -53,12 +64,51 @@ public final class Site {
         try {
             RosterAnswer.Standing standing = (RosterAnswer.Standing) connection.await(call);
             answers.put(server, standing);
+            revoked.addAll(standing.map().revoked());
             map = Collections.max(List.of(map, standing.map()), OLDEST_FIRST);
         } catch (HopmailException e) {
             if (e.problem() != Problem.TIMEOUT) {
                 throw e;
             }
         }
+    }
+
+    private BackupAnswer.@Nullable Raised askRoster() {
+        for (ClusterMap.Server server : running()) {
+            ClusterMap own = mapOf(server);
+            if (own.era() == map.era()
+                    && own.version() > 0
+                    && own.groups().getFirst().runsOn(server.name())
+                    && ofRoster(server, new BackupRequest.DescribeLog()) instanceof BackupAnswer.Extent log
+                    && log.leading()
+                    && ofRoster(server, new BackupRequest.RaiseCut(0)) instanceof BackupAnswer.Raised committed) {
+                return committed;
+            }
+        }
+        return null;
+    }
+
+    /** Null if its member is silent or halted. */
+    private @Nullable Answer ofRoster(ClusterMap.Server server, BackupRequest request) {
+        try {
+            return connection.await(connection.call(server, ClusterMap.ROSTER, request));
+        } catch (HopmailException e) {
+            return null;
+        }
+    }
+
+    /** What any map that it has heard revokes. Versions do not say which knows more, since emptied servers count anew. */
+    List<String> revoked() {
+        return List.copyOf(revoked);
+    }
+
+    /** Whether a roster serves that has come from that entry of that era's, and so knows every revocation since. */
+    boolean rosterContinues(long era, Pedigree.Mark entry) {
+        if (roster == null || map.era() != era) {
+            return roster != null && map.era() > era && map.statedEra().restored();
+        }
+        return (!entry.known() || roster.founding() == entry.founding())
+                && !roster.pedigree().relationTo(entry).lacks();
     }
 
     /** Servers that have lost their disks know only their cluster files. If they are that map's, it says who else is. */

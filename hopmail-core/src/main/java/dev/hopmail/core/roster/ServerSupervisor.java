@@ -236,7 +236,7 @@ public final class ServerSupervisor implements Node {
                 ? call.onBehalfOf()
                 : link.peer();
         Consumer<Answer> reply = answer -> link.send(CallFrame.Return.of(call.id(), answer));
-        if (topology.revokes(caller)) {
+        if (topology.bars(caller)) {
             reply.accept(ServerAnswer.Refused.revoked(caller));
             return;
         }

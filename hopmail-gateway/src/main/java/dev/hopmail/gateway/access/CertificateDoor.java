@@ -41,7 +41,8 @@ public final class CertificateDoor implements Door, AutoCloseable {
         Identity caller = Credentials.identityOf(chain[0]);
         // Checked on each request, because a connection or a resumed session outlives its handshake.
         if (revoked.test(caller) || Credentials.hasExpired(chain[0])) {
-            throw unauthenticated("The certificate of " + caller.name() + " has been revoked or has expired.");
+            throw unauthenticated("The certificate of " + caller.name()
+                    + " has been revoked or has expired, or since a restore it waits for: hopmail credentials admit");
         }
         if (!caller.may(Identity.Role.READ)) {
             throw HttpProblem.of(Problem.DENIED, caller.name() + " is a server or a host; use a client's certificate");

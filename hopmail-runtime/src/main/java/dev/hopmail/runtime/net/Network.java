@@ -1,5 +1,7 @@
 package dev.hopmail.runtime.net;
 
+import dev.hopmail.core.cluster.Admissions;
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.link.Exchange;
 import dev.hopmail.core.node.Eras;
 import dev.hopmail.core.node.Identity;
@@ -54,6 +56,7 @@ public final class Network implements AutoCloseable {
     private volatile @Nullable LoopThread sharedThread;
     private long warningsSince = System.nanoTime();
     private volatile Set<Identity> revoked = Set.of();
+    private volatile Admissions admissions = Admissions.OPEN;
     private volatile BiConsumer<String, String> onDialFailure = (_, _) -> {};
 
     public Network(Credentials credentials) {
@@ -127,6 +130,20 @@ public final class Network implements AutoCloseable {
         return listener.port();
     }
 
+    /** For a server: refuses whoever that map revokes or holds. */
+    public void bar(ClusterMap map) {
+        admissions = new Admissions(map.revoked());
+        revoke(map.revokedIdentities());
+        if (admissions.holdsAny()) {
+            loops.forEach(NodeLoop::dropRevoked);
+        }
+    }
+
+    /** Why it refuses an identity that {@link #isRevoked}. */
+    public String refusalOf(Identity identity) {
+        return admissions.refusalOf(identity);
+    }
+
     /** Replaces the set of revoked identities, and ends their links. */
     public void revoke(Set<Identity> identities) {
         if (!identities.equals(revoked)) {
@@ -144,6 +161,7 @@ public final class Network implements AutoCloseable {
 
     public boolean isRevoked(Identity identity) {
         return revoked.contains(identity)
+                || admissions.holds(identity)
                 || (identity.role() == Identity.Role.SERVER
                         && revokedServers != null
                         && revokedServers.contains(identity.name()));

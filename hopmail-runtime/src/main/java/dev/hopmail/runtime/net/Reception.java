@@ -67,7 +67,7 @@ final class Reception implements TlsConnection.Owner {
     private void decide(Greeting.Hello hello) {
         Identity peer = Credentials.identityOf(connection.peerCertificate());
         if (network.isRevoked(peer)) {
-            refuse("the identity " + peer.name() + " has been revoked", false);
+            refuse(network.refusalOf(peer), false);
         } else if (Credentials.hasExpired(connection.peerCertificate())) {
             refuse("the certificate of " + peer.name() + " has expired", false);
         } else if (standing == null || hello.version() != Frame.VERSION) {

@@ -53,12 +53,17 @@ public final class RestoreClient implements Connection, AutoCloseable {
     }
 
     /** As {@link Plan}, on this machine's clock and in this client's name. */
-    public Plan plan(Remains remains, Site site, UnaryOperator<ClusterMap> layout, Consumer<String> progress) {
+    public Plan plan(
+            Remains remains,
+            Site site,
+            UnaryOperator<ClusterMap> layout,
+            Consumer<String> progress,
+            String... switchedOff) {
         long micros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
         return new Plan(
                 remains.spillingTo(SpillFolder.temporary()),
                 site,
-                new Plan.Order(credentials.identity().name(), micros, new SecureRandom(), layout),
+                new Plan.Order(credentials.identity().name(), micros, new SecureRandom(), layout, List.of(switchedOff)),
                 progress);
     }
 

@@ -108,7 +108,7 @@ final class RunningMembers implements Members {
     public void update(Topology topology) {
         if (!topology.map().revoked().equals(revoked)) {
             revoked = topology.map().revoked();
-            network.revoke(topology.map().revokedIdentities());
+            network.bar(topology.map());
         }
         running.values().forEach(each -> each.loop().execute(() -> each.member().update(topology)));
     }

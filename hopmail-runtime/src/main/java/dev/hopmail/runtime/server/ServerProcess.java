@@ -117,7 +117,7 @@ public final class ServerProcess implements AutoCloseable {
         if (settings.exit() != null) {
             steward.allowRestart(settings.exit());
         }
-        network.revoke(steward.topology().map().revokedIdentities());
+        network.bar(steward.topology().map());
         if (eras.stopped()) {
             sayStopped(eras.highest());
         }

@@ -14,6 +14,7 @@ import dev.hopmail.core.restore.Site;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -27,14 +28,20 @@ public final class SimRestore implements Connection {
     private final SimMachine machine;
     private final ClientNode client;
     private final Site site;
+    private final List<String> off;
 
-    /** Asks the servers. The operator's cluster file is up to date. */
+    /** Asks the servers. The operator's cluster file is up to date, and the operator knows which servers are off. */
     public SimRestore(SimCluster cluster) {
         this.cluster = cluster;
         // Not among the cluster's machines, so that only its caller kills it.
         machine = new SimMachine(cluster.world(), "restore", Shape.region(0));
         client = cluster.connect(machine, TIMEOUT);
         Objects.requireNonNull(machine.process()).eras().standAside();
+        off = cluster.servers().stream()
+                .map(SimServer::machine)
+                .filter(server -> !server.up())
+                .map(SimMachine::name)
+                .toList();
         site = new Site(
                 this,
                 cluster.servers().stream()
@@ -59,7 +66,7 @@ public final class SimRestore implements Connection {
         return new Plan(
                 remains.spillingTo(SimSpill.temporary(cluster.world().now())),
                 site,
-                new Plan.Order("ops", machine.micros(), random, layout),
+                new Plan.Order("ops", machine.micros(), random, layout, off),
                 _ -> {});
     }
 

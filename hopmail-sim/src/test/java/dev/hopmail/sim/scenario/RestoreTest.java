@@ -12,6 +12,7 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.Admissions;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.codec.Codec;
@@ -33,6 +34,7 @@ import dev.hopmail.sim.cluster.Folder;
 import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.Network;
+import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -272,8 +274,74 @@ class RestoreTest {
         assertThat(new Topology(backup.restore().map()).revokes(leaked)).isTrue();
     }
 
+    private void order(String entry) {
+        rig.await(rig.newClient().call(ClusterMap.ROSTER, new RosterRequest.Revoke(entry)));
+        rig.runSeconds(1);
+    }
+
+    private boolean serves(String client) {
+        ClientNode node = rig.cluster.connect(
+                rig.cluster.addClientMachine(), Duration.ofSeconds(5), new Identity(Identity.Role.SEND, client));
+        return rig.await(node.sender(client).send("a", "from " + client)).acknowledged();
+    }
+
+    private void emptyEveryServer() {
+        rig.cluster.machines().forEach(SimMachine::kill);
+        servers.forEach(server -> startOn(server, server.folder().empty()));
+        rig.runSeconds(5);
+    }
+
     @Test
-    void soDoHostsAndTheirAgentsGoElsewhere() {
+    void soDoesOneThatEmptiedServersRevokedThoughTheirMapHasALowerVersion() {
+        Rig.numbered("client:earlier-", 9).forEach(this::order);
+        Backup backup = new Backup(rig.cluster);
+        emptyEveryServer();
+        order("client:leaked");
+
+        assertThat(backup.restore().map().revoked()).contains("client:leaked");
+    }
+
+    @Test
+    void aRevocationDuringARestoreStopsIt() {
+        Backup backup = new Backup(rig.cluster);
+        SimRestore restore = new SimRestore(rig.cluster);
+        Restorer restorer = restore.restorer(restore.plan(backup.remains()));
+        order("client:leaked");
+
+        assertThatThrownBy(restorer::stage).hasMessageContaining("revoked since the restore began");
+    }
+
+    @Test
+    void withoutTheRosterClientsAreHeldUntilTheyAreAdmitted() {
+        Backup backup = new Backup(rig.cluster);
+        order("client:leaked");
+        emptyEveryServer();
+        backup.restore();
+        assertThat(serves("leaked")).isFalse();
+
+        Admissions admissions = new Admissions(backup.restore().map().revoked());
+        order(admissions.admitting("scada"));
+        assertThat(List.of("scada", "leaked", "meters"))
+                .filteredOn(this::serves)
+                .containsExactly("scada");
+
+        order("client:leaked");
+        order(admissions.admittingAll());
+        assertThat(List.of("leaked", "meters")).filteredOn(this::serves).containsExactly("meters");
+    }
+
+    @Test
+    void whileTheRosterServesNoRestoreOrSalvageHoldsAClient() {
+        Backup backup = backUpAndGoOn();
+        backup.restore();
+        backup.restore();
+        Backup.salvage(rig.cluster);
+
+        assertThat(serves("scada")).isTrue();
+    }
+
+    @Test
+    void revokedHostsStayOutAndTheirAgentsGoElsewhere() {
         Backup backup = backUpAndGoOn();
         for (String host : List.of("host-1", "host-2")) {
             Identity stolen = new Identity(Identity.Role.HOST, host);

@@ -1,0 +1,63 @@
+package dev.hopmail.core.cluster;
+
+import dev.hopmail.core.node.Identity;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Which clients are <b>held</b>. A restore that cannot learn who was revoked after its data holds all but its own, until an
+ * admin admits them. Holds and admissions are entries of {@link ClusterMap#revoked}, so they work at any backup's level,
+ * and outlast later restores just as revocations do. Only the newest hold counts.
+ */
+public final class Admissions {
+    public static final Admissions OPEN = new Admissions(Set.of());
+
+    private static final String HOLD = "hold:";
+    private static final String ADMIT = "admit:";
+
+    private final Set<String> entries;
+    /** That of the newest hold's restore, or 0. */
+    private final long era;
+
+    public Admissions(Collection<String> revoked) {
+        entries = Set.copyOf(revoked);
+        era = revoked.stream()
+                .filter(entry -> entry.startsWith(HOLD) && entry.matches(HOLD + "\\d{1,18}"))
+                .mapToLong(entry -> Long.parseLong(entry.substring(HOLD.length())))
+                .max()
+                .orElse(0);
+    }
+
+    /** The entries by which that era's restore holds every client but its operator. */
+    public static List<String> holding(long era, String operator) {
+        return List.of(HOLD + era, new Admissions(List.of(HOLD + era)).admitting(operator));
+    }
+
+    /** The entry that admits that client. */
+    public String admitting(String client) {
+        return admittingAll() + ":" + client;
+    }
+
+    /** The entry that ends the hold. */
+    public String admittingAll() {
+        return ADMIT + era;
+    }
+
+    public boolean holdsAny() {
+        return era != 0 && !entries.contains(admittingAll());
+    }
+
+    public boolean holds(Identity identity) {
+        return holdsAny() && identity.may(Identity.Role.READ) && !entries.contains(admitting(identity.name()));
+    }
+
+    /** Why that identity, which is revoked or held, is refused. */
+    public String refusalOf(Identity identity) {
+        return holds(identity) && !entries.contains(ClusterMap.revocationOf(identity))
+                ? "the cluster was restored, and cannot tell whether " + identity.name()
+                        + " had been revoked. If not, the admin who restored it can run: hopmail credentials admit "
+                        + identity.name()
+                : "the identity " + identity.name() + " has been revoked";
+    }
+}

@@ -1,0 +1,24 @@
+package dev.hopmail.core.restore;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Quorums;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Finds the servers that could go on serving the old era beside a restored one. One that is off looks just like one that is
+ * frozen or cut off, so only the operator can rule them out.
+ */
+final class Strays {
+    private Strays() {}
+
+    /** Those of the silent servers that make up a majority of one of the map's groups. */
+    static List<String> among(Collection<String> silent, ClusterMap map) {
+        return map.groups().stream()
+                .filter(group -> silent.stream().filter(group::runsOn).count()
+                        >= Quorums.majority(group.members().size()))
+                .flatMap(group -> silent.stream().filter(group::runsOn))
+                .distinct()
+                .toList();
+    }
+}
