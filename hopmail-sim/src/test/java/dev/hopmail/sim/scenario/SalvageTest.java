@@ -5,17 +5,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.hopmail.client.Sender;
+import dev.hopmail.core.backup.Offline;
 import dev.hopmail.core.call.BackupRequest;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.depot.state.CompactRecords;
 import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.group.GroupState;
 import dev.hopmail.core.log.LogEntry;
 import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.MemoryStorage;
+import dev.hopmail.core.log.Snapshot;
 import dev.hopmail.core.log.Storage;
+import dev.hopmail.core.node.SpillDisk;
 import dev.hopmail.core.restore.Losses;
 import dev.hopmail.core.restore.Plan;
 import dev.hopmail.core.restore.Remains;
@@ -27,17 +31,23 @@ import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A salvage keeps each group's newest log, says what is lost, and leaves every name with one agent or retired. */
 class SalvageTest {
+    private static final int LETTERS = 40;
+
     private final Rig rig = new Rig();
     private final List<SimServer> servers = rig.cluster.servers();
 
@@ -396,8 +406,8 @@ class SalvageTest {
 
     /** Only mail has passed between them, which the entries of 0.4.0 show. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 1})
-    void andThoseOfWhichOneRestsOnAnEntryThatAnotherLacks(int lacking) {
+    @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+    void andThoseOfWhichOneRestsOnAnEntryThatAnotherLacks(int lacking, boolean onlyInASnapshot) {
         int behind = rig.depotOf("host-1");
         int ahead = rig.depotOf("host-3");
         rig.runSeconds(3);
@@ -414,6 +424,7 @@ class SalvageTest {
                         new DepotRecord.Heard(Map.of(behind, new LogPosition(end.index() + lacking, end.term()))),
                         1);
         List<DiskCopy> copies = disks().map(disk -> disk.group() == ahead ? with(disk, entry.toBytes()) : disk)
+                .map(disk -> disk.group() == ahead && onlyInASnapshot ? snapshotOf(disk) : disk)
                 .toList();
 
         Throwable refusal =
@@ -432,6 +443,67 @@ class SalvageTest {
                 copy.group(),
                 new Storage.Recovered(disk.ballot(), disk.snapshot(), entries, ""),
                 copy.chunks());
+    }
+
+    private static DiskCopy snapshotOf(DiskCopy depot) {
+        GroupState state = Offline.state(ClusterMap.Kind.DEPOT, depot.group(), SpillDisk.NONE);
+        depot.replayInto(state);
+        List<byte[]> chunks = new ArrayList<>();
+        state.snapshot(1 << 20, () -> Long.MAX_VALUE).forEachRemaining(chunks::add);
+        Storage.Recovered disk = depot.disk();
+        Snapshot snapshot = new Snapshot(disk.end().index(), disk.end().term(), disk.roll());
+        return new DiskCopy(
+                depot.server(), depot.group(), new Storage.Recovered(disk.ballot(), snapshot, List.of(), ""), chunks);
+    }
+
+    /** Starts a letter every 20 ms from one depot to another, and stops in the middle of them. */
+    private void writeFor(int millis) {
+        rig.create("writer", "host-1");
+        rig.on("start", (turn, _) -> turn.setTimer("next", Duration.ofMillis(20)));
+        rig.on("timer next", (turn, _) -> {
+            int number = turn.get(Rig.COUNT, 0) - 2;
+            turn.send("b", "letter " + number);
+            if (number + 1 < LETTERS) {
+                turn.setTimer("next", Duration.ofMillis(20));
+            }
+        });
+        rig.runSeconds(3);
+        rig.send("writer", "start");
+        rig.runSeconds(millis / 1e3);
+    }
+
+    private void assertEveryLetterOnce() {
+        rig.runSeconds(5);
+        assertThat(rig.awaitDiary("b", LETTERS)).isEqualTo(Rig.numbered("letter ", LETTERS));
+    }
+
+    static IntStream moments() {
+        return IntStream.range(0, 12).map(i -> 15 + 7 * i);
+    }
+
+    @ParameterizedTest
+    @MethodSource("moments")
+    void copiesOfOneMomentPassWhateverWasUnderWay(int millis) {
+        writeFor(millis);
+        Remains copies = Remains.ofStoppedServers(disks().toList(), null);
+
+        Backup.tellClients(rig.cluster, new SimRestore(rig.cluster).run(copies));
+
+        assertEveryLetterOnce();
+    }
+
+    /** One depot hears of the cut that much later than the other. */
+    @ParameterizedTest
+    @MethodSource("moments")
+    void partsOfACutThatAreMillisecondsApartAreRight(int millis) {
+        writeFor(millis);
+        rig.network.lengthen(
+                rig.leaderOf(rig.depotOf(millis % 2 == 0 ? "host-1" : "host-3")).machine(),
+                (millis - 14) * World.MILLI / 2);
+
+        new Backup(rig.cluster).restore();
+
+        assertEveryLetterOnce();
     }
 
     @Test
