@@ -302,7 +302,7 @@ final class LogCopy {
 
     /** When it last copied something, or had nothing to copy. */
     long advancedAt() {
-        return parked == null ? advancedAt : session.env.nanos();
+        return parked == null ? advancedAt + Math.max(0, source.arrivingAt() - advancedAt) : session.env.nanos();
     }
 
     long bytes() {

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ final class Source {
     private static final long LEAST_PATIENCE_NANOS = 2_000_000_000L;
     private static final long MOST_PATIENCE_NANOS = 64_000_000_000L;
     private static final long SHUNNED_NANOS = 30_000_000_000L;
+    private static final long LISTEN_NANOS = 500_000_000;
     private static final long STRAGGLER_NANOS = 500_000_000;
     private static final Comparator<BackupAnswer.Extent> FOLLOWING = Comparator.comparing(extent -> !extent.leading());
     private static final Comparator<BackupAnswer.Extent> SNAPSHOT =
@@ -26,12 +28,14 @@ final class Source {
     private final Supplier<List<String>> members;
     private final Map<String, Long> failedAt = new HashMap<>();
     private long patienceNanos = LEAST_PATIENCE_NANOS;
+    private long arrivingAt;
     private String server;
 
     Source(Session session, int group, Supplier<List<String>> members) {
         this.session = session;
         this.group = group;
         this.members = members;
+        this.arrivingAt = session.env.nanos();
         this.server = members.get().getLast();
     }
 
@@ -89,7 +93,7 @@ final class Source {
             fail(member);
             failed.run();
         });
-        session.after(patienceNanos, giveUp);
+        afterSilence(member, askedAt, () -> ended[0], giveUp);
         session.when(
                 session.client.callMember(member, group, request),
                 answer -> once.accept(() -> {
@@ -98,6 +102,28 @@ final class Source {
                     answered.accept(answer);
                 }),
                 _ -> session.after(LEAST_PATIENCE_NANOS / 10, giveUp));
+    }
+
+    /** An answer that is still arriving is no silence, however long it takes. */
+    private void afterSilence(String member, long since, BooleanSupplier ended, Runnable giveUp) {
+        session.after(LISTEN_NANOS, () -> {
+            long now = session.env.nanos();
+            if (ended.getAsBoolean()) {
+                return;
+            } else if (session.client.busyWith(member, group)) {
+                arrivingAt = now;
+                afterSilence(member, now, ended, giveUp);
+            } else if (now - since < patienceNanos) {
+                afterSilence(member, since, ended, giveUp);
+            } else {
+                giveUp.run();
+            }
+        });
+    }
+
+    /** When part of a slow answer last came. */
+    long arrivingAt() {
+        return arrivingAt;
     }
 
     /** It does not answer, or is not keeping up with its group. */

@@ -6,6 +6,7 @@ import dev.hopmail.client.Receipt;
 import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.BackupRequest;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
@@ -377,6 +378,10 @@ final class Calls {
 
     private void retry(Attempt call, long now) {
         Lines.Line line = call.line();
+        if (call.request instanceof BackupRequest && line != null && line.busy(now)) {
+            // One entry of a log may take minutes on a thin line, so only silence counts.
+            call.startedAt = now;
+        }
         if (call.phase() instanceof Attempt.Queued) {
             String why = "too many of this client's calls wait for the cluster";
             if (call.taken) {
@@ -594,6 +599,11 @@ final class Calls {
     private void fail(Attempt call, Problem problem, String detail) {
         cancel(call);
         call.answer.completeExceptionally(new HopmailException(problem, detail));
+    }
+
+    boolean busyWith(String server, int group) {
+        Lines.Line line = lines.member(server, group);
+        return line != null && line.busy(env.nanos());
     }
 
     void arriving(Link link) {

@@ -280,6 +280,11 @@ public final class ClientNode implements Node, Client {
         return submit(() -> calls.start(calls.to(new Attempt.OneMember(server, group), request)));
     }
 
+    /** Whether a large frame is crossing the line to that member. Only on the client's thread. */
+    public boolean busyWith(String server, int group) {
+        return calls.busyWith(server, group);
+    }
+
     /** As {@link #callMember}, whatever map it has. */
     public CompletableFuture<Answer> callServer(ClusterMap.Server server, int group, Request request) {
         return submit(() -> calls.start(calls.to(new Attempt.AtAddress(server, group), request)));

@@ -88,6 +88,27 @@ final class DistantBackupTest {
                 .hasSameSizeAs(cluster.founding().map().groups());
     }
 
+    /** The entry takes 80 s, which is longer than the client's timeout and the backup's patience. */
+    @Test
+    void oneEntryMayTakeAsLongAsTheLineNeeds() {
+        Rig rig = new Rig();
+        rig.create("a", "host-1");
+        rig.onDisksOf(rig.depotOf("host-1"), disk -> disk.snapshotEvery(Integer.MAX_VALUE));
+        rig.on(
+                "write",
+                (turn, _) ->
+                        Rig.numbered("page", 8).forEach(key -> turn.set(StateKey.bytes(key), Noise.bytes(1_000_000))));
+        rig.send("a", "write");
+        rig.awaitDiary("a", 1);
+        SimMachine far = rig.cluster.addClientMachine();
+        ClientNode client = rig.cluster.connect(far, Duration.ofSeconds(10));
+        rig.network.bandwidth(List.of(far), 800_000);
+
+        var cut = BackupJob.start(client, new MemoryStore(), BackupJob.Settings.once("ours"), BackupJob.Listener.NONE);
+
+        assertThat(rig.world.await(cut, 120 * World.SECOND).bytes()).isGreaterThan(8_000_000);
+    }
+
     private static void backUpWithin(int seconds, boolean lasting, BiConsumer<Network, SimMachine> line) {
         World world = new World(1);
         Shape shape =
