@@ -1,5 +1,6 @@
 """Takes a request to any server that will answer it."""
 
+import contextlib
 import http.client
 import random
 import ssl
@@ -19,6 +20,7 @@ ANSWER_SECONDS = 18.0
 IDLE_SECONDS = 20.0
 FIRST_PAUSE_SECONDS = 0.02
 LONGEST_PAUSE_SECONDS = 1.0
+CREDENTIALS = ("ca.pem", "cert.pem", "key.pem")
 
 
 def quote(name: str) -> str:
@@ -42,14 +44,29 @@ class Transport:
             raise ValueError("name at least one server, such as 10.0.0.1:7401")
         self._servers = [self._parse(server) for server in servers]
         self._timeout = timeout
-        for name in ("ca.pem", "cert.pem", "key.pem"):
+        for name in CREDENTIALS:
             if not (credentials / name).is_file():
                 raise FileNotFoundError(f"{credentials} has no {name}; make a folder with: hopmail credentials issue")
-        self._tls = ssl.create_default_context(cafile=credentials / "ca.pem")
-        self._tls.load_cert_chain(credentials / "cert.pem", credentials / "key.pem")
+        self._credentials = credentials
+        self._loaded = self._stamps()
+        self._tls = self._load()
         self._lock = threading.Lock()
         self._current = random.randrange(len(servers))
         self._idle: list[tuple[http.client.HTTPSConnection, float]] = []
+
+    def _stamps(self) -> list[int]:
+        return [(self._credentials / name).stat().st_mtime_ns for name in CREDENTIALS]
+
+    def _load(self) -> ssl.SSLContext:
+        tls = ssl.create_default_context(cafile=self._credentials / "ca.pem")
+        tls.load_cert_chain(self._credentials / "cert.pem", self._credentials / "key.pem")
+        return tls
+
+    def _follow_renewal(self) -> None:
+        # Files that are half replaced are tried again at the next request.
+        with contextlib.suppress(OSError):
+            if (stamps := self._stamps()) != self._loaded:
+                self._tls, self._loaded = self._load(), stamps
 
     @staticmethod
     def _parse(server: str) -> tuple[str, int]:
@@ -115,9 +132,10 @@ class Transport:
 
     def _borrow(self) -> tuple[int, http.client.HTTPSConnection]:
         with self._lock:
+            self._follow_renewal()
             while self._idle:
                 connection, since = self._idle.pop()
-                if time.monotonic() - since < IDLE_SECONDS:
+                if time.monotonic() - since < IDLE_SECONDS and connection.sock and connection.sock.context is self._tls:
                     return self._current, connection
                 connection.close()
             host, port = self._servers[self._current]

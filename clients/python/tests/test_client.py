@@ -311,6 +311,17 @@ class ClientTest(unittest.TestCase):
 
         self.assertEqual(self.failure(HopmailError, self.connect().era).code, "untrusted")
 
+    def test_credentials_that_are_replaced_are_used_without_a_restart(self):
+        right, self.credentials = self.credentials, issue(self.folder())
+        client = self.connect()
+        self.answers = [(200, {"era": 7})]
+
+        shutil.copy(right / "cert.pem", self.credentials)
+        self.assertEqual(self.failure(HopmailError, client.era).code, "untrusted")
+        shutil.copytree(right, self.credentials, dirs_exist_ok=True)
+
+        self.assertEqual(client.era(), 7)
+
     def test_slips_are_refused_before_anything_is_sent(self):
         self.failure(TypeError, self.client.sender().send, "a", {"no": "kind"})
         self.failure(ValueError, self.client.sender().send, "a", Message("Note", float("nan")))
