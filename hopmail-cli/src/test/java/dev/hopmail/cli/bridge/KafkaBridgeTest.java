@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -198,6 +199,95 @@ class KafkaBridgeTest {
         bridge = bridge("anew", "--group anew");
         yard.awaitExactly("anew", "f-anew-a", 160);
         assertThat(yard.text("anew.dead")).contains("made anew", "no longer has offset 100");
+        Yard.kill(bridge);
+    }
+
+    @Test
+    void anEarlierRewindReadsAgainButDeliversNoSkippedRecord() throws Exception {
+        createTopic("twice", 1);
+        String options = "kafka --broker " + address
+                + " --topic twice --group twice --agent f-twice-{key} --config consumer.properties --skip-unknown";
+        yard.client.create("f-twice-a", "Sequence").join();
+        yard.client.create("f-twice-b", "Sequence").join();
+        produce("twice", List.of("skipped"), 0, 5);
+        yard.bridge("twice", options);
+        awaitCommitted("twice", 5);
+        yard.client.create("f-twice-skipped", "Sequence").join();
+        yard.admin("backup " + yard.home.resolve("twice-backup"));
+        produce("twice", List.of("a"), 0, 5);
+        awaitCommitted("twice", 10);
+        yard.stop("twice");
+        yard.admin("restore " + yard.home.resolve("twice-backup"));
+
+        Instant tooLate = Instant.now().plusSeconds(1);
+        producer.send(new ProducerRecord<>("twice", 0, tooLate.toEpochMilli(), "b", Yard.event(0, "")))
+                .get();
+        yard.bridge("twice", options + " --rewind-to " + tooLate);
+        awaitCommitted("twice", 11);
+        yard.stop("twice");
+        assertThat(yard.count("f-twice-a")).isZero();
+
+        yard.bridge("twice", options + " --rewind-to start");
+        yard.awaitExactly("twice", "f-twice-a", 5);
+        assertThat(yard.deadCodes("twice")).hasSize(10).containsOnly("unknown-agent");
+        assertThat(yard.count("f-twice-skipped")).isZero();
+        yard.stop("twice");
+    }
+
+    @Test
+    void topicsThatGoAreGapsAndStopNoOther() throws Exception {
+        for (String topic : List.of("stays", "goes", "remade")) {
+            createTopic(topic, 1);
+        }
+        String options = "--group stays --topic goes --topic remade";
+        bridge("stays", options);
+        yard.awaitText("stays", "Bridging");
+        yard.stop("stays");
+        kafka.deleteTopics(List.of("remade")).all().get();
+        createTopic("remade", 1);
+        bridge("stays", options);
+        produce("stays", List.of("a"), 0, 5);
+        yard.awaitExactly("stays", "f-stays-a", 5);
+        assertThat(yard.text("stays.dead")).contains("remade");
+
+        kafka.deleteTopics(List.of("goes")).all().get();
+        yard.awaitText("stays.dead", "\"goes\"");
+        produce("stays", List.of("a"), 5, 10);
+        yard.awaitExactly("stays", "f-stays-a", 10);
+        yard.stop("stays");
+    }
+
+    @Test
+    void aCompactedTopicIsRefused() throws Exception {
+        kafka.createTopics(List.of(new NewTopic("packed", 1, (short) 1).configs(Map.of("cleanup.policy", "compact"))))
+                .all()
+                .get();
+        awaitLeader("packed", 0);
+        assertThat(yard.exitOf("packed", bridge("packed", "--group packed"))).isOne();
+        assertThat(yard.text("packed")).contains("--accept-compaction");
+    }
+
+    @Test
+    void recordsThatUnpackToMoreThanTheHeapWaitInKafka() throws Exception {
+        createTopic("bulk", 21);
+        try (KafkaProducer<String, String> packer = new KafkaProducer<>(
+                Map.of("bootstrap.servers", address, "compression.type", "zstd"),
+                new StringSerializer(),
+                new StringSerializer())) {
+            String large = Yard.event(0, "x".repeat(200_000));
+            for (int i = 0; i < 3_000; i++) {
+                var _ = packer.send(new ProducerRecord<>("bulk", i % 20, "nobody", large));
+            }
+        }
+        yard.client.create("f-bulk-a", "Sequence").join();
+        List<String> usual = yard.jvmFlags;
+        yard.jvmFlags = List.of("-XX:+UseSerialGC", "-Xmx512m");
+        Process bridge =
+                yard.bridge("bulk", "kafka --broker " + address + " --topic bulk --group bulk --agent f-bulk-{key}");
+        yard.jvmFlags = usual;
+        yard.awaitText("bulk", "more like it");
+        producer.send(new ProducerRecord<>("bulk", 20, "a", Yard.event(0, ""))).get();
+        yard.awaitExactly("bulk", "f-bulk-a", 1);
         Yard.kill(bridge);
     }
 

@@ -109,9 +109,11 @@ class MqttBridgeTest {
     }
 
     @Test
-    void aBacklogOfMoreThanAllPacketIdsNeedsOneConnection() throws Exception {
-        String options = "--position {seq} --create Sequence";
+    void aBacklogOfMoreThanAllPacketIdsNeedsOneConnectionAndPassesAMissingAgent() throws Exception {
+        String options = "--position {seq}";
+        yard.client.create("f-long-a", "Sequence").join();
         Yard.kill(subscribed("long", options));
+        publish("long/nobody", events(0, 1, ""));
         Mqtt5AsyncClient device =
                 Mqtt5Client.builder().serverHost("127.0.0.1").serverPort(port).buildAsync();
         device.connect().join();
@@ -127,6 +129,7 @@ class MqttBridgeTest {
         Process bridge = bridge("long", options);
         yard.awaitExactly("long", "f-long-a", 80_000);
         assertThat(yard.text("long")).doesNotContain("trying again");
+        assertThat(yard.deadCodes("long")).containsOnlyOnce("unknown-agent");
         Yard.kill(bridge);
     }
 
@@ -172,7 +175,11 @@ class MqttBridgeTest {
         publish("anew/a", events(60, 61, ""));
         yard.awaitExactly("anew", "f-anew-a", 61);
         yard.await("anew", () -> yard.deadCodes("anew").size() == 21);
-        assertThat(yard.deadCodes("anew")).containsOnly("repeated", "invalid").containsOnlyOnce("invalid");
+        assertThat(yard.deadCodes("anew"))
+                .containsOnly("repeated", "too-old", "invalid")
+                .containsOnlyOnce("invalid")
+                .filteredOn("too-old"::equals)
+                .hasSize(12);
         assertThat(yard.count("f-other-a")).isZero();
         Yard.kill(bridge);
     }
@@ -197,6 +204,37 @@ class MqttBridgeTest {
         yard.await("plain", () -> yard.count("f-plain-a") == 51);
         assertThat(yard.deadCodes("plain")).isEmpty();
         Yard.kill(bridge);
+    }
+
+    @Test
+    void aSessionThatWasLostWhileTheBridgeWasStoppedIsAGap() throws Exception {
+        Yard.kill(subscribed("lost", "--position {seq}"));
+        Mqtt5BlockingClient cleaner = Mqtt5Client.builder()
+                .identifier("lost")
+                .serverHost("127.0.0.1")
+                .serverPort(port)
+                .buildBlocking();
+        cleaner.connect();
+        cleaner.disconnect();
+        Process bridge = bridge("lost", "--position {seq}");
+        yard.awaitText("lost.dead", "has lost this session");
+        Yard.kill(bridge);
+    }
+
+    @Test
+    void aWidenedFilterBringsNoSecondCopy() throws Exception {
+        String options = "--position {seq} --create Sequence --topic wider/";
+        Yard.kill(subscribed("wide", options + "a"));
+        Process bridge = bridge("wide", options + "#");
+        yard.await("wide", () -> yard.text("wide").split("Bridging", -1).length > 2);
+        publish("wider/a", events(0, 5, ""));
+        yard.awaitExactly("wide", "f-wider-a", 5);
+        publish("wider/a", events(0, 1, "other"));
+        yard.awaitText("wide.dead", "number-reused");
+        assertThat(yard.deadCodes("wide")).doesNotContain("repeated");
+        Yard.kill(bridge);
+        assertThat(yard.exitOf("wide", bridge("wide", options + "# --topic +/a")))
+                .isEqualTo(2);
     }
 
     @Test
