@@ -10,4 +10,4 @@
 
 **Test.** `SourceReceiptsTest.newRecordsWithNoTime…`
 
-**Cost.** Old records with no time are `too-old` if they are replayed one by one. A bridge waits 5 s before it keeps one as a dead letter. A device whose counter and clock both start again can still pass.
+**Cost.** Old records with no time are `too-old` if they are replayed one by one. A bridge waits 1 s (Kafka) or 5 s (MQTT) before it keeps one as a dead letter. A device whose counter and clock both start again can still pass.

@@ -11,14 +11,15 @@ import dev.hopmail.client.SourceRecord;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -30,10 +31,9 @@ import org.jspecify.annotations.Nullable;
  * its broker hear. For one thread, apart from {@link #execute}.
  */
 public final class Bridge implements Executor, AutoCloseable {
-    /** The position of a record that has none, and so gets a new one each time that it is read. */
-    static final long UNNUMBERED = Long.MIN_VALUE;
+    /** The memory that a record takes beside its content. */
+    static final int RECORD_BYTES = 1 << 10;
 
-    private static final int RECORD_BYTES = 1 << 10;
     private static final long ERA_CHECK_NANOS = 5_000_000_000L;
 
     /**
@@ -52,18 +52,22 @@ public final class Bridge implements Executor, AutoCloseable {
             boolean skipsUnknown,
             Path deadLetters) {}
 
-    /**
-     * Where a record stands in its source.
-     *
-     * @param source without the sender's name
-     * @param repeated whether its publisher, and not the broker, is known to have gone back to this position
-     */
-    record Place(String source, long position, @Nullable Instant time, boolean repeated) {}
+    private record Sent(
+            Inbound inbound, Place place, String source, SourceRecord record, long era, Runnable onSettled) {
+        SourceOrder.Key line() {
+            return new SourceOrder.Key(place.topic(), record.agent());
+        }
 
-    private record Sent(Inbound inbound, Place place, SourceRecord record, long era, Runnable onSettled) {}
+        Sent at(long position) {
+            SourceRecord moved =
+                    new SourceRecord(record.agent(), position, record.time(), record.payload(), record.traceparent());
+            return new Sent(inbound, place, source, moved, era, onSettled);
+        }
+    }
 
     final Warnings warnings = new Warnings();
     final DeadLetters deadLetters;
+    final Notebook notebook;
 
     private final Client client;
     private final Settings settings;
@@ -74,6 +78,14 @@ public final class Bridge implements Executor, AutoCloseable {
     /** The unsettled records that the bridge has numbered, by their latest numbers. */
     private final SequencedMap<Long, Sent> numbered = new LinkedHashMap<>();
 
+    /** The last position that this run has saved of those that were new to the broker. */
+    private final Positions saved = new Positions();
+
+    private final SourceOrder order = new SourceOrder();
+    /** The missing agents that have held up all others, and are no longer waited for. */
+    private final Set<String> unawaited = ConcurrentHashMap.newKeySet();
+
+    private volatile boolean jammed;
     private long eraCheckedAt = System.nanoTime();
     private long era;
     private long lastNumber;
@@ -88,6 +100,7 @@ public final class Bridge implements Executor, AutoCloseable {
         }
         era = client.era().join();
         deadLetters = new DeadLetters(settings.deadLetters(), warnings);
+        notebook = new Notebook(Path.of(settings.deadLetters() + ".state"), warnings);
     }
 
     long era() {
@@ -97,40 +110,54 @@ public final class Bridge implements Executor, AutoCloseable {
     /** Goes on after a restore. No record that is unsettled now will ever be settled. */
     void enterEra() {
         numbered.clear();
+        order.clear();
         era = client.era().join();
     }
 
-    static long weight(Inbound inbound) {
-        return (long) RECORD_BYTES + inbound.bytes().length;
+    /** Says whether the records that wait keep all others out. */
+    void jammed(boolean now) {
+        jammed = now;
     }
 
     /** {@code place} may throw {@link IllegalArgumentException}, which makes the record a dead letter. */
     void deliver(Inbound inbound, Supplier<Place> place, Runnable onSettled) {
         try {
-            send(inbound, place.get(), onSettled);
+            submit(inbound, place.get(), onSettled);
         } catch (IllegalArgumentException e) {
-            deadLetters.add("invalid", inbound, String.valueOf(e.getMessage()));
+            deadLetters.add("invalid", false, inbound, null, String.valueOf(e.getMessage()));
             settled.add(onSettled);
         }
     }
 
-    private void send(Inbound inbound, Place place, Runnable onSettled) {
+    private void submit(Inbound inbound, Place place, Runnable onSettled) {
         Payload payload = inbound.payload(kind == null ? "" : Limits.checkText("a kind's", kind.fill(inbound)));
-        long position = place.position() == UNNUMBERED ? nextNumber() : place.position();
+        String source = Limits.checkName("a source's", settings.sender() + "/" + place.source());
         SourceRecord record =
-                new SourceRecord(agent.fill(inbound), position, place.time(), payload, inbound.traceparent());
-        Source source = client.source(nameOf(place), era).retrying(this::keepsTrying);
-        Sent sent = new Sent(inbound, place, record, era, onSettled);
-        if (place.position() == UNNUMBERED) {
-            numbered.put(position, sent);
+                new SourceRecord(agent.fill(inbound), place.position(), place.time(), payload, inbound.traceparent());
+        Sent sent = new Sent(inbound, place, source, record, era, onSettled);
+        if (place.past() == Place.Past.MAYBE_REPLAYED
+                && !place.unnumbered()
+                && deadLetters.hasSkipped(source, record.agent(), record.position())) {
+            keep(
+                    DeadLetters.UNKNOWN_AGENT,
+                    true,
+                    sent,
+                    "it was skipped before, when " + record.agent() + " did not exist");
+            settled.add(onSettled);
+        } else {
+            order.submit(sent.line(), source, () -> send(sent));
         }
-        var _ = (settings.createAs() == null ? source : source.creating(settings.createAs()))
-                .send(record)
-                .thenAccept(receipt -> execute(() -> ended(sent, receipt)));
     }
 
-    private String nameOf(Place place) {
-        return settings.sender() + "/" + place.source();
+    private void send(Sent waiting) {
+        Sent sent = waiting.place().unnumbered() ? waiting.at(nextNumber()) : waiting;
+        if (sent.place().unnumbered()) {
+            numbered.put(sent.record().position(), sent);
+        }
+        Source source = client.source(sent.source(), era).retrying(this::keepsTrying);
+        var _ = (settings.createAs() == null ? source : source.creating(settings.createAs()))
+                .send(sent.record())
+                .thenAccept(receipt -> execute(() -> ended(sent, receipt)));
     }
 
     private long nextNumber() {
@@ -139,7 +166,10 @@ public final class Bridge implements Executor, AutoCloseable {
     }
 
     private boolean keepsTrying(SourceRecord record, Receipt failure) {
-        if (skips(failure)) {
+        if (jammed && failure.problem() == Problem.UNKNOWN_AGENT) {
+            unawaited.add(record.agent());
+        }
+        if (skips(record, failure)) {
             return false;
         }
         String advice =
@@ -149,18 +179,19 @@ public final class Bridge implements Executor, AutoCloseable {
         return true;
     }
 
-    private boolean skips(Receipt failure) {
-        return settings.skipsUnknown() && failure.problem() == Problem.UNKNOWN_AGENT;
+    private boolean skips(SourceRecord record, Receipt failure) {
+        return (settings.skipsUnknown() || unawaited.contains(record.agent()))
+                && failure.problem() == Problem.UNKNOWN_AGENT;
     }
 
     private void ended(Sent sent, Receipt receipt) {
-        boolean unnumbered = sent.place().position() == UNNUMBERED;
+        boolean unnumbered = sent.place().unnumbered();
         if (sent.era() != era
                 || (unnumbered && !numbered.containsKey(sent.record().position()))) {
             return;
         }
         Problem problem = receipt.problem();
-        if (problem != null && !Source.settles(receipt) && !skips(receipt)) {
+        if (problem != null && !Source.settles(receipt) && !skips(sent.record(), receipt)) {
             throw new HopmailException(problem, receipt.detail());
         }
         if (unnumbered && hasPassed(receipt)) {
@@ -170,22 +201,38 @@ public final class Bridge implements Executor, AutoCloseable {
             numbered.remove(sent.record().position());
         }
         if (problem != null) {
-            deadLetters.add(
-                    problem.name().toLowerCase(Locale.ROOT).replace('_', '-'), sent.inbound(), receipt.detail());
-        } else if (receipt.status() == Receipt.Status.DUPLICATE) {
-            reportDuplicate(sent);
+            // Another bridge may save a skipped record, once its agent exists.
+            boolean mayHaveActed = receipt.status() == Receipt.Status.UNKNOWN || !Source.settles(receipt);
+            keep(problem.name().toLowerCase(Locale.ROOT).replace('_', '-'), mayHaveActed, sent, receipt.detail());
+        } else if (receipt.status() == Receipt.Status.DUPLICATE && !isOwnRepeat(sent)) {
+            reportDuplicate(sent, receipt);
+        } else if (sent.place().past() == Place.Past.NEW) {
+            saved.put(sent.source(), sent.record().agent(), sent.record().position());
         }
         settled.add(sent.onSettled());
+        order.settled(sent.line());
     }
 
-    private void reportDuplicate(Sent sent) {
+    /** The client repeats a call whose answer is late. Its agent cannot have had a position before a lower one. */
+    private boolean isOwnRepeat(Sent sent) {
+        return sent.record().position()
+                > saved.getOr(sent.source(), sent.record().agent(), Long.MAX_VALUE);
+    }
+
+    private void keep(String code, boolean mayHaveActed, Sent sent, String detail) {
+        SourceRecord record = sent.record();
+        String time = record.time() == null ? null : record.time().toString();
+        DeadLetters.Mail mail = new DeadLetters.Mail(sent.source(), record.agent(), record.position(), time);
+        deadLetters.add(code, mayHaveActed, sent.inbound(), mail, detail);
+    }
+
+    private void reportDuplicate(Sent sent, Receipt receipt) {
         String had =
                 sent.record().agent() + " has had position " + sent.record().position();
-        if (sent.place().repeated()) {
-            deadLetters.add(
-                    "repeated",
-                    sent.inbound(),
-                    had + "; its publisher sent it twice, or its counter has started again");
+        if (sent.place().past() == Place.Past.NEW) {
+            keep("repeated", true, sent, had + "; its publisher sent it twice, or its counter has started again");
+        } else if (sent.place().past() == Place.Past.MAYBE_REUSED && hasPassed(receipt)) {
+            keep("too-old", true, sent, had + ", perhaps with a record that the broker has since lost");
         } else {
             warnings.add("duplicate", "Not applied again: " + sent.inbound().origin() + ": " + had);
         }
@@ -201,14 +248,14 @@ public final class Bridge implements Executor, AutoCloseable {
     /** An earlier run's clock may have been ahead. The agent's later records go again too, so that the newest comes last. */
     private void sendAboveLast(Sent sent) {
         client.sources(sent.record().agent()).exceptionally(_ -> List.of()).join().stream()
-                .filter(known -> known.source().equals(nameOf(sent.place())))
+                .filter(known -> known.source().equals(sent.source()))
                 .forEach(known -> lastNumber = Math.max(lastNumber, known.position()));
         List<Sent> again = numbered.values().stream()
                 .filter(each -> each.record().agent().equals(sent.record().agent()))
                 .toList();
         for (Sent each : again) {
             numbered.remove(each.record().position());
-            send(each.inbound(), each.place(), each.onSettled());
+            send(each);
         }
     }
 

@@ -1,64 +1,130 @@
 package dev.hopmail.bridges;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.io.BufferedReader;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The file of what a bridge could not deliver: a line of JSON for each record, and for each gap in its input. */
 final class DeadLetters implements AutoCloseable {
-    record Line(String time, String code, String origin, String detail, byte @Nullable [] base64) {}
+    static final String UNKNOWN_AGENT = "unknown-agent";
+
+    /** All that is needed to send a record again as the same one. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Mail(
+            String source,
+            String agent,
+            long position,
+            @Nullable String time) {}
+
+    /** Its {@code acted} is "never" or "maybe". */
+    record Line(
+            String time,
+            String code,
+            String acted,
+            String origin,
+            String detail,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Mail mail,
+
+            byte @Nullable [] base64) {}
 
     private final Path path;
     private final FileOutputStream file;
     private final Warnings warnings;
+    /** The highest position that the file lists for lack of its agent. */
+    private final Positions skipped = new Positions();
+
     private boolean unsynced;
 
     DeadLetters(Path path, Warnings warnings) throws IOException {
         this.path = path;
         this.file = new FileOutputStream(path.toFile(), true);
         this.warnings = warnings;
-        endTornLine();
+        if (Files.size(path) > 0) {
+            endTornLine();
+            readSkips();
+        }
+    }
+
+    private void readSkips() throws IOException {
+        try (BufferedReader lines =
+                new BufferedReader(new InputStreamReader(Files.newInputStream(path), StandardCharsets.UTF_8))) {
+            lines.lines().filter(line -> line.contains(UNKNOWN_AGENT)).forEach(line -> {
+                try {
+                    noteSkip(JsonMapper.shared().readValue(line, Line.class));
+                } catch (JacksonException _) {
+                    // It is torn, so its record was never settled.
+                }
+            });
+        }
+    }
+
+    private void noteSkip(Line line) {
+        Mail mail = line.mail();
+        if (mail != null
+                && UNKNOWN_AGENT.equals(line.code())
+                && !hasSkipped(mail.source(), mail.agent(), mail.position())) {
+            skipped.put(mail.source(), mail.agent(), mail.position());
+        }
+    }
+
+    /** Whoever reads the file may have delivered such a record in another way. */
+    boolean hasSkipped(String source, String agent, long position) {
+        return position <= skipped.getOr(source, agent, Long.MIN_VALUE);
     }
 
     /** A full disk or a power cut may have left one, whose record comes again. */
     private void endTornLine() throws IOException {
-        long size = Files.size(path);
-        if (size > 0) {
-            try (InputStream in = Files.newInputStream(path)) {
-                in.skipNBytes(size - 1);
-                if (in.read() != '\n') {
-                    file.write('\n');
-                }
+        try (InputStream in = Files.newInputStream(path)) {
+            in.skipNBytes(Files.size(path) - 1);
+            if (in.read() != '\n') {
+                file.write('\n');
             }
         }
     }
 
-    void add(String code, Inbound record, String detail) {
-        write(code, record.origin(), detail, record.bytes());
+    void add(String code, boolean mayHaveActed, Inbound record, @Nullable Mail mail, String detail) {
+        write(code, mayHaveActed, record.origin(), detail, mail, record.bytes());
     }
 
     /** Some records may never reach the bridge. */
     void gap(String origin, String detail) {
-        write("gap", origin, detail, null);
+        write("gap", true, origin, detail, null, null);
         sync();
     }
 
-    private void write(String code, String origin, String detail, byte @Nullable [] content) {
-        Line line = new Line(Instant.now().toString(), code, origin, detail, content);
+    private void write(
+            String code,
+            boolean mayHaveActed,
+            String origin,
+            String detail,
+            @Nullable Mail mail,
+            byte @Nullable [] content) {
+        Line line = new Line(
+                Instant.now().toString(), code, mayHaveActed ? "maybe" : "never", origin, detail, mail, content);
+        noteSkip(line);
         try {
             file.write((JsonMapper.shared().writeValueAsString(line) + "\n").getBytes(StandardCharsets.UTF_8));
         } catch (IOException e) {
             throw failure(e);
         }
         unsynced = true;
-        warnings.add(code, "Not delivered: " + origin + ": " + detail + ". See " + path);
+        warnings.add(
+                code,
+                (mayHaveActed ? "Perhaps not delivered: " : "Not delivered: ") + origin + ": " + detail + ". See "
+                        + path);
     }
 
     /** Before the broker may forget any record that is here. */

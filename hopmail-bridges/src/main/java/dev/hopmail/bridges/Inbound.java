@@ -4,12 +4,18 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.api.Traceparent;
 import dev.hopmail.api.json.CanonicalJson;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
@@ -17,8 +23,12 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** A record as its broker gave it. Each accessor throws {@link IllegalArgumentException} if the record lacks what is asked. */
 final class Inbound {
-    private static final ObjectReader TREES =
-            JsonMapper.shared().reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+    /** Publishers choose the names, so no table may keep them. */
+    private static final JsonMapper JSON = new JsonMapper(JsonFactory.builder()
+            .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+            .build());
+
+    private static final ObjectReader TREES = JSON.reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
     private final Supplier<String> origin;
     private final byte @Nullable [] bytes;
@@ -73,7 +83,7 @@ final class Inbound {
         if (kind.isEmpty()) {
             return new Payload("", bytes());
         }
-        try (JsonParser parser = JsonMapper.shared().createParser(bytes())) {
+        try (JsonParser parser = JSON.createParser(checked())) {
             byte[] value = parser.nextToken() == null ? null : CanonicalJson.read(parser);
             if (value == null || parser.nextToken() != null) {
                 throw new IllegalArgumentException("the record is not one JSON value");
@@ -86,11 +96,21 @@ final class Inbound {
 
     private JsonNode json() {
         try {
-            json = json == null ? TREES.readTree(bytes()) : json;
+            json = json == null ? TREES.readTree(checked()) : json;
             return json;
         } catch (JacksonException e) {
             throw notJson(e);
         }
+    }
+
+    /** Without its table of names, the parser replaces what is not UTF-8. JSON in UTF-16 or UTF-32 soon has a zero. */
+    private byte[] checked() {
+        byte[] all = bytes();
+        boolean wide = IntStream.range(0, Math.min(4, all.length)).anyMatch(i -> all[i] == 0);
+        if (!wide && !ByteBufUtil.isText(Unpooled.wrappedBuffer(all), StandardCharsets.UTF_8)) {
+            throw new IllegalArgumentException("the record is not valid JSON: it is not UTF-8");
+        }
+        return all;
     }
 
     private static IllegalArgumentException notJson(JacksonException e) {

@@ -8,18 +8,20 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads topics as a member of a consumer group. Each partition is a source, and its offsets are the positions. */
 public final class KafkaBridge {
     private static final Duration PAUSE = Duration.ofSeconds(1);
+    private static final int MOST_FETCHED_BYTES = 32 << 20;
 
     /** What the promise rests on. */
     private static final Map<String, String> FIXED = Map.of("enable.auto.commit", "false", "auto.offset.reset", "none");
@@ -28,22 +30,26 @@ public final class KafkaBridge {
      * What to read.
      *
      * @param properties more of the consumer's settings
-     * @param rewindTo where to start a partition whose offset is from another era, or null
+     * @param rewindTo from when to read each partition again, unless that was done in this era, or null
      */
     public record Settings(
             String brokers,
             List<String> topics,
             String group,
             Map<String, String> properties,
-            @Nullable Instant rewindTo) {
-        Map<String, Object> config() {
+            @Nullable Instant rewindTo,
+            boolean acceptsCompaction) {
+        Map<String, Object> config(int partitions) {
+            // A poll unpacks all its records, and each paused partition keeps its last fetch.
             Map<String, Object> config = new HashMap<>(Map.of(
                     "isolation.level",
                     "read_committed",
                     "allow.auto.create.topics",
                     "false",
                     "max.poll.records",
-                    "10000"));
+                    "32",
+                    "max.partition.fetch.bytes",
+                    Math.clamp(MOST_FETCHED_BYTES / Math.max(1, partitions), 16 << 10, 1 << 20)));
             if (!properties.containsKey("group.protocol")) {
                 // So long do a killed bridge's partitions wait.
                 config.put("session.timeout.ms", "10000");
@@ -56,36 +62,26 @@ public final class KafkaBridge {
         }
     }
 
-    private KafkaBridge() {}
+    private final Bridge bridge;
+    private final Settings settings;
+    private final Map<TopicPartition, Long> waitingBytes = new HashMap<>();
+    private boolean ready;
 
-    /** Runs until its thread is interrupted. It fails if the topics cannot be found at first, and later waits for them. */
-    public static void run(Bridge bridge, Settings settings, Runnable onReady)
-            throws IOException, InterruptedException {
-        Map<TopicPartition, Long> waitingBytes = new HashMap<>();
-        Map<String, Uuid> topicIds = new HashMap<>();
-        boolean ready = false;
+    public KafkaBridge(Bridge bridge, Settings settings) {
+        this.bridge = bridge;
+        this.settings = settings;
+    }
+
+    /** Runs until its thread is interrupted. It fails if the topics cannot be read at first, and later waits for them. */
+    public void run(Runnable onReady) throws IOException, InterruptedException {
         while (true) {
-            try (Admin admin = Admin.create(settings.config());
-                    KafkaConsumer<byte[], byte[]> consumer = new KafkaConsumer<>(
-                            settings.config(), new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
-                KafkaSession session = new KafkaSession(bridge, settings, admin, consumer, waitingBytes);
-                session.topicIds().forEach((topic, id) -> {
-                    Uuid before = topicIds.put(topic, id);
-                    if (before != null && !before.equals(id)) {
-                        bridge.deadLetters.gap(
-                                topic, "the topic was made anew, and whatever was unread in the old one is gone");
-                    }
-                });
-                if (!ready) {
-                    ready = true;
-                    onReady.run();
-                }
-                session.serve();
+            try {
+                bridge.settle(Duration.ZERO);
+                serve(onReady);
             } catch (KafkaException e) {
                 String why = "cannot read " + String.join(", ", settings.topics()) + " at " + settings.brokers() + ": "
-                        + e.getMessage()
-                        + (e.getCause() == null ? "" : ": " + e.getCause().getMessage());
-                if (!ready || !(e instanceof RetriableException)) {
+                        + Warnings.rootOf(e).getMessage();
+                if (!ready) {
                     throw new IOException(why, e);
                 }
                 bridge.warnings.add("broker", why);
@@ -99,5 +95,62 @@ public final class KafkaBridge {
             }
             Thread.sleep(PAUSE);
         }
+    }
+
+    private void serve(Runnable onReady) throws IOException, InterruptedException {
+        try (Admin admin = Admin.create(settings.config(0))) {
+            KafkaTopics topics = KafkaTopics.read(admin, settings.topics());
+            for (String topic : settings.topics()) {
+                check(admin, topic, topics.ids().get(topic));
+            }
+            if (topics.ids().isEmpty()) {
+                return;
+            }
+            try (KafkaConsumer<byte[], byte[]> consumer = new KafkaConsumer<>(
+                    settings.config(topics.partitions()), new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+                if (!ready) {
+                    ready = true;
+                    onReady.run();
+                }
+                new KafkaSession(bridge, settings, admin, consumer, topics.ids(), waitingBytes).serve();
+            }
+        }
+    }
+
+    /** Kafka deletes a group's offsets with their topic, so only the notebook can tell that there was another. */
+    private void check(Admin admin, String topic, @Nullable Uuid id) throws IOException, InterruptedException {
+        if (id == null) {
+            object("there is no topic " + topic + " at " + settings.brokers());
+        } else if (!settings.acceptsCompaction()) {
+            checkCompaction(admin, topic);
+        }
+        String key = "kafka " + settings.group() + " " + topic;
+        String before = bridge.notebook.get(key);
+        String now = Objects.toString(id, "");
+        if (!before.isEmpty() && !before.equals(now)) {
+            bridge.deadLetters.gap(topic, "the topic was deleted or made anew, and whatever was unread in it is gone");
+        }
+        bridge.notebook.put(key, now);
+    }
+
+    private void checkCompaction(Admin admin, String topic) throws IOException, InterruptedException {
+        try {
+            if (KafkaTopics.isCompacted(admin, topic)) {
+                object(
+                        "the topic " + topic
+                                + " is compacted, so Kafka may remove a record before it is read, and leave no trace;"
+                                + " set its cleanup.policy to delete, or give --accept-compaction if only each key's latest record matters");
+            }
+        } catch (ApiException e) {
+            // A reader needs no right to see a topic's settings.
+            bridge.warnings.add("policy", "Cannot tell whether " + topic + " is compacted: " + e.getMessage());
+        }
+    }
+
+    private void object(String why) throws IOException {
+        if (!ready) {
+            throw new IOException(why);
+        }
+        bridge.warnings.add(why, "The bridge goes on, but " + why);
     }
 }

@@ -1,116 +1,66 @@
 package dev.hopmail.bridges;
 
-import dev.hopmail.client.HopmailException;
-import dev.hopmail.client.Problem;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
+import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.SequencedSet;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.DescribeTopicsOptions;
-import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
-import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
-/** One stay in a consumer group. It ends when a topic is made anew, since offsets then mean other records. */
+/** One stay in a consumer group. It ends when a topic comes or goes, since offsets then mean other records. */
 final class KafkaSession implements ConsumerRebalanceListener {
     private static final long MOST_WAITING_BYTES = 64 << 20;
+    private static final long MOST_BYTES_A_ROUND = 10 << 20;
     private static final long COMMIT_NANOS = 200_000_000;
-    private static final int DESCRIBE_MILLIS = 15_000;
-    private static final Pattern NOTE = Pattern.compile("hopmail (?<topic>\\S+) (?<era>\\d+)(?: (?<epoch>\\d+))?");
-
-    /** How far one assigned partition has got. By an offset's leader epoch, Kafka can tell that it has been used again. */
-    private static final class Progress {
-        final SequencedSet<OffsetAndMetadata> unsettled = new LinkedHashSet<>();
-        OffsetAndMetadata next;
-
-        @Nullable
-        OffsetAndMetadata committed;
-
-        Progress(OffsetAndMetadata next) {
-            this.next = next;
-        }
-
-        /** Whoever starts here passes no unsettled record. */
-        OffsetAndMetadata safe() {
-            return unsettled.isEmpty() ? next : unsettled.getFirst();
-        }
-    }
+    private static final long TOPIC_CHECK_NANOS = 5_000_000_000L;
 
     private final Bridge bridge;
     private final KafkaBridge.Settings settings;
     private final Admin admin;
     private final KafkaConsumer<byte[], byte[]> consumer;
     private final Map<String, Uuid> topicIds;
-    private final Map<TopicPartition, Progress> assigned = new HashMap<>();
+    private final Set<TopicPartition> unstarted = new HashSet<>();
+    private final Map<TopicPartition, KafkaPartition> started = new HashMap<>();
     /** It counts the records of earlier assignments too. */
     private final Map<TopicPartition, Long> waitingBytes;
 
     private long committedAt = System.nanoTime();
+    private long topicsCheckedAt = System.nanoTime();
 
     KafkaSession(
             Bridge bridge,
             KafkaBridge.Settings settings,
             Admin admin,
             KafkaConsumer<byte[], byte[]> consumer,
-            Map<TopicPartition, Long> waitingBytes)
-            throws InterruptedException {
+            Map<String, Uuid> topicIds,
+            Map<TopicPartition, Long> waitingBytes) {
         this.bridge = bridge;
         this.settings = settings;
         this.admin = admin;
         this.consumer = consumer;
+        this.topicIds = topicIds;
         this.waitingBytes = waitingBytes;
-        topicIds = readTopicIds();
     }
 
-    Map<String, Uuid> topicIds() {
-        return topicIds;
-    }
-
-    private Map<String, Uuid> readTopicIds() throws InterruptedException {
-        try {
-            return admin
-                    .describeTopics(settings.topics(), new DescribeTopicsOptions().timeoutMs(DESCRIBE_MILLIS))
-                    .allTopicNames()
-                    .get()
-                    .values()
-                    .stream()
-                    .collect(Collectors.toMap(TopicDescription::name, TopicDescription::topicId));
-        } catch (ExecutionException e) {
-            throw e.getCause() instanceof KafkaException cause ? cause : new KafkaException(e);
-        }
-    }
-
-    void serve() throws InterruptedException {
-        consumer.subscribe(settings.topics(), this);
+    void serve() throws InterruptedException, IOException {
+        consumer.subscribe(topicIds.keySet(), this);
         try {
             while (read()) {
                 bridge.settle(Duration.ZERO);
@@ -124,122 +74,115 @@ final class KafkaSession implements ConsumerRebalanceListener {
     }
 
     /** Says whether the topics are still the same ones. Records bear no topic id, so that is asked after they are read. */
-    private boolean read() throws InterruptedException {
+    private boolean read() throws InterruptedException, IOException {
         startNewPartitions();
-        holdBack();
-        ConsumerRecords<byte[], byte[]> records = ConsumerRecords.empty();
-        Map<TopicPartition, Long> gone = Map.of();
-        Map<TopicPartition, OffsetAndMetadata> forks = new HashMap<>();
-        try {
-            records = consumer.poll(Duration.ofMillis(consumer.paused().isEmpty() ? 100 : 2));
-        } catch (OffsetOutOfRangeException e) {
-            gone = e.offsetOutOfRangePartitions();
-            if (e instanceof LogTruncationException truncation) {
-                forks.putAll(truncation.divergentOffsets());
+        Round round = new Round();
+        round.poll();
+        if (round.broughtNews || System.nanoTime() - topicsCheckedAt > TOPIC_CHECK_NANOS) {
+            if (!KafkaTopics.read(admin, settings.topics()).ids().equals(topicIds)) {
+                return false;
             }
+            topicsCheckedAt = System.nanoTime();
         }
-        if ((!records.isEmpty() || !gone.isEmpty()) && !readTopicIds().equals(topicIds)) {
-            return false;
-        }
-        gone.forEach((partition, offset) -> skipGap(partition, offset, forks.get(partition)));
-        for (TopicPartition partition : records.partitions()) {
-            deliver(partition, records.records(partition));
-        }
-        records.nextOffsets().forEach((partition, next) -> progress(partition).next = next);
+        round.steps.forEach(Runnable::run);
         return true;
     }
 
-    private Progress progress(TopicPartition partition) {
-        return Objects.requireNonNull(assigned.get(partition));
+    /** Many small polls, since only a poll shows how large its records are once they are unpacked. */
+    private final class Round {
+        final List<Runnable> steps = new ArrayList<>();
+        boolean broughtNews;
+
+        private final Map<TopicPartition, Long> held = new HashMap<>(waitingBytes);
+        private final long share = MOST_WAITING_BYTES / Math.max(1, started.size());
+        private long room = Math.min(
+                MOST_BYTES_A_ROUND,
+                2 * MOST_WAITING_BYTES
+                        - held.values().stream().mapToLong(bytes -> bytes).sum());
+
+        void poll() {
+            // Each partition has its own share, so that an agent which takes no mail stops no other partition.
+            for (TopicPartition partition : started.keySet()) {
+                if (room <= 0 || held.getOrDefault(partition, 0L) > share) {
+                    consumer.pause(List.of(partition));
+                } else {
+                    consumer.resume(List.of(partition));
+                }
+            }
+            try {
+                Duration wait = Duration.ofMillis(consumer.paused().isEmpty() ? 100 : 2);
+                while (take(consumer.poll(wait)) && room > 0) {
+                    wait = Duration.ZERO;
+                }
+            } catch (OffsetOutOfRangeException e) {
+                Map<TopicPartition, OffsetAndMetadata> forks =
+                        e instanceof LogTruncationException cut ? cut.divergentOffsets() : Map.of();
+                steps.add(() -> e.offsetOutOfRangePartitions()
+                        .forEach((partition, offset) -> skipGap(partition, offset, forks.get(partition))));
+                broughtNews = true;
+            }
+        }
+
+        private boolean take(ConsumerRecords<byte[], byte[]> records) {
+            Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>(records.nextOffsets());
+            for (TopicPartition partition : records.partitions()) {
+                for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
+                    // Going back drops what was fetched, so a partition may first pass its share by half.
+                    if (held.getOrDefault(partition, 0L) > share + share / 2) {
+                        OffsetAndMetadata rest = new OffsetAndMetadata(record.offset(), record.leaderEpoch(), "");
+                        consumer.seek(partition, rest);
+                        next.put(partition, rest);
+                        break;
+                    }
+                    take(partition, record);
+                }
+            }
+            next.forEach((partition, offset) -> {
+                KafkaPartition progress = progress(partition);
+                steps.add(() -> progress.readUpTo(offset));
+            });
+            return !records.isEmpty();
+        }
+
+        private void take(TopicPartition partition, ConsumerRecord<byte[], byte[]> record) {
+            long weight = KafkaPartition.weight(record);
+            KafkaPartition progress = progress(partition);
+            steps.add(() -> deliver(partition, progress, record, weight));
+            broughtNews = true;
+            room -= weight;
+            if (held.merge(partition, weight, Long::sum) > share) {
+                consumer.pause(List.of(partition));
+            }
+        }
+    }
+
+    private void deliver(
+            TopicPartition partition, KafkaPartition progress, ConsumerRecord<byte[], byte[]> record, long weight) {
+        waitingBytes.merge(partition, weight, Long::sum);
+        progress.deliver(record, () -> waitingBytes.merge(partition, -weight, Long::sum));
+    }
+
+    private KafkaPartition progress(TopicPartition partition) {
+        return Objects.requireNonNull(started.get(partition));
     }
 
     /** {@code fork} is where Kafka cut its log back to, if it says so. */
     private void skipGap(TopicPartition partition, long offset, @Nullable OffsetAndMetadata fork) {
-        if (!assigned.containsKey(partition)) {
+        if (!started.containsKey(partition)) {
             return;
         }
-        long from = fork == null ? oldest(partition) : fork.offset();
+        long from = fork == null ? KafkaStart.oldest(consumer, partition) : fork.offset();
         bridge.deadLetters.gap(
                 partition.toString(), "Kafka no longer has offset " + offset + ", so the bridge goes on from " + from);
         if (from < offset) {
             // Offsets will come again, and must not be settled by the records that had them before.
+            KafkaBookmark safe = progress(partition).safe();
             startAt(
                     partition,
-                    new OffsetAndMetadata(
-                            Math.min(from, progress(partition).safe().offset())));
+                    safe.at(new OffsetAndMetadata(Math.min(from, safe.place().offset())), fork == null ? 0 : offset));
         } else {
             consumer.seek(partition, from);
-            progress(partition).next = new OffsetAndMetadata(from);
-        }
-    }
-
-    private long oldest(TopicPartition partition) {
-        return Objects.requireNonNull(
-                consumer.beginningOffsets(List.of(partition)).get(partition));
-    }
-
-    private void deliver(TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records) {
-        Progress progress = progress(partition);
-        String topic = partition.topic();
-        String source = topic.substring(0, Math.min(topic.length(), 80)) + "/" + topicIds.get(topic) + "/"
-                + partition.partition();
-        for (ConsumerRecord<byte[], byte[]> record : records) {
-            long offset = record.offset();
-            Inbound inbound = new Inbound(
-                    () -> partition + " at offset " + offset
-                            + (record.key() == null
-                                    ? ""
-                                    : " with key " + new String(record.key(), StandardCharsets.UTF_8)),
-                    record.value(),
-                    name -> part(record, name));
-            Instant time = record.timestamp() > 0 ? Instant.ofEpochMilli(record.timestamp()) : null;
-            OffsetAndMetadata place = new OffsetAndMetadata(offset, record.leaderEpoch(), "");
-            progress.unsettled.add(place);
-            waitingBytes.merge(partition, Bridge.weight(inbound), Long::sum);
-            bridge.deliver(inbound, () -> new Bridge.Place(source, offset, time, false), () -> {
-                progress.unsettled.remove(place);
-                waitingBytes.merge(partition, -Bridge.weight(inbound), Long::sum);
-            });
-        }
-    }
-
-    private static @Nullable String part(ConsumerRecord<byte[], byte[]> record, String name) {
-        if (name.startsWith("header.")) {
-            Header header = record.headers().lastHeader(name.substring("header.".length()));
-            return header == null ? null : text(header.value());
-        }
-        return switch (name) {
-            case "key" ->
-                Optional.ofNullable(text(record.key()))
-                        .orElseThrow(() -> new IllegalArgumentException("the record has no key in UTF-8"));
-            case "topic" -> record.topic();
-            case "partition" -> Integer.toString(record.partition());
-            default -> null;
-        };
-    }
-
-    /** Strictly, or two keys could name one agent. */
-    private static @Nullable String text(byte @Nullable [] bytes) {
-        try {
-            return bytes == null
-                    ? null
-                    : StandardCharsets.UTF_8
-                            .newDecoder()
-                            .decode(ByteBuffer.wrap(bytes))
-                            .toString();
-        } catch (CharacterCodingException _) {
-            return null;
-        }
-    }
-
-    /** Each partition has its own share, so that an agent which takes no mail stops no other partition. */
-    private void holdBack() {
-        for (TopicPartition partition : assigned.keySet()) {
-            if (waitingBytes.getOrDefault(partition, 0L) > MOST_WAITING_BYTES / assigned.size()) {
-                consumer.pause(List.of(partition));
-            } else {
-                consumer.resume(List.of(partition));
-            }
+            progress(partition).readUpTo(new OffsetAndMetadata(from));
         }
     }
 
@@ -248,10 +191,10 @@ final class KafkaSession implements ConsumerRebalanceListener {
             return;
         }
         committedAt = System.nanoTime();
-        Map<TopicPartition, Progress> current = Map.copyOf(assigned);
+        Map<TopicPartition, KafkaPartition> current = Map.copyOf(started);
         Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
         current.forEach((partition, progress) -> {
-            OffsetAndMetadata safe = noted(partition, progress.safe());
+            OffsetAndMetadata safe = progress.safe().stored();
             if (!safe.equals(progress.committed)) {
                 offsets.put(partition, safe);
             }
@@ -268,71 +211,36 @@ final class KafkaSession implements ConsumerRebalanceListener {
         }
     }
 
-    /**
-     * An offset means nothing in another era or for another topic of that name. Its epoch is in the note too, since a
-     * consumer that found it in its own field would wait for a new topic to reach it.
-     */
-    private OffsetAndMetadata noted(TopicPartition partition, OffsetAndMetadata place) {
-        return new OffsetAndMetadata(
-                place.offset(),
-                "hopmail " + topicIds.get(partition.topic()) + " " + bridge.era()
-                        + place.leaderEpoch().map(epoch -> " " + epoch).orElse(""));
-    }
-
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
         // They are started outside the poll, which would wrap a refusal and go on reading.
         consumer.pause(partitions);
         partitions.forEach(partition -> consumer.seek(partition, 0));
+        partitions.forEach(started::remove);
+        unstarted.addAll(partitions);
     }
 
+    /** The consumer's own assignment may keep them for a while yet. */
     @Override
     public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
-        partitions.forEach(assigned::remove);
+        partitions.forEach(started::remove);
+        unstarted.removeAll(partitions);
     }
 
     private void startNewPartitions() {
-        Set<TopicPartition> fresh = new HashSet<>(consumer.assignment());
-        fresh.removeAll(assigned.keySet());
-        Map<TopicPartition, OffsetAndMetadata> stored = fresh.isEmpty() ? Map.of() : consumer.committed(fresh);
-        for (TopicPartition partition : fresh) {
-            startAt(partition, start(partition, stored.get(partition)));
+        Map<TopicPartition, OffsetAndMetadata> stored =
+                unstarted.isEmpty() ? Map.of() : consumer.committed(Set.copyOf(unstarted));
+        for (TopicPartition partition : List.copyOf(unstarted)) {
+            String id = String.valueOf(topicIds.get(partition.topic()));
+            startAt(
+                    partition,
+                    new KafkaStart(bridge, consumer, partition, id, settings.rewindTo()).from(stored.get(partition)));
         }
     }
 
-    private void startAt(TopicPartition partition, OffsetAndMetadata start) {
-        consumer.seek(partition, start);
-        assigned.put(partition, new Progress(start));
-    }
-
-    private OffsetAndMetadata start(TopicPartition partition, @Nullable OffsetAndMetadata stored) {
-        if (stored == null) {
-            return new OffsetAndMetadata(oldest(partition));
-        }
-        Instant rewindTo = settings.rewindTo();
-        Matcher note = NOTE.matcher(stored.metadata());
-        if (!note.matches()) {
-            // It was set by an operator.
-            return new OffsetAndMetadata(stored.offset());
-        } else if (!note.group("topic").equals(String.valueOf(topicIds.get(partition.topic())))) {
-            return new OffsetAndMetadata(oldest(partition));
-        } else if (Long.parseLong(note.group("era")) == bridge.era()) {
-            return new OffsetAndMetadata(
-                    stored.offset(), Optional.ofNullable(note.group("epoch")).map(Integer::valueOf), "");
-        } else if (rewindTo == null) {
-            throw new HopmailException(
-                    Problem.WENT_BACK,
-                    "the offset of " + partition
-                            + " is from another era of the cluster, which may lack the records before it");
-        }
-        OffsetAndTimestamp found = consumer.offsetsForTimes(Map.of(partition, rewindTo.toEpochMilli()))
-                .get(partition);
-        long from = found == null ? stored.offset() : Math.min(stored.offset(), found.offset());
-        if (from > 0 && from <= oldest(partition)) {
-            bridge.deadLetters.gap(
-                    partition.toString(),
-                    "Kafka no longer has the records before offset " + from + ", which the restored cluster may lack");
-        }
-        return new OffsetAndMetadata(from);
+    private void startAt(TopicPartition partition, KafkaBookmark start) {
+        consumer.seek(partition, start.place());
+        unstarted.remove(partition);
+        started.put(partition, new KafkaPartition(bridge, partition, start));
     }
 }

@@ -1,6 +1,7 @@
 package dev.hopmail.bridges;
 
 import com.hivemq.client.mqtt.MqttClientSslConfig;
+import com.hivemq.client.mqtt.lifecycle.MqttClientConnectedListener;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5AsyncClient;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5Client;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5ClientBuilder;
@@ -99,11 +100,12 @@ public final class MqttBroker {
         return clientId;
     }
 
-    Mqtt5AsyncClient newClient(Consumer<Throwable> onLost) {
+    Mqtt5AsyncClient newClient(MqttClientConnectedListener onConnected, Consumer<Throwable> onLost) {
         Mqtt5ClientBuilder builder = Mqtt5Client.builder()
                 .identifier(clientId)
                 .serverHost(address.getHost())
                 .sslConfig(tls)
+                .addConnectedListener(onConnected)
                 .addDisconnectedListener(context -> onLost.accept(context.getCause()));
         if (address.getPort() >= 0) {
             builder = builder.serverPort(address.getPort());

@@ -18,6 +18,10 @@ final class Warnings {
 
     private final Map<String, Kind> kinds = new HashMap<>();
 
+    static Throwable rootOf(Throwable failure) {
+        return failure.getCause() == null ? failure : rootOf(failure.getCause());
+    }
+
     synchronized void add(String name, String text) {
         Kind kind = kinds.computeIfAbsent(name, _ -> new Kind());
         kind.unlogged++;

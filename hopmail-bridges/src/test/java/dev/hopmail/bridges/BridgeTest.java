@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,7 +29,7 @@ class BridgeTest {
     private long era = 1;
 
     /** Its client is its own source, whose receipts the test gives. */
-    private Bridge bridge(Path deadLetters) throws IOException {
+    Bridge bridge(Path deadLetters) throws IOException {
         Client client = (Client) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {Client.class, Source.class},
@@ -48,16 +49,20 @@ class BridgeTest {
     }
 
     private void deliver(Bridge bridge, String text, long position) {
+        deliver(bridge, text, new Place("topic", "plain", position, null, Place.Past.MAYBE_REPLAYED));
+    }
+
+    private void deliver(Bridge bridge, String text, Place place) {
         bridge.deliver(
                 new Inbound(() -> "test", text.getBytes(StandardCharsets.UTF_8), _ -> null),
-                () -> new Bridge.Place("plain", position, null, false),
+                () -> place,
                 () -> settled.add(text));
     }
 
     @Test
     void aRecordThatMeetsARestoreIsNeitherSettledNorADeadLetter(@TempDir Path home) throws Exception {
         Path deadLetters = Files.createFile(home.resolve("dead"));
-        for (long position : List.of(7L, Bridge.UNNUMBERED)) {
+        for (long position : List.of(7L, Place.UNNUMBERED)) {
             try (Bridge bridge = bridge(deadLetters)) {
                 deliver(bridge, "open", position);
                 receipts.getLast().complete(new Receipt(Receipt.Status.UNKNOWN, 0, Problem.WENT_BACK, "restored"));
@@ -93,7 +98,7 @@ class BridgeTest {
     void unnumberedRecordsAreRepeatedInOrderUpToTheNewest(@TempDir Path home) throws Exception {
         List<String> states = List.of("open", "closed");
         try (Bridge bridge = bridge(home.resolve("dead"))) {
-            states.forEach(state -> deliver(bridge, state, Bridge.UNNUMBERED));
+            states.forEach(state -> deliver(bridge, state, Place.UNNUMBERED));
             // So a long batch is answered whose first answer was lost.
             receipts.get(0).complete(new Receipt(Receipt.Status.DUPLICATE, 0, null, "not compared"));
             receipts.get(1).complete(new Receipt(Receipt.Status.DUPLICATE, 0, null, ""));
@@ -104,6 +109,44 @@ class BridgeTest {
             bridge.settle(Duration.ZERO);
             assertThat(settled).isEqualTo(states);
         }
+    }
+
+    private void answerAll(Bridge bridge, Receipt.Status status, @Nullable Problem problem, String detail)
+            throws Exception {
+        List.copyOf(receipts).forEach(receipt -> receipt.complete(new Receipt(status, 0, problem, detail)));
+        bridge.settle(Duration.ZERO);
+    }
+
+    @Test
+    void aPublishersNewNameWaitsForItsOldOne(@TempDir Path home) throws Exception {
+        try (Bridge bridge = bridge(home.resolve("dead"))) {
+            for (String boot : List.of("a", "a", "b", "a", "b", "c")) {
+                deliver(bridge, boot, new Place("topic", boot, 0, null, Place.Past.NEW));
+            }
+            assertThat(sent).containsExactly("a", "a");
+            answerAll(bridge, Receipt.Status.SAVED, null, "");
+            assertThat(sent).containsExactly("a", "a", "b", "a", "b");
+        }
+    }
+
+    @Test
+    void anUncomparedDuplicateUnderAReusedOffsetIsKept(@TempDir Path home) throws Exception {
+        try (Bridge bridge = bridge(home.resolve("dead"))) {
+            deliver(bridge, "new", new Place("topic", "plain", 30, null, Place.Past.MAYBE_REUSED));
+            answerAll(bridge, Receipt.Status.DUPLICATE, null, "not compared");
+        }
+        assertThat(home.resolve("dead")).content().contains("too-old", "\"acted\":\"maybe\"", "\"position\":30");
+    }
+
+    @Test
+    void theClientsOwnRepeatIsNoDeadLetter(@TempDir Path home) throws Exception {
+        try (Bridge bridge = bridge(home.resolve("dead"))) {
+            for (long position : List.of(1L, 2L, 2L)) {
+                deliver(bridge, "open", new Place("topic", "plain", position, null, Place.Past.NEW));
+                answerAll(bridge, position == 1 ? Receipt.Status.SAVED : Receipt.Status.DUPLICATE, null, "");
+            }
+        }
+        assertThat(home.resolve("dead")).content().containsOnlyOnce("repeated");
     }
 
     @Test

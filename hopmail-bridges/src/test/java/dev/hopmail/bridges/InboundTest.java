@@ -50,6 +50,13 @@ class InboundTest {
     }
 
     @Test
+    void textThatIsNotUtf8IsNoMessage() {
+        Inbound latin = new Inbound(() -> "test", "{\"a\": \"déjà\"}".getBytes(StandardCharsets.ISO_8859_1), _ -> null);
+        assertThatThrownBy(() -> latin.payload("A")).isInstanceOf(IllegalArgumentException.class);
+        assertThatThrownBy(() -> latin.text("a")).isInstanceOf(IllegalArgumentException.class);
+    }
+
+    @Test
     void onlyOneJsonValueIsAMessage() {
         for (String text : List.of(
                 "", " ", "{} {}", "{\"a\":", "open", "\0\0\0\0\7{}", "\0\0\0{xxxx", "{}\0", "[".repeat(9_999))) {

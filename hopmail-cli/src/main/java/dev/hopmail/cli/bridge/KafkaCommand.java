@@ -6,6 +6,7 @@ import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -57,17 +58,20 @@ final class KafkaCommand implements Callable<Integer> {
                     "After a restore, read again from this time, such as 2027-01-08T18:30:00Z, or from \"start\". Too early is safe.")
     private @Nullable String rewindTo;
 
+    @Option(
+            names = "--accept-compaction",
+            description = "Read compacted topics, whose older records may be removed unread and unreported.")
+    private boolean acceptsCompaction;
+
     @Mixin
     private final MailOptions mail = new MailOptions();
 
     @Override
     public Integer call() throws IOException {
-        var settings = new KafkaBridge.Settings(brokers, topics, group, properties(), rewindTime());
-        try (MailOptions.Running running = mail.new Running()) {
-            KafkaBridge.run(
-                    running.bridge,
-                    settings,
-                    () -> System.out.println("Bridging " + String.join(", ", topics) + " from " + brokers));
+        var settings = new KafkaBridge.Settings(brokers, topics, group, properties(), rewindTime(), acceptsCompaction);
+        try (MailOptions.Running running = mail.new Running(Duration.ofSeconds(1))) {
+            new KafkaBridge(running.bridge, settings)
+                    .run(() -> System.out.println("Bridging " + String.join(", ", topics) + " from " + brokers));
         } catch (InterruptedException _) {
             // The process is being stopped.
         }

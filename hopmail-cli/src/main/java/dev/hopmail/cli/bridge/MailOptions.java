@@ -5,6 +5,7 @@ import dev.hopmail.cli.Connection;
 import dev.hopmail.core.client.ClientNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -55,13 +56,15 @@ final class MailOptions {
         private final ClientNode client;
         private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
-        Running() throws IOException {
+        /** {@code lull} is how long the broker may pause in the middle of a replay. */
+        Running(Duration lull) throws IOException {
             if (raw == (kind != null)) {
                 throw new IllegalArgumentException("give --kind with the class of the messages, or else --raw");
             }
             client = connection.open();
             // A bridge bounds what waits by reading less.
             client.limitWaitingMail(Long.MAX_VALUE / 2);
+            client.ownSources().allowLullInReplays(lull);
             try {
                 bridge = new Bridge(
                         client,

@@ -4,6 +4,7 @@ import dev.hopmail.bridges.MqttBridge;
 import dev.hopmail.bridges.MqttBroker;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -95,7 +96,7 @@ final class MqttCommand implements Callable<Integer> {
                 keyStore,
                 System.getenv("HOPMAIL_KEY_STORE_PASSWORD"));
         MqttBroker broker = new MqttBroker(url, clientId, login);
-        try (MailOptions.Running running = mail.new Running()) {
+        try (MailOptions.Running running = mail.new Running(Duration.ofSeconds(5))) {
             new MqttBridge(running.bridge, broker, settings)
                     .run(() -> System.out.println("Bridging " + String.join(", ", topics) + " from " + url));
         } catch (InterruptedException _) {

@@ -1,0 +1,55 @@
+package dev.hopmail.bridges;
+
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+
+/**
+ * A committed offset, with a note of what it means. Its leader epoch is in the note too, since a consumer that found it in
+ * its own field would wait for a new topic to reach it.
+ *
+ * @param rewoundTo the earliest time that the partition has been rewound to in this era, or {@link #NEVER}
+ * @param reusedBelow up to where Kafka is using offsets again, after cutting its log
+ * @param predatesId whether its source was named before the topic had an id
+ */
+record KafkaBookmark(
+        OffsetAndMetadata place, String topicId, long era, long rewoundTo, long reusedBelow, boolean predatesId) {
+    static final long NEVER = Long.MAX_VALUE;
+
+    private static final Pattern NOTE = Pattern.compile("hopmail (?<topic>\\S+) (?<era>\\d+)(?: (?<epoch>\\d+))?"
+            + "(?: rewound=(?<rewound>\\d+))?(?: reused=(?<reused>\\d+))?(?<predates> predates-id)?");
+
+    /** Empty if an operator has set it. */
+    static Optional<KafkaBookmark> of(OffsetAndMetadata stored) {
+        Matcher note = NOTE.matcher(stored.metadata());
+        if (!note.matches()) {
+            return Optional.empty();
+        }
+        return Optional.of(new KafkaBookmark(
+                new OffsetAndMetadata(stored.offset(), number(note, "epoch").map(Long::intValue), ""),
+                note.group("topic"),
+                number(note, "era").orElseThrow(),
+                number(note, "rewound").orElse(NEVER),
+                number(note, "reused").orElse(0L),
+                note.group("predates") != null));
+    }
+
+    private static Optional<Long> number(Matcher note, String group) {
+        return Optional.ofNullable(note.group(group)).map(Long::valueOf);
+    }
+
+    KafkaBookmark at(OffsetAndMetadata next, long reused) {
+        return new KafkaBookmark(next, topicId, era, rewoundTo, Math.max(reusedBelow, reused), predatesId);
+    }
+
+    OffsetAndMetadata stored() {
+        return new OffsetAndMetadata(
+                place.offset(),
+                "hopmail " + topicId + " " + era
+                        + place.leaderEpoch().map(epoch -> " " + epoch).orElse("")
+                        + (rewoundTo == NEVER ? "" : " rewound=" + rewoundTo)
+                        + (reusedBelow <= place.offset() ? "" : " reused=" + reusedBelow)
+                        + (predatesId ? " predates-id" : ""));
+    }
+}

@@ -1,0 +1,98 @@
+package dev.hopmail.bridges;
+
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/** Decides where a newly assigned partition is read from, and tells of each gap before that. */
+final class KafkaStart {
+    private final Bridge bridge;
+    private final Consumer<?, ?> consumer;
+    private final TopicPartition partition;
+    private final String topicId;
+    private final long rewindTo;
+
+    KafkaStart(
+            Bridge bridge,
+            Consumer<?, ?> consumer,
+            TopicPartition partition,
+            String topicId,
+            @Nullable Instant rewindTo) {
+        this.bridge = bridge;
+        this.consumer = consumer;
+        this.partition = partition;
+        this.topicId = topicId;
+        this.rewindTo = rewindTo == null ? KafkaBookmark.NEVER : Math.max(0, rewindTo.toEpochMilli());
+    }
+
+    static long oldest(Consumer<?, ?> consumer, TopicPartition partition) {
+        return Objects.requireNonNull(
+                consumer.beginningOffsets(List.of(partition)).get(partition));
+    }
+
+    KafkaBookmark from(@Nullable OffsetAndMetadata stored) {
+        if (stored == null) {
+            return at(fromOldest("and the group has no offset, so they may never have been read"), false);
+        }
+        KafkaBookmark mark = KafkaBookmark.of(stored)
+                .orElseGet(() -> new KafkaBookmark(
+                        new OffsetAndMetadata(stored.offset()), topicId, bridge.era(), KafkaBookmark.NEVER, 0, false));
+        if (mark.topicId().equals(Uuid.ZERO_UUID.toString())) {
+            // An upgrade of Kafka has given the topic its id.
+            mark = new KafkaBookmark(mark.place(), topicId, mark.era(), mark.rewoundTo(), 0, true);
+        } else if (!mark.topicId().equals(topicId)) {
+            gap("the group's offset is from another topic of this name, so the bridge reads this one from its start");
+            return at(oldest(consumer, partition), false);
+        }
+        boolean restored = mark.era() != bridge.era();
+        if (rewindTo < (restored ? KafkaBookmark.NEVER : mark.rewoundTo())) {
+            return at(Math.min(mark.place().offset(), rewound()), mark.predatesId());
+        } else if (restored) {
+            throw new HopmailException(
+                    Problem.WENT_BACK,
+                    "the offset of " + partition
+                            + " is from another era of the cluster, which may lack the records before it");
+        } else if (rewindTo != KafkaBookmark.NEVER) {
+            bridge.warnings.add(
+                    "rewind",
+                    partition
+                            + " has been read again from that time since the last restore, so it goes on from its offset");
+        }
+        return mark;
+    }
+
+    /** Kafka finds no record that lacks a timestamp, and too early is safe. */
+    private long rewound() {
+        OffsetAndTimestamp found = rewindTo == 0
+                ? null
+                : consumer.offsetsForTimes(Map.of(partition, rewindTo)).get(partition);
+        return found != null && found.offset() > oldest(consumer, partition)
+                ? found.offset()
+                : fromOldest("which the restored cluster may lack");
+    }
+
+    private long fromOldest(String risk) {
+        long oldest = oldest(consumer, partition);
+        if (oldest > 0) {
+            gap("Kafka no longer has the records before offset " + oldest + ", " + risk);
+        }
+        return oldest;
+    }
+
+    private KafkaBookmark at(long offset, boolean predatesId) {
+        return new KafkaBookmark(new OffsetAndMetadata(offset), topicId, bridge.era(), rewindTo, 0, predatesId);
+    }
+
+    private void gap(String detail) {
+        bridge.deadLetters.gap(partition.toString(), detail);
+    }
+}

@@ -1,0 +1,61 @@
+package dev.hopmail.bridges;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/** Those of a bridge's topics that exist, and how many partitions they have in all. */
+record KafkaTopics(Map<String, Uuid> ids, int partitions) {
+    private static final int DESCRIBE_MILLIS = 15_000;
+
+    static KafkaTopics read(Admin admin, List<String> names) throws InterruptedException, IOException {
+        Map<String, Uuid> ids = new HashMap<>();
+        int partitions = 0;
+        for (var answer : admin.describeTopics(names, new DescribeTopicsOptions().timeoutMs(DESCRIBE_MILLIS))
+                .topicNameValues()
+                .values()) {
+            try {
+                var topic = await(answer);
+                if (topic.topicId().equals(Uuid.ZERO_UUID)) {
+                    throw new IOException("the topic " + topic.name() + " has no id, so its records cannot be told from"
+                            + " those of a later topic of that name; the brokers need Kafka's protocol 2.8 or later");
+                }
+                ids.put(topic.name(), topic.topicId());
+                partitions += topic.partitions().size();
+            } catch (UnknownTopicOrPartitionException _) {
+                // It must not stop the others.
+            }
+        }
+        return new KafkaTopics(ids, partitions);
+    }
+
+    static boolean isCompacted(Admin admin, String topic) throws InterruptedException {
+        List<ConfigResource> resource = List.of(new ConfigResource(ConfigResource.Type.TOPIC, topic));
+        return await(admin.describeConfigs(resource, new DescribeConfigsOptions().timeoutMs(DESCRIBE_MILLIS))
+                        .all())
+                .values()
+                .stream()
+                .map(config -> config.get(TopicConfig.CLEANUP_POLICY_CONFIG))
+                .anyMatch(policy ->
+                        policy != null && String.valueOf(policy.value()).contains(TopicConfig.CLEANUP_POLICY_COMPACT));
+    }
+
+    private static <T> T await(KafkaFuture<T> answer) throws InterruptedException {
+        try {
+            return answer.get();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof KafkaException cause ? cause : new KafkaException(e);
+        }
+    }
+}

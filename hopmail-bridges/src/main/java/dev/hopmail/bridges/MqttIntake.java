@@ -1,0 +1,95 @@
+package dev.hopmail.bridges;
+
+import com.hivemq.client.mqtt.datatypes.MqttQos;
+import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5Publish;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+
+/** One connection's messages, from their arrival to their acknowledgment. */
+final class MqttIntake {
+    static final int MOST_UNACKNOWLEDGED = 60_000;
+
+    private static final int ROOM_BYTES = 15 << 20;
+    private static final Duration LONG_WAIT = Duration.ofSeconds(10);
+    private static final Duration LONGEST_WAIT_FOR_AN_AGENT = Duration.ofMinutes(2);
+
+    private static final class Arrival {
+        boolean settled;
+    }
+
+    final MqttValve valve = new MqttValve(this::hasRoom);
+
+    private final Bridge bridge;
+    private final MqttReading reading;
+    private final AtomicLong waitingBytes;
+    private final BooleanSupplier lost;
+    /** Acknowledgments go in order, so all from the oldest that waits are unacknowledged. */
+    private final Queue<Arrival> window = new ArrayDeque<>();
+    /** The window's size as the client has it. For the connection's thread. */
+    private int unacknowledged;
+
+    private long takenAt = System.nanoTime();
+
+    /** {@code waitingBytes} counts the messages of earlier connections too. */
+    MqttIntake(Bridge bridge, MqttReading reading, AtomicLong waitingBytes, BooleanSupplier lost) {
+        this.bridge = bridge;
+        this.reading = reading;
+        this.waitingBytes = waitingBytes;
+        this.lost = lost;
+    }
+
+    private boolean hasRoom() {
+        return unacknowledged < MOST_UNACKNOWLEDGED && waitingBytes.get() < ROOM_BYTES;
+    }
+
+    /** On the connection's thread. */
+    void arrived(Mqtt5Publish publish) {
+        long weight = MqttReading.weight(publish);
+        waitingBytes.addAndGet(weight);
+        unacknowledged += publish.getQos() == MqttQos.AT_MOST_ONCE ? 0 : 1;
+        bridge.execute(() -> take(publish, weight));
+    }
+
+    private void take(Mqtt5Publish publish, long weight) {
+        takenAt = System.nanoTime();
+        Inbound inbound = MqttReading.inbound(publish);
+        Arrival arrival = new Arrival();
+        if (publish.getQos() == MqttQos.AT_MOST_ONCE) {
+            bridge.warnings.add(
+                    "qos",
+                    inbound.origin() + " is published with QoS 0, so a message is lost whenever the bridge is away");
+        } else if (lost.getAsBoolean()) {
+            // The broker sends it again. After a restore it would pass earlier ones, which were refused.
+            waitingBytes.addAndGet(-weight);
+            return;
+        } else {
+            window.add(arrival);
+        }
+        bridge.deliver(inbound, () -> reading.placeOf(publish, inbound), () -> {
+            waitingBytes.addAndGet(-weight);
+            arrival.settled = true;
+            publish.acknowledge();
+        });
+    }
+
+    /** As {@link Bridge#settle}. */
+    void settle(Duration wait) throws InterruptedException {
+        bridge.settle(wait);
+        int before = window.size();
+        while (!window.isEmpty() && window.element().settled) {
+            window.remove();
+        }
+        int acknowledged = before - window.size();
+        valve.reopenAfter(() -> unacknowledged -= acknowledged);
+        // The room holds a quarter of a window, so in a full one others are known to be held up.
+        boolean windowFull = window.size() >= MOST_UNACKNOWLEDGED;
+        long stopped = windowFull || waitingBytes.get() >= ROOM_BYTES ? System.nanoTime() - takenAt : 0;
+        if (stopped > LONG_WAIT.toNanos()) {
+            bridge.warnings.add("full", "No more messages are read until some of those that wait are delivered");
+        }
+        bridge.jammed(windowFull || stopped > LONGEST_WAIT_FOR_AN_AGENT.toNanos());
+    }
+}

@@ -1,0 +1,77 @@
+package dev.hopmail.bridges;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.security.oauthbearer.internals.unsecured.OAuthBearerUnsecuredJws;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KafkaStartTest {
+    private static final TopicPartition PARTITION = new TopicPartition("alarms", 0);
+
+    private final Path deadLetters;
+
+    KafkaStartTest(@TempDir Path home) {
+        deadLetters = home.resolve("dead");
+    }
+
+    /** Of a partition whose records have no timestamps. */
+    private KafkaBookmark start(long oldest, @Nullable String note, @Nullable Instant rewindTo) throws IOException {
+        MockConsumer<byte[], byte[]> consumer = new MockConsumer<>("none") {
+            @Override
+            public synchronized Map<TopicPartition, OffsetAndTimestamp> offsetsForTimes(
+                    Map<TopicPartition, Long> times) {
+                return Map.of();
+            }
+        };
+        consumer.updateBeginningOffsets(Map.of(PARTITION, oldest));
+        try (Bridge bridge = new BridgeTest().bridge(deadLetters)) {
+            return new KafkaStart(bridge, consumer, PARTITION, "id", rewindTo)
+                    .from(note == null ? null : new OffsetAndMetadata(100, note));
+        }
+    }
+
+    @Test
+    void aRewindReadsRecordsThatHaveNoTimestamp() throws IOException {
+        assertThat(start(0, "hopmail id 0", Instant.EPOCH).place().offset()).isZero();
+        assertThat(start(0, "hopmail id 0", Instant.ofEpochSecond(5)).place().offset())
+                .isZero();
+        assertThat(deadLetters).isEmptyFile();
+    }
+
+    @Test
+    void theSameRewindIsNotDoneAtEachStart() throws IOException {
+        String note = start(0, "hopmail id 0", Instant.EPOCH).stored().metadata();
+        assertThat(start(0, note, Instant.EPOCH).place().offset()).isEqualTo(100);
+    }
+
+    @Test
+    void aTopicThatGainsAnIdStaysTheSameSource() throws IOException {
+        KafkaBookmark upgraded = start(0, "hopmail " + Uuid.ZERO_UUID + " 1", null);
+        assertThat(upgraded.place().offset()).isEqualTo(100);
+        assertThat(start(0, upgraded.stored().metadata(), Instant.EPOCH).predatesId())
+                .isTrue();
+        assertThat(deadLetters).isEmptyFile();
+    }
+
+    @Test
+    void deletedRecordsAreAGapThoughTheOffsetHasExpired() throws IOException {
+        assertThat(start(20, null, null).place().offset()).isEqualTo(20);
+        assertThat(deadLetters).content().contains("gap", "before offset 20");
+    }
+
+    @Test
+    void theClientCanReadAnOAuthToken() {
+        assertThat(OAuthBearerUnsecuredJws.toMap("eyJzdWIiOiJzY2FkYSJ9")).containsEntry("sub", "scada");
+    }
+}
