@@ -15,6 +15,7 @@ import dev.hopmail.core.uplink.HostFrame;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +57,10 @@ final class DepotLinks {
     private final Seen seen;
     private final Code code;
     private final CodeChoice choice;
+
+    /** Gives what a beat to the leader carries to renew the host's lease, or 0. */
+    private final LongSupplier renewal;
+
     private final Consumer<Link> onLost;
     private final Runnable onCodeReady;
     private final DepotClock clock;
@@ -77,13 +82,21 @@ final class DepotLinks {
     private boolean hasCode;
     private String complaint = "";
 
-    DepotLinks(Env env, List<String> seeds, Seen seen, Code code, Consumer<Link> onLost, Runnable onCodeReady) {
+    DepotLinks(
+            Env env,
+            List<String> seeds,
+            Seen seen,
+            Code code,
+            LongSupplier renewal,
+            Consumer<Link> onLost,
+            Runnable onCodeReady) {
         this.env = env;
         this.clock = new DepotClock(env);
         this.seeds = seeds;
         this.seen = seen;
         this.code = code;
         this.choice = new CodeChoice(code, onCodeReady);
+        this.renewal = renewal;
         this.onLost = onLost;
         this.onCodeReady = onCodeReady;
     }
@@ -269,6 +282,7 @@ final class DepotLinks {
     }
 
     private HostFrame.Beat beatFor(District known, Line line, long timersHeldMicros, boolean wantsTime) {
+        long asked = uplink != null && uplink.equals(line.link) ? renewal.getAsLong() : 0;
         return new HostFrame.Beat(
                 env.micros(),
                 known.version(),
@@ -277,7 +291,7 @@ final class DepotLinks {
                 boot,
                 clock.correctionMicros(),
                 clock.check(),
-                wantsTime ? env.nanos() : 0,
+                asked == 0 && wantsTime ? env.nanos() : asked,
                 codePending ? (env.nanos() - codeWantedNanos) / 1_000_000_000 : 0,
                 seen.of(line.depot),
                 line.restBeats > 0);

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,7 @@ public final class Host implements Node {
     private int depot;
 
     private long term;
+    private long offeredNanos;
     private long gatherNanos;
     private boolean heardUplink;
     private int seated;
@@ -103,13 +105,15 @@ public final class Host implements Node {
         this.readings = new Readings(env, env::nanos, pool);
         this.window = new TurnWindow(env, large::turnBytes);
         this.fleet = new FleetView(env, seeds);
-        this.depotLinks = new DepotLinks(env, seeds, seen, code, this::lost, this::codeReady);
+        this.mandates = new Mandates(env);
+        // A host with no connector needs no lease, and is spared its packets.
+        LongSupplier renewal = connectors.isEmpty() ? () -> 0 : mandates::ask;
+        this.depotLinks = new DepotLinks(env, seeds, seen, code, renewal, this::lost, this::codeReady);
         this.lodging = new Lodging(env, handlers, this::send, this::loaded, pool);
         TurnRoom room = new TurnRoom(env, handlers, pool, lodging, this::finishedTurnBytes);
         this.workshop = new Workshop(
                 env, depotLinks.clock(), name, code, depotLinks.choice(), connectors, fleet, room, this::level);
         this.scheduler = new Scheduler(workshop, handlers, guests, new Front(), window, tuning);
-        this.mandates = new Mandates(env);
         this.interlock = new Interlock(workshop, commands, this::inSession);
         this.performer = new Performer(workshop, endedBoots, mandates, interlock, readings, this::send);
         this.inlets = new Inlets(env, name, connectors);
@@ -195,7 +199,6 @@ public final class Host implements Node {
                             window.holdsTimers(scheduler.timersLateMicros()) ? 1 + scheduler.timersLateMicros() : 0,
                             turnsLastBeat > SOME_TURNS_A_BEAT);
                     scheduler.checkHandlers();
-                    mandates.beat();
                     lodging.beat();
                     tellOfCanary();
                 }));
@@ -266,6 +269,7 @@ public final class Host implements Node {
         for (int from = 0; from < offered.size(); from += OFFERED_AT_ONCE) {
             stopGuests(from, Math.min(from + OFFERED_AT_ONCE, offered.size()), pairs);
         }
+        offeredNanos = mandates.ask();
         link.send(new HostFrame.Offer(newTerm, pairs));
     }
 
@@ -312,7 +316,10 @@ public final class Host implements Node {
                     scheduler.wake(guest);
                 }
             }
+            case DepotFrame.Time time -> mandates.answered(time.askedNanos());
             case DepotFrame.Keep keep -> {
+                mandates.answered(offeredNanos);
+                mandates.heardLeader();
                 keep(BitSet.valueOf(keep.bits()));
                 interlock.sessionBegan(keep.cut());
             }
@@ -348,11 +355,7 @@ public final class Host implements Node {
                 performer.perform(order);
             }
             case DepotFrame.AskAttempts question -> performer.answer(question);
-            case DepotFrame.Welcome _,
-                    DepotFrame.Farewell _,
-                    DepotFrame.Redistricted _,
-                    DepotFrame.Prefetch _,
-                    DepotFrame.Time _ -> {}
+            case DepotFrame.Welcome _, DepotFrame.Farewell _, DepotFrame.Redistricted _, DepotFrame.Prefetch _ -> {}
         }
     }
 

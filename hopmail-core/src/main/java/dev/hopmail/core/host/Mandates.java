@@ -1,17 +1,13 @@
 package dev.hopmail.core.host;
 
 import dev.hopmail.core.node.Env;
-import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.core.uplink.Lease;
+import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Whether a host has reason to think that its agents were fenced, and so should send none of their commands. That only
- * makes late commands rarer, since it may freeze just after asking.
- */
+/** The host's end of its {@link Lease}: whether an attempt may still be sent. The host can freeze just after asking. */
 final class Mandates {
-    // About as long as a depot waits before it fences a silent host.
-    private static final long PAUSE_NANOS = 4 * HostFrame.Beat.INTERVAL_NANOS;
-
     /** The leave to send one attempt. Its connector asks, on any thread, whether that is called off. */
     final class Mandate implements BooleanSupplier {
         private volatile long givenIn = session;
@@ -32,51 +28,61 @@ final class Mandates {
 
         @Override
         public boolean getAsBoolean() {
-            if (givenIn != session || paused() || env.nanos() - heardNanos > PAUSE_NANOS) {
+            // Read first, so that a later session's lease cannot count for this one.
+            Moment since = leasedSince;
+            if (since == null || givenIn != session || isOver(since)) {
                 callOff();
             }
             return calledOff;
         }
     }
 
+    /** By both clocks, since the monotonic one stands still while its machine is suspended. */
+    private record Moment(long nanos, long micros) {}
+
     private final Env env;
+    private final ArrayDeque<Moment> asked = new ArrayDeque<>();
     private volatile long session;
-    private volatile long heardNanos;
-    private volatile long beatNanos;
-    private volatile boolean justWoke;
+    private volatile @Nullable Moment leasedSince;
+
+    /** Becomes the lease's start at the next frame that only a leader sends. One that was deposed still tells the time. */
+    private @Nullable Moment answered;
 
     Mandates(Env env) {
         this.env = env;
-        this.beatNanos = env.nanos();
     }
 
     Mandate give() {
-        heardLeader();
         return new Mandate();
-    }
-
-    void heardLeader() {
-        heardNanos = env.nanos();
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only the host's thread writes it.
     void sessionEnded() {
         session++;
+        leasedSince = null;
+        answered = null;
+        asked.clear();
     }
 
-    /** Called at each {@link HostFrame.Beat#INTERVAL_NANOS}. */
-    void beat() {
-        justWoke = missedBeats();
-        beatNanos = env.nanos();
+    /** The host is about to send its leader an offer or a beat. Gives the number by which the answer is known. */
+    long ask() {
+        asked.removeIf(this::isOver);
+        Moment now = new Moment(env.nanos(), env.micros());
+        asked.add(now);
+        return now.nanos;
     }
 
-    /** Whether it has just been paused, so that what it hears may have waited in its socket. */
-    boolean paused() {
-        // In this order, since a beat may come between the two.
-        return missedBeats() || justWoke;
+    void answered(long askedNanos) {
+        while (!asked.isEmpty() && asked.element().nanos - askedNanos <= 0) {
+            answered = asked.remove();
+        }
     }
 
-    private boolean missedBeats() {
-        return env.nanos() - beatNanos > PAUSE_NANOS;
+    void heardLeader() {
+        leasedSince = answered;
+    }
+
+    private boolean isOver(Moment since) {
+        return env.nanos() - since.nanos > Lease.NANOS || env.micros() - since.micros > Lease.NANOS / 1_000;
     }
 }

@@ -132,9 +132,6 @@ final class Performer {
                     new Ended(
                             order.incarnation(),
                             new Ending(Result.LOST, "its host or its link failed after it was released")));
-        } else if (!effect.read() && mandates.paused()) {
-            // The order may have waited in the socket while its agent was fenced. If it still holds, it comes again.
-            putOff(attempt, order, " had been paused");
         } else if (!clock.settled()) {
             putOff(attempt, order, " had yet to check its clock");
         } else {
@@ -188,6 +185,8 @@ final class Performer {
         } else if (effect.read()) {
             Readings.Lease lease = readings.new Lease();
             hand(attempt, command, () -> connector.read(command, lease).thenApply(Performer::ofRead), lease::end);
+        } else if (mandate.getAsBoolean()) {
+            finish(attempt, command, Ending.notSent("its host has no lease"));
         } else {
             CommandNote note = new CommandNote(
                     effect.recordedMicros(),
@@ -303,7 +302,7 @@ final class Performer {
         Running running = Objects.requireNonNull(underWay.remove(attempt));
         DepotFrame.Perform order = running.order();
         if (ending.reach() == Reach.NOT_SENT && running.mandate().wasCalledOff()) {
-            putOff(attempt, order, " had lost touch with its depot");
+            putOff(attempt, order, " had lost touch with its depot, or its line is too slow");
             return;
         }
         String detail = Limits.shortenDetail(ending.detail());

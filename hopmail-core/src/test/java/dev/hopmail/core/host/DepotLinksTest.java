@@ -18,8 +18,8 @@ import org.junit.jupiter.api.Test;
 
 class DepotLinksTest {
     private final List<Runnable> requests = new ArrayList<>();
-    private final DepotLinks links =
-            new DepotLinks(new AtOnce(), List.of(), Seen.in(new HashMap<>()), new SlowCode(), _ -> {}, () -> {});
+    private final DepotLinks links = new DepotLinks(
+            new AtOnce(), List.of(), Seen.in(new HashMap<>()), new SlowCode(), () -> 0, _ -> {}, () -> {});
 
     @Test
     void wordOfAnEarlierRequestDoesNotPassForTheBundleThatIsStillAwaited() {
@@ -54,7 +54,8 @@ class DepotLinksTest {
                         getClass().getClassLoader(), new Class<?>[] {Link.class}, (_, _, _) -> null);
             }
         };
-        DepotLinks lost = new DepotLinks(env, seeds, Seen.in(new HashMap<>()), new SlowCode(), _ -> {}, () -> {});
+        DepotLinks lost =
+                new DepotLinks(env, seeds, Seen.in(new HashMap<>()), new SlowCode(), () -> 0, _ -> {}, () -> {});
 
         lost.start(1);
         while (dialled.size() < seeds.size()) {

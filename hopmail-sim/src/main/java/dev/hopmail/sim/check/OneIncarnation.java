@@ -1,5 +1,6 @@
 package dev.hopmail.sim.check;
 
+import dev.hopmail.api.Connector;
 import dev.hopmail.client.AgentState;
 import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
@@ -47,6 +48,13 @@ public final class OneIncarnation extends Checker {
         require(step.before() == last.digest, () -> what.get() + ") ran on a state that the last turn did not leave");
         chain.add(link);
         return true;
+    }
+
+    /** A connector has been handed that command, when its agent had reached that incarnation. */
+    public void attempted(Connector.Command command, long newest) {
+        require(
+                newest <= command.incarnation(),
+                () -> command.host() + " started " + command.id() + " after its agent had been fenced there");
     }
 
     public int turns(String agent) {

@@ -4,6 +4,7 @@ import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.sim.check.DeviceKind;
 import dev.hopmail.sim.cluster.SimCluster;
@@ -29,10 +30,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Each kind of device, once for all hosts if it is shared and otherwise once for each. Those that store ids also fence.
  * A connection can fail, requests and answers can be late or lost, and a host can freeze just before its write.
+ * Its line can turn slow just as an order sets out.
  */
 public final class Devices {
     private static final long TIMEOUT_NANOS = 300 * World.MILLI;
     private static final long LONGEST_FREEZE_NANOS = 15 * World.SECOND;
+    private static final long DELAY_SPELL_NANOS = 4 * World.SECOND;
     // A host asks for its servers' clocks at least this often.
     private static final long CLOCK_NEWS_NANOS = 10 * World.SECOND;
 
@@ -57,10 +60,31 @@ public final class Devices {
                 toldTheTime
                         .computeIfAbsent(to.name(), _ -> new HashMap<>())
                         .put(membersFor(to.name()), stage.world.now());
+            } else if (frame instanceof DepotFrame.Perform && strikes()) {
+                stage.world.reach("order was delayed for seconds");
+                Runnable mend = served.network().lengthen(to, stage.dice.between(World.SECOND, 3 * World.SECOND));
+                stage.world.after(DELAY_SPELL_NANOS, mend);
             }
             return true;
         });
         stage.ledger.effectsOnce().deadlines().watch(served);
+    }
+
+    private boolean strikes() {
+        return stage.busy() && stage.extras.freeze() > 0 && stage.dice.chance(stage.extras.freeze());
+    }
+
+    /** That of the command's agent, by the member of any depot that has got furthest. */
+    private long newestIncarnation(Connector.Command command) {
+        return Objects.requireNonNull(cluster).servers().stream()
+                .filter(server -> server.era().number() == command.era())
+                .flatMap(server -> server.members().values().stream())
+                .flatMap(member -> member.service() instanceof Depot depot
+                        ? Stream.ofNullable(depot.state().agent(command.agent()))
+                        : Stream.empty())
+                .mapToLong(agent -> agent.arrivedAs)
+                .max()
+                .orElse(0);
     }
 
     /** The host's own clock, unless most of all the clocks, its own and its depot's members', were behind it together, now or lately. */
@@ -159,12 +183,13 @@ public final class Devices {
             stage.locks.handed(command, kind.shared);
             if (!inLostFuture(command)) {
                 stage.ledger.effectsOnce().attempted(command, place, deadlineMicros(host.machine()));
+                stage.ledger.oneIncarnation().attempted(command, newestIncarnation(command));
             }
             if (lost()) {
                 host.background(delay(), () -> answer.completeExceptionally(AttemptException.notSent("no connection")));
                 return answer;
             }
-            if (stage.busy() && stage.extras.freeze() > 0 && stage.dice.chance(stage.extras.freeze())) {
+            if (strikes()) {
                 stage.world.reach("host froze before its write");
                 host.pause(stage.dice.anyScale(World.SECOND, LONGEST_FREEZE_NANOS));
                 host.background(0, () -> write(command, answer));

@@ -297,7 +297,10 @@ public final class EffectDispatcher implements Reviewer {
         Invariant.check(
                 !effect.unknown() && !progress.busy(effect.number()),
                 "an effect has one attempt at a time, and none once unknown");
-        if (effect.released()) {
+        if (Fencing.heldByAnother(agent, effect, boot(agent))) {
+            wakeIn(agent, progress, POLL_NANOS);
+            return;
+        } else if (effect.released()) {
             perform(agent, effect, true);
             return;
         }
@@ -474,6 +477,10 @@ public final class EffectDispatcher implements Reviewer {
      * a busy agent could hold up a drain for ever.
      */
     public static boolean holdsDrain(Resident agent) {
+        return hasWorkBeforeDrain(agent) || Fencing.mustWait(agent);
+    }
+
+    private static boolean hasWorkBeforeDrain(Resident agent) {
         AgentSession stay = AgentSession.of(agent);
         // A host that is out of session may only be looking for a new leader, with its attempts still under way.
         if (agent.effects.size() == 0 || stay.host == null || stay.host.down || stay.parked) {

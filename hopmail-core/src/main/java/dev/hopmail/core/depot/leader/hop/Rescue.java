@@ -5,6 +5,7 @@ import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.leader.effect.EffectDispatcher;
+import dev.hopmail.core.depot.leader.effect.Fencing;
 import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
@@ -67,7 +68,11 @@ public final class Rescue {
         this.departures = departures;
         destinations = new Destinations(context, hosts, departures, shipper);
         rescues = new Evacuation(
-                context, state, MovePace.RESCUE, (agent, session) -> session.down && needsHelp(agent), this::move);
+                context,
+                state,
+                MovePace.RESCUE,
+                (agent, session) -> session.down && needsHelp(agent) && !Fencing.mustWait(agent),
+                this::move);
         drains = new Evacuation(
                 context,
                 state,
@@ -78,7 +83,8 @@ public final class Rescue {
                 context,
                 state,
                 MovePace.RESCUE,
-                (agent, session) -> session.missing && justHopped(agent) && needsHelp(agent),
+                (agent, session) ->
+                        session.missing && justHopped(agent) && needsHelp(agent) && !Fencing.mustWait(agent),
                 this::move);
         returns = new Returns(context, departures, destinations);
         crowding = new Crowding(context, departures, destinations);

@@ -17,6 +17,9 @@ public final class AgentSession implements Resident.LeaderData {
     /** The first incarnation of its stay in this depot, or the one that this leader found. */
     public final long firstIncarnation;
 
+    /** When this leader took it over, from an earlier one or from another depot. */
+    public final long sinceNanos;
+
     /** How much unsaved mail its host has been handed. */
     int handed;
 
@@ -84,6 +87,7 @@ public final class AgentSession implements Resident.LeaderData {
     public AgentSession(long firstIncarnation, long now, EnvelopePool pool) {
         this.pool = pool;
         this.firstIncarnation = firstIncarnation;
+        this.sinceNanos = now;
         this.doubtUntil = now;
     }
 

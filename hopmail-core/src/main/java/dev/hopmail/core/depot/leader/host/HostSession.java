@@ -45,6 +45,8 @@ public final class HostSession {
     /** The leader's tick at which its map last lacked this host, which had not been removed. */
     public long unknownAt = Integer.MIN_VALUE;
 
+    public final Leases leases;
+
     final DeliveryWindow window = new DeliveryWindow();
 
     /** Shared with the other hosts' sessions. */
@@ -66,6 +68,7 @@ public final class HostSession {
         this.traits = traits;
         this.context = context;
         this.host = host;
+        this.leases = new Leases(context.env());
         this.delivery = delivery;
     }
 

@@ -78,6 +78,11 @@ public final class Uplinks {
             return resting || beats % BEATS_PER_ANSWER == 1;
         }
 
+        /** Whether a leader's answer to the beat just heard could. A link's first is sent before any welcome. */
+        boolean mayRenewLease(HostFrame.Beat beat) {
+            return beat.askedNanos() != 0 && beats > 1;
+        }
+
         public boolean isHeard() {
             return open && silentTicks <= HEARD_TICKS;
         }
@@ -147,15 +152,14 @@ public final class Uplinks {
             uplink.codeLateSeconds = beat.codeLateSeconds();
             uplink.clockOffsetMicros = beat.micros() - context.env().micros();
             uplink.turnOffsetMicros = uplink.clockOffsetMicros + beat.correctionMicros();
-            boolean sameMachine = sharesMachine(name);
             if (beat.check() == HostFrame.Beat.Check.PENDING) {
                 // A new process takes turns as soon as it has checked its clock, before its next beat says so.
                 clocks.remove(name);
             } else {
-                clocks.put(name, HostClock.of(beat, context.env(), sameMachine));
+                clocks.put(name, HostClock.of(beat, context.env(), sharesMachine(name)));
             }
-            if (beat.askedNanos() != 0) {
-                link.send(new DepotFrame.Time(beat.askedNanos(), context.env().micros(), sameMachine));
+            if (beat.askedNanos() != 0 && !(context.leading() && uplink.mayRenewLease(beat))) {
+                link.send(timeFor(uplink, beat.askedNanos()));
             }
             if (context.topology().hasNewsFor(name, beat.version())) {
                 sendDistrict(uplink.link);
@@ -166,6 +170,10 @@ public final class Uplinks {
             link.send(DepotFrame.Pulse.FOLLOWING);
         }
         return uplink.open ? uplink : null;
+    }
+
+    DepotFrame.Time timeFor(Uplink uplink, long askedNanos) {
+        return new DepotFrame.Time(askedNanos, context.env().micros(), sharesMachine(uplink.host));
     }
 
     private boolean sharesMachine(String name) {

@@ -1,0 +1,125 @@
+package dev.hopmail.sim.scenario;
+
+import static dev.hopmail.api.Outcome.Status.CONFIRMED;
+import static dev.hopmail.sim.scenario.Substations.UNIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.api.AttemptException;
+import dev.hopmail.api.Connector;
+import dev.hopmail.api.Effect;
+import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.World;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A host starts a command only under a lease, and loses the command's agent only once that is over. */
+class LeaseTest {
+    private final Substations grid = new Substations(1, 6);
+    private final SimMachine host = grid.cluster.host("host-1").machine();
+    private final List<SimMachine> servers =
+            grid.cluster.servers().stream().map(SimServer::machine).toList();
+    private final CompletableFuture<Connector.Result> answer = new CompletableFuture<>();
+    private boolean fenced;
+
+    /** Gives a command that waits in its connector. */
+    private Connector.Command queued() {
+        grid.on("arrival", _ -> fenced = true);
+        grid.nextAttempt = _ -> answer;
+        grid.run(turn -> turn.effect(Effect.of(UNIT, "breaker", "open")));
+        grid.awaitAttempt();
+        return grid.attempts.getFirst();
+    }
+
+    private void awaitFence() {
+        grid.world.runUntil(() -> fenced, 20 * World.SECOND);
+        assertThat(fenced).isTrue();
+    }
+
+    @Test
+    void anOrderThatArrivesAfterTheFenceStartsNothing() {
+        grid.on("arrival", _ -> fenced = true);
+        grid.cluster.network().tap((_, _, frame, _) -> {
+            if (frame instanceof HostFrame.Turned) {
+                var _ = grid.cluster.network().lengthen(host, 2_600 * World.MILLI);
+            }
+            return true;
+        });
+
+        grid.run(turn -> turn.effect(Effect.of(UNIT, "breaker", "open")));
+        awaitFence();
+        grid.runSeconds(2);
+
+        assertThat(grid.attempts).isEmpty();
+    }
+
+    @Test
+    void aClosedLinkDoesNotEndTheLeaseEarly() {
+        Connector.Command command = queued();
+
+        // To the depot this is the same as a reset that the host has not heard of.
+        host.kill();
+        awaitFence();
+
+        assertThat(command.late()).isTrue();
+    }
+
+    @Test
+    void aSecondProcessGivesNoAttemptUpWhileTheFirstMayStartIt() {
+        Connector.Command command = queued();
+
+        host.kill();
+        grid.restart("host-1");
+        grid.world.runUntil(() -> !grid.outcomes.isEmpty(), 20 * World.SECOND);
+
+        assertThat(grid.outcomes).isNotEmpty();
+        assertThat(command.late()).isTrue();
+    }
+
+    @Test
+    void aLeaderWithoutItsQuorumRenewsNothing() {
+        Connector.Command command = queued();
+        SimMachine leader = grid.cluster
+                .leadingServer(grid.inspect().location().depot())
+                .orElseThrow()
+                .machine();
+        List<SimMachine> others =
+                servers.stream().filter(server -> !server.equals(leader)).toList();
+
+        var _ = grid.cluster.network().partition(List.of(host, leader), others, true);
+        awaitFence();
+
+        assertThat(command.late()).isTrue();
+    }
+
+    @Test
+    void timeThatOnlyTheWallClockShowsEndsTheLeaseAndCostsOnlyThatAttempt() {
+        Connector.Command command = queued();
+
+        host.skewClock(12_000_000);
+        assertThat(command.late()).isTrue();
+        answer.completeExceptionally(AttemptException.notSent("it is late"));
+        grid.runSeconds(3);
+
+        assertThat(grid.statuses()).containsExactly(CONFIRMED);
+        assertThat(grid.operated).containsExactly("open@host-1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300, 600})
+    void theLeaseNeverLapsesOnASoundLine(int millisEachWay) {
+        var _ = grid.cluster.network().lengthen(host, millisEachWay * World.MILLI);
+        grid.runSeconds(5);
+        grid.nextAttempt = _ -> answer;
+        grid.run(turn -> turn.effect(Effect.of(UNIT, "breaker", "open")));
+        grid.runSeconds(3);
+
+        grid.world.runUntil(grid.attempts.getFirst()::late, 15 * World.SECOND);
+
+        assertThat(grid.attempts).singleElement().matches(command -> !command.late());
+    }
+}
