@@ -12,4 +12,5 @@ then expire, and `clock-skew` is raised.
 
 A host is an hour ahead of all its depot's servers. Either it is fast or they are all slow, and nothing inside the cluster tells which. Taking the host's
 side expires every command for one wrong clock, so Hopmail takes the servers', and raises `clock-skew`. A deadline that is counted from `turn.now()` is right
-either way. One that came from outside is an hour too long if the servers are wrong. Only the device's own check of the deadline can stop that.
+either way. One that came from outside is [kept by the host's clock too](bugs/slow-servers-stretch-outside-deadline.md), unless it had passed before its command was recorded. That looks just like
+a fast host's `turn.now().plusSeconds(5)`, so only the device's own check of the deadline can stop it.

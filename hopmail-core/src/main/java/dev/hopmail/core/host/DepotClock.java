@@ -1,5 +1,6 @@
 package dev.hopmail.core.host;
 
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
@@ -15,13 +16,13 @@ import org.jspecify.annotations.Nullable;
  * Deadlines and timers travel with their agent, so a wrong clock would stretch them on every other host.
  */
 final class DepotClock {
-    private static final long TOLERANCE_MICROS = 1_000_000;
+    static final long TOLERANCE_MICROS = 1_000_000;
     private static final long RENEWAL_NANOS = 10_000_000_000L;
     // By then the two machines' clocks may have drifted apart.
     private static final long STALE_NANOS = 600_000_000_000L;
     // A member that has missed two askings, which most others answered, may be off.
     private static final long WITNESS_NANOS = 2 * RENEWAL_NANOS + 2_000_000_000;
-    // A host that reaches only its leader must still work.
+    // Time for a majority to answer, before one witness will do.
     private static final long PATIENCE_NANOS = 2_000_000_000;
     private static final long UNBOUNDED = Long.MAX_VALUE / 4;
 
@@ -36,9 +37,16 @@ final class DepotClock {
     private final Map<String, Lead> leads = new HashMap<>();
     private final Set<String> onThisMachine = new HashSet<>();
     private List<String> members = List.of();
+
+    /** The members share one clock, so there may be no other to ask. */
+    private boolean oneMachine;
+
     private long askedNanos;
     private @Nullable Long forgotNanos;
-    private boolean settled;
+    private long firstAnswerNanos;
+
+    /** Whether a majority has bounded its clock, and that still counts. */
+    private boolean bounded;
     /** When the host changed district, for as long as it goes by what its old depot's members agreed. */
     private @Nullable Long carriedNanos;
 
@@ -68,11 +76,14 @@ final class DepotClock {
         if (furthestMicros != UNBOUNDED) {
             return HostFrame.Beat.Check.MAJORITY;
         }
-        return settled ? HostFrame.Beat.Check.NONE : HostFrame.Beat.Check.PENDING;
+        return settled() ? HostFrame.Beat.Check.NONE : HostFrame.Beat.Check.PENDING;
     }
 
     private long corrected(long own) {
-        Lead lead = agreed;
+        return within(agreed, own);
+    }
+
+    private long within(Lead lead, long own) {
         long base = env.nanos() / 1_000;
         return Math.clamp(own, base + lead.leastMicros - TOLERANCE_MICROS, base + lead.mostMicros + TOLERANCE_MICROS);
     }
@@ -83,14 +94,22 @@ final class DepotClock {
         return corrected(own) - own;
     }
 
-    /** Whether turns may run, which at first they may not, since its own clock is unchecked. */
+    /** Whether turns and attempts may run. A host that reaches only its leader works if their clocks agree. */
     boolean settled() {
-        return settled;
+        return bounded
+                || (env.nanos() - firstAnswerNanos > PATIENCE_NANOS
+                        && leads.entrySet().stream().anyMatch(lead -> witnesses(lead.getKey(), lead.getValue())));
     }
 
-    void setMembers(List<String> names) {
-        members = names;
-        leads.keySet().retainAll(names);
+    private boolean witnesses(String member, Lead lead) {
+        long own = env.micros();
+        return (oneMachine || !onThisMachine.contains(member)) && within(lead, own) == own;
+    }
+
+    void setMembers(List<ClusterMap.Server> servers) {
+        members = servers.stream().map(ClusterMap.Server::name).toList();
+        oneMachine = servers.stream().map(ClusterMap.Server::machine).distinct().count() == 1;
+        leads.keySet().retainAll(members);
         review();
     }
 
@@ -101,10 +120,15 @@ final class DepotClock {
 
     /** Goes by its own clock until the members have answered again. */
     void forget() {
-        carriedNanos = null;
         leads.clear();
         forgotNanos = env.nanos();
-        review();
+        dropBounds();
+        carryOver();
+    }
+
+    private void dropBounds() {
+        agreed = new Lead(-UNBOUNDED, UNBOUNDED, 0);
+        furthestMicros = UNBOUNDED;
     }
 
     /** Called at each beat. Says whether the members should be asked for the time. */
@@ -113,9 +137,8 @@ final class DepotClock {
         if (leads.values().removeIf(lead -> now - lead.nanos > STALE_NANOS) || carriedNanos != null) {
             review();
         }
-        settled |= leads.values().stream().anyMatch(lead -> now - lead.nanos > PATIENCE_NANOS);
         // All clocks may have been set together, and then the correction must end at once.
-        if (correctionMicros() == 0 && now - askedNanos < RENEWAL_NANOS) {
+        if (settled() && correctionMicros() == 0 && now - askedNanos < RENEWAL_NANOS) {
             return false;
         }
         askedNanos = now;
@@ -128,6 +151,9 @@ final class DepotClock {
         if (members.contains(member) && !outdated && now - time.askedNanos() >= 0) {
             if (time.sameMachine()) {
                 onThisMachine.add(member);
+            }
+            if (leads.isEmpty()) {
+                firstAnswerNanos = now;
             }
             leads.put(member, new Lead(time.micros() - now / 1_000, time.micros() - time.askedNanos() / 1_000, now));
             review();
@@ -142,8 +168,8 @@ final class DepotClock {
         }
         carriedNanos = null;
         if (leads.size() < majority) {
-            agreed = new Lead(-UNBOUNDED, UNBOUNDED, 0);
-            furthestMicros = UNBOUNDED;
+            dropBounds();
+            bounded = false;
             return;
         }
         long[] least =
@@ -157,6 +183,6 @@ final class DepotClock {
                 .filter(lead -> !onThisMachine.contains(lead.getKey()) && lead.getValue().nanos - witnessSince >= 0)
                 .mapToLong(lead -> lead.getValue().mostMicros)
                 .reduce(-UNBOUNDED, Math::max);
-        settled = true;
+        bounded = true;
     }
 }

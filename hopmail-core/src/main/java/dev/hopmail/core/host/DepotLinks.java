@@ -262,7 +262,7 @@ final class DepotLinks {
             return;
         }
         List<ClusterMap.Server> members = district.members();
-        clock.setMembers(members.stream().map(ClusterMap.Server::name).toList());
+        clock.setMembers(members);
         dropUnwanted();
         for (ClusterMap.Server server : members) {
             if (lines.stream().noneMatch(line -> line.server.equals(server) && isWanted(line))) {

@@ -1,10 +1,13 @@
 package dev.hopmail.core.host;
 
+import dev.hopmail.api.Effect;
 import dev.hopmail.core.node.Env;
+import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The time by which one effect's deadline is judged. It is never earlier than the time at which the effect was recorded
@@ -13,6 +16,7 @@ import java.time.temporal.ChronoUnit;
 final class EffectClock implements InstantSource {
     private final Env env;
     private final DepotClock clock;
+    private final Action.Act effect;
     private final boolean untimed;
     /** How far it is at least ahead of the monotonic clock. */
     private final long leadMicros;
@@ -20,14 +24,30 @@ final class EffectClock implements InstantSource {
     EffectClock(Env env, DepotClock clock, DepotFrame.Perform order) {
         this.env = env;
         this.clock = clock;
+        this.effect = order.effect();
         this.untimed = order.ageMicros() == DepotFrame.Perform.UNTIMED;
-        long least = order.effect().recordedMicros() + Math.max(0, order.ageMicros());
+        long least = effect.recordedMicros() + Math.max(0, order.ageMicros());
         this.leadMicros = Math.max(clock.latestMicros(), least) - env.nanos() / 1_000;
     }
 
     /** Whether nobody can say how old the effect is, since the clocks may have been set back meanwhile. */
     boolean untimed() {
         return untimed;
+    }
+
+    /**
+     * Whether the effect's deadline has come since it was recorded, by the host's own clock alone. That is the right one if
+     * the servers are slow. A deadline that it had passed already was presumably counted from theirs, as the default one is.
+     */
+    boolean disputed() {
+        long own = env.micros();
+        long allowed = effect.deadlineMicros() - effect.recordedMicros();
+        long ahead = own - clock.latestMicros();
+        return effect.deadlineMicros() != 0
+                && allowed != TimeUnit.MICROSECONDS.convert(Effect.PATIENCE)
+                && allowed >= ahead
+                && own > effect.deadlineMicros() + DepotClock.TOLERANCE_MICROS
+                && !instant().isAfter(effect.deadline());
     }
 
     @Override

@@ -11,7 +11,12 @@ final class Mandates {
     /** The leave to send one attempt. Its connector asks, on any thread, whether that is called off. */
     final class Mandate implements BooleanSupplier {
         private volatile long givenIn = session;
-        private volatile boolean calledOff;
+        private volatile @Nullable String calledOff;
+        private final EffectClock time;
+
+        private Mandate(EffectClock time) {
+            this.time = time;
+        }
 
         /** The present session's leader still waits for the attempt. */
         void renew() {
@@ -19,10 +24,12 @@ final class Mandates {
         }
 
         void callOff() {
-            calledOff = true;
+            calledOff = " had lost touch with its depot, or its line is too slow";
         }
 
-        boolean wasCalledOff() {
+        /** Why it was called off, to follow its host's name, or null. */
+        @Nullable
+        String calledOff() {
             return calledOff;
         }
 
@@ -32,8 +39,10 @@ final class Mandates {
             Moment since = leasedSince;
             if (since == null || givenIn != session || isOver(since)) {
                 callOff();
+            } else if (time.disputed()) {
+                calledOff = " is past the deadline by its own clock, and not by its depot's";
             }
-            return calledOff;
+            return calledOff != null;
         }
     }
 
@@ -52,8 +61,8 @@ final class Mandates {
         this.env = env;
     }
 
-    Mandate give() {
-        return new Mandate();
+    Mandate give(EffectClock time) {
+        return new Mandate(time);
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only the host's thread writes it.

@@ -149,7 +149,7 @@ final class Performer {
     private void start(Attempt attempt, DepotFrame.Perform order, EffectClock time) {
         Action.Act effect = order.effect();
         Connector connector = connectors.get(effect.connector());
-        Mandates.Mandate mandate = mandates.give();
+        Mandates.Mandate mandate = mandates.give(time);
         underWay.put(attempt, new Running(order, mandate));
         Connector.Command command = new Connector.Command(
                 attempt.id(),
@@ -301,8 +301,9 @@ final class Performer {
     private void finish(Attempt attempt, Connector.Command command, Ending ending) {
         Running running = Objects.requireNonNull(underWay.remove(attempt));
         DepotFrame.Perform order = running.order();
-        if (ending.reach() == Reach.NOT_SENT && running.mandate().wasCalledOff()) {
-            putOff(attempt, order, " had lost touch with its depot, or its line is too slow");
+        String calledOff = running.mandate().calledOff();
+        if (ending.reach() == Reach.NOT_SENT && calledOff != null) {
+            putOff(attempt, order, calledOff);
             return;
         }
         String detail = Limits.shortenDetail(ending.detail());

@@ -60,9 +60,9 @@ public sealed interface HostFrame extends Frame {
 
         /** What its correction rests on. */
         public enum Check {
-            /** It has just started, and runs nothing yet. */
+            /** No other clock bears its own out, so it runs nothing. */
             PENDING,
-            /** It has not reached a majority of the members, and goes by its own clock. */
+            /** It has not reached a majority of the members, and goes by its own clock, with which one of them agrees. */
             NONE,
             MAJORITY
         }

@@ -74,6 +74,93 @@ class WrongClockTest {
         expectFiveSeconds();
     }
 
+    /** Until the returned action is run, host-1 reaches no server but its depot's leader. */
+    private Runnable cutFromFollowers() {
+        SimMachine leader = leader();
+        return cutFrom(grid.cluster.servers().stream()
+                .map(SimServer::machine)
+                .filter(machine -> !machine.equals(leader))
+                .toList());
+    }
+
+    private Runnable cutFrom(List<SimMachine> servers) {
+        return grid.cluster
+                .network()
+                .partition(List.of(grid.cluster.host("host-1").machine()), servers, true);
+    }
+
+    private List<String> alerts() {
+        return grid.cluster.leader(grid.inspect().location().depot()).orElseThrow().depotStatus().alerts().stream()
+                .map(alert -> alert.kind() + ": " + alert.detail())
+                .toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFastHostThatReachesOnlyItsLeaderWaits(boolean restarts) {
+        grid.cluster.host("host-1").machine().skewClock(HOUR_MICROS);
+        grid.on("timer", _ -> fired.add(grid.world.now()));
+        grid.run(turn -> {
+            turn.stay();
+            turn.setTimer("later", Duration.ofMinutes(50));
+        });
+        grid.runSeconds(2);
+
+        Runnable mend = cutFromFollowers();
+        if (restarts) {
+            grid.kill("host-1");
+            grid.restart("host-1");
+        }
+        grid.runSeconds(restarts ? 15 : 620);
+        close("host-1", 60);
+        grid.runSeconds(1);
+
+        assertThat(fired).isEmpty();
+        assertThat(alerts()).anyMatch(alert -> alert.startsWith("clock-skew: it runs nothing"));
+        mend.run();
+        grid.runSeconds(10);
+        assertThat(fired).isEmpty();
+        assertThat(grid.statuses()).containsExactly(CONFIRMED);
+    }
+
+    @Test
+    void aSoundHostWorksWithOnlyItsLeaderWhoseClockThenExpiresNothing() {
+        grid.run(Turn::stay);
+        grid.runSeconds(1);
+        var _ = cutFromFollowers();
+        grid.kill("host-1");
+        grid.restart("host-1");
+        grid.failure = AttemptException.notSent("no connection");
+        close("host-1", 600);
+        grid.runSeconds(15);
+        assertThat(grid.attempts).isNotEmpty();
+
+        leader().skewClock(HOUR_MICROS);
+        grid.runSeconds(15);
+
+        assertThat(grid.statuses()).isEmpty();
+    }
+
+    @Test
+    void slowServersStretchNoDeadlineFromOutside() {
+        skewServers(3, -120_000_000);
+        grid.runSeconds(15);
+        Instant deadline = Instant.EPOCH
+                .plus(SimMachine.trueMicros(grid.world), ChronoUnit.MICROS)
+                .plusSeconds(5);
+        grid.failure = AttemptException.notSent("no connection");
+        grid.run(turn -> turn.effect(Effect.of(GATEWAY, "breaker", "close").before(deadline)));
+        grid.runSeconds(6.1);
+
+        grid.failure = null;
+        grid.runSeconds(30);
+        assertThat(grid.operated).isEmpty();
+        assertThat(alerts()).anyMatch(alert -> alert.contains("past the deadline by its own clock"));
+        grid.runSeconds(100);
+
+        assertThat(grid.statuses()).containsExactly(EXPIRED);
+    }
+
     @Test
     void aHostDoesNotFollowItsLeaderAlone() {
         grid.cluster

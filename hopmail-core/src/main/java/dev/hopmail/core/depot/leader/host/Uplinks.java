@@ -50,6 +50,9 @@ public final class Uplinks {
 
         long timersHeldMicros;
         public long codeLateSeconds;
+
+        /** How many of its beats in a row have said that its clock is unchecked. */
+        public long uncheckedBeats;
         /** The step that its turns follow, by its own word. */
         @Nullable
         Canary trying;
@@ -155,7 +158,9 @@ public final class Uplinks {
             if (beat.check() == HostFrame.Beat.Check.PENDING) {
                 // A new process takes turns as soon as it has checked its clock, before its next beat says so.
                 clocks.remove(name);
+                uplink.uncheckedBeats++;
             } else {
+                uplink.uncheckedBeats = 0;
                 clocks.put(name, HostClock.of(beat, context.env(), sharesMachine(name)));
             }
             if (beat.askedNanos() != 0 && !(context.leading() && uplink.mayRenewLease(beat))) {

@@ -30,6 +30,7 @@ public final class Census {
     private static final int SHOWN = 50;
     static final int MAX_ALERTS = 200;
     private static final long SKEW_MICROS = 5_000_000;
+    private static final int UNCHECKED_BEATS = 12;
     // Twice what the largest bundle takes to fetch.
     private static final long CODE_LATE_SECONDS = 60;
 
@@ -200,6 +201,14 @@ public final class Census {
             }
             if (session.down && others > 0) {
                 alerts.add(new DepotStatus.Alert("unseated", host.name(), others + " agents wait for a live host"));
+            } else if (session.inSession()
+                    && session.uplink != null
+                    && session.uplink.uncheckedBeats > UNCHECKED_BEATS) {
+                alerts.add(new DepotStatus.Alert(
+                        "clock-skew",
+                        host.name(),
+                        "it runs nothing, since it reaches only a minority of its depot's servers,"
+                                + " and none on another machine shares its time; mend its links or the clocks"));
             } else if (session.inSession() && Math.abs(offset) > SKEW_MICROS) {
                 alerts.add(new DepotStatus.Alert(
                         "clock-skew", host.name(), "its clock is " + offset / 1_000_000 + " s from its depot's"));
