@@ -11,7 +11,9 @@ The depot neither moves nor parks an agent with an open attempt, nor asks anothe
 
 The answer is the `Time` frame that beats already could ask for, followed by a pulse of the session's term. So no format changed, and commands work among mixed releases. A new field in the pulse would have needed a second mechanism until the upgrade was finalised.
 
+Renewing the lease all the time was tried first. It raised an idle host's frames from under 9 a second to 12.6.
+
 **Tests.** `LeaseTest`, of which five cases fail on 0.5.0. On every seed the simulator checks that no attempt starts after its agent's fence, and some seeds delay orders by seconds.
 
-**Cost.** An agent that is in mid-command is rescued up to 2.25 s later. A host with connectors gets one more packet for each beat, and its depot's members exchange up to ten more heartbeats a second.
+**Cost.** An agent that is in mid-command is rescued up to 2.25 s later. A host's first command after 10 s without one takes one more round trip. Until then each of its beats costs a packet and a round of heartbeats more.
 A round trip of over 1.5 s puts some attempts off, and one of over 2 s all of them, with a `failing-effect` alert.

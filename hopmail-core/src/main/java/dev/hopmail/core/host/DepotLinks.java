@@ -73,6 +73,7 @@ final class DepotLinks {
     private int servedBy;
 
     private long boot;
+    private long lastHeldMicros;
     private int nextSeed;
     private int seedBeats;
     private int lonelyBeats;
@@ -336,8 +337,18 @@ final class DepotLinks {
         }
     }
 
+    /** One more, out of turn. */
+    void beatToLeader() {
+        for (Line line : lines) {
+            if (district != null && uplink != null && uplink.equals(line.link)) {
+                uplink.send(beatFor(district, line, lastHeldMicros, false));
+            }
+        }
+    }
+
     /** Called at each {@link HostFrame.Beat#INTERVAL_NANOS}. On a {@code busy} uplink the beat waits to share a turn's packet. */
     void beat(long timersHeldMicros, boolean busy) {
+        lastHeldMicros = timersHeldMicros;
         boolean wantsTime = clock.wantsTime();
         Line leader = answeringLeader();
         for (Line line : lines) {

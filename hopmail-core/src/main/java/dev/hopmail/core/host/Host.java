@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -105,10 +104,8 @@ public final class Host implements Node {
         this.readings = new Readings(env, env::nanos, pool);
         this.window = new TurnWindow(env, large::turnBytes);
         this.fleet = new FleetView(env, seeds);
-        this.mandates = new Mandates(env);
-        // A host with no connector needs no lease, and is spared its packets.
-        LongSupplier renewal = connectors.isEmpty() ? () -> 0 : mandates::ask;
-        this.depotLinks = new DepotLinks(env, seeds, seen, code, renewal, this::lost, this::codeReady);
+        this.mandates = new Mandates(env, this::renewLease);
+        this.depotLinks = new DepotLinks(env, seeds, seen, code, this::renewal, this::lost, this::codeReady);
         this.lodging = new Lodging(env, handlers, this::send, this::loaded, pool);
         TurnRoom room = new TurnRoom(env, handlers, pool, lodging, this::finishedTurnBytes);
         this.workshop = new Workshop(
@@ -229,6 +226,14 @@ public final class Host implements Node {
     private int level() {
         Link link = uplink;
         return link == null ? env.levels().current() : link.level();
+    }
+
+    private void renewLease() {
+        depotLinks.beatToLeader();
+    }
+
+    private long renewal() {
+        return performer.busy() || mandates.neededLately() ? mandates.ask() : 0;
     }
 
     private void deliver(DepotFrame.Deliver mail) {
@@ -453,8 +458,8 @@ public final class Host implements Node {
         if (link.equals(uplink)) {
             uplink = null;
             inlets.sessionEnded();
-            mandates.sessionEnded();
             inSession = false;
+            mandates.sessionEnded();
         }
     }
 

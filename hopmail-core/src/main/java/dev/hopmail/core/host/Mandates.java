@@ -3,11 +3,15 @@ package dev.hopmail.core.host;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.uplink.Lease;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The host's end of its {@link Lease}: whether an attempt may still be sent. The host can freeze just after asking. */
 final class Mandates {
+    // Renewals cost packets, and a command that finds no lease costs a round trip.
+    private static final long KEPT_NANOS = 10_000_000_000L;
+
     /** The leave to send one attempt. Its connector asks, on any thread, whether that is called off. */
     final class Mandate implements BooleanSupplier {
         private volatile long givenIn = session;
@@ -35,9 +39,8 @@ final class Mandates {
 
         @Override
         public boolean getAsBoolean() {
-            // Read first, so that a later session's lease cannot count for this one.
-            Moment since = leasedSince;
-            if (since == null || givenIn != session || isOver(since)) {
+            // In this order, so that a later session's lease cannot count for this one.
+            if (!leased() || givenIn != session) {
                 callOff();
             } else if (time.disputed()) {
                 calledOff = " is past the deadline by its own clock, and not by its depot's";
@@ -50,15 +53,54 @@ final class Mandates {
     private record Moment(long nanos, long micros) {}
 
     private final Env env;
+    private final Runnable renew;
     private final ArrayDeque<Moment> asked = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+    private long neededNanos;
     private volatile long session;
     private volatile @Nullable Moment leasedSince;
 
     /** Becomes the lease's start at the next frame that only a leader sends. One that was deposed still tells the time. */
     private @Nullable Moment answered;
 
-    Mandates(Env env) {
+    /** {@code renew} sends the leader a beat at once. */
+    Mandates(Env env, Runnable renew) {
         this.env = env;
+        this.renew = renew;
+        this.neededNanos = env.nanos() - KEPT_NANOS;
+    }
+
+    /** Runs that once the host has a lease, or has asked for one in vain. */
+    void awaitLease(Runnable start) {
+        neededNanos = env.nanos();
+        if (leased()) {
+            start.run();
+            return;
+        }
+        waiting.add(start);
+        if (waiting.size() == 1) {
+            renew.run();
+            env.schedule(Lease.NANOS, () -> {
+                if (start.equals(waiting.peek())) {
+                    endWait();
+                }
+            });
+        }
+    }
+
+    private void endWait() {
+        List<Runnable> due = List.copyOf(waiting);
+        waiting.clear();
+        due.forEach(Runnable::run);
+    }
+
+    boolean neededLately() {
+        return env.nanos() - neededNanos < KEPT_NANOS;
+    }
+
+    private boolean leased() {
+        Moment since = leasedSince;
+        return since != null && !isOver(since);
     }
 
     Mandate give(EffectClock time) {
@@ -71,6 +113,7 @@ final class Mandates {
         leasedSince = null;
         answered = null;
         asked.clear();
+        endWait();
     }
 
     /** The host is about to send its leader an offer or a beat. Gives the number by which the answer is known. */
@@ -89,6 +132,9 @@ final class Mandates {
 
     void heardLeader() {
         leasedSince = answered;
+        if (!waiting.isEmpty() && leased()) {
+            endWait();
+        }
     }
 
     private boolean isOver(Moment since) {

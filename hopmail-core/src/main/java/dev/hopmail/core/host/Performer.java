@@ -185,8 +185,6 @@ final class Performer {
         } else if (effect.read()) {
             Readings.Lease lease = readings.new Lease();
             hand(attempt, command, () -> connector.read(command, lease).thenApply(Performer::ofRead), lease::end);
-        } else if (mandate.getAsBoolean()) {
-            finish(attempt, command, Ending.notSent("its host has no lease"));
         } else {
             CommandNote note = new CommandNote(
                     effect.recordedMicros(),
@@ -197,7 +195,13 @@ final class Performer {
                     attempt.id(),
                     CommandNote.summaryOf(effect.command()),
                     Digests.ofBytes(effect.command()));
-            interlock.judge(note, order.cut(), verdict -> obey(verdict, attempt, command, connector));
+            mandates.awaitLease(() -> {
+                if (mandate.getAsBoolean()) {
+                    finish(attempt, command, Ending.notSent("it was called off"));
+                } else {
+                    interlock.judge(note, order.cut(), verdict -> obey(verdict, attempt, command, connector));
+                }
+            });
         }
     }
 

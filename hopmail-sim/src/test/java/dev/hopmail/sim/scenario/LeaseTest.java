@@ -116,7 +116,7 @@ class LeaseTest {
         grid.runSeconds(5);
         grid.nextAttempt = _ -> answer;
         grid.run(turn -> turn.effect(Effect.of(UNIT, "breaker", "open")));
-        grid.runSeconds(3);
+        grid.runSeconds(5);
 
         grid.world.runUntil(grid.attempts.getFirst()::late, 15 * World.SECOND);
 

@@ -34,7 +34,6 @@ import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.leader.host.LargeRoom;
 import dev.hopmail.core.depot.leader.host.MemoryGuard;
 import dev.hopmail.core.depot.leader.host.PooledEnvelope;
-import dev.hopmail.core.depot.leader.host.Renewals;
 import dev.hopmail.core.depot.leader.host.Uplinks;
 import dev.hopmail.core.depot.leader.host.WindDown;
 import dev.hopmail.core.depot.leader.host.WorkReports;
@@ -123,7 +122,6 @@ public final class DepotLeader implements DepotEvents {
     private final LargeRoom largeRoom;
     private final StateCopies copies;
     private final HostSessions hosts;
-    private final Renewals renewals;
     private final WindDown windDown;
     private final Shipper shipper;
     private final Reports reports;
@@ -178,7 +176,6 @@ public final class DepotLeader implements DepotEvents {
         intake = new Intake(state, lookahead, pool, this::takeTurn, this::takeEnvelope);
         mailroom = new Mailroom(context, router, earlyDelivery, memory);
         hosts = new HostSessions(context, state, earlyDelivery, this::loaded);
-        renewals = new Renewals(context, uplinks, admission);
         windDown = new WindDown(context, hosts, admission);
         shipper = new Shipper(context, state.outbound, id -> context.proposeLazily(new DepotRecord.Landed(id)));
         reports = new Reports(context, state);
@@ -419,10 +416,7 @@ public final class DepotLeader implements DepotEvents {
         HostSession session = hosts.welcome(uplink);
         switch (screened) {
             case null -> {}
-            case HostFrame.Beat beat -> {
-                renewals.heard(session, uplink, beat);
-                uplink.link.send(admission.pulse(session), Frame.PATIENCE_NANOS);
-            }
+            case HostFrame.Beat beat -> admission.answer(session, uplink, beat);
             case HostFrame.Ping(long nanos) -> admission.pulseOnceApplied(session, nanos);
             case HostFrame.Prefetched(long bundle) -> deploys.prefetched(session.host, bundle);
             case HostFrame.Trying trying -> canaries.trying(uplink, trying.canary());
@@ -552,7 +546,6 @@ public final class DepotLeader implements DepotEvents {
         router.tick();
         earlyDelivery.tick(admission.holding());
         hosts.tick();
-        renewals.tick();
         outboxes.tick();
         recalls.tick();
 

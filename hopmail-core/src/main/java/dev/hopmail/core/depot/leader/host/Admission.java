@@ -7,7 +7,10 @@ import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.core.uplink.Lease;
 import java.util.List;
 
 /**
@@ -90,7 +93,21 @@ public final class Admission {
         this.closed = closed;
     }
 
-    public DepotFrame.Pulse pulse(HostSession session) {
+    /** The time, followed by a pulse, renews the host's {@link Lease}. */
+    public void answer(HostSession session, Uplinks.Uplink uplink, HostFrame.Beat beat) {
+        uplink.link.send(pulse(session), Frame.PATIENCE_NANOS);
+        session.leases.asked(uplink.boot);
+        if (uplink.mayRenewLease(beat)) {
+            context.confirm(() -> {
+                if (uplink.open) {
+                    uplink.link.send(uplinks.timeFor(uplink, beat.askedNanos()));
+                    uplink.link.send(pulse(session));
+                }
+            });
+        }
+    }
+
+    DepotFrame.Pulse pulse(HostSession session) {
         return pulse(session, 0);
     }
 
