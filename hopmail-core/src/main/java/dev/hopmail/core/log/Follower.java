@@ -169,9 +169,19 @@ final class Follower implements Role {
             ackedAt = replica.now();
             ackedMatch = match;
             ackedVerified = replica.verified;
+            DiskOrigin disk =
+                    replica.verified || replica.env.levels().current() < 7 ? DiskOrigin.OWN : replica.origin();
             replica.network.send(
                     leader,
-                    new Ack(term, replica.boot, replica.verified, round, attempt, match, replica.applier.applied()));
+                    new Ack(
+                            term,
+                            replica.boot,
+                            replica.verified,
+                            round,
+                            attempt,
+                            match,
+                            replica.applier.applied(),
+                            disk));
         }
         replica.applier.advanceSoon();
     }

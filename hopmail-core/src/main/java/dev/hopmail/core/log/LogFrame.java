@@ -1,5 +1,6 @@
 package dev.hopmail.core.log;
 
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Frame;
 import java.util.List;
@@ -61,9 +62,17 @@ public sealed interface LogFrame extends Frame {
         }
     }
 
-    /** The sender has synced the leader's log through {@code match}. */
+    /** The sender has synced the leader's log through {@code match}. Below level 7 it says nothing against its disk. */
     @Tag(7)
-    record Ack(long term, long boot, boolean verified, long round, int attempt, long match, long applied)
+    record Ack(
+            long term,
+            long boot,
+            boolean verified,
+            long round,
+            int attempt,
+            long match,
+            long applied,
+            @Since(7) DiskOrigin disk)
             implements LogFrame, Control {}
 
     /** The sender lacks the previous entry. The logs can agree at most through the entry that it names. */

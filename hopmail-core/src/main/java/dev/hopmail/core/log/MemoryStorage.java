@@ -34,6 +34,7 @@ public final class MemoryStorage implements Storage {
     private Snapshot snapshot = Snapshot.NONE;
     private List<byte[]> chunks = List.of();
     private String damage = "";
+    private DiskMark mark = DiskMark.NONE;
     private boolean copied;
     private LogPosition leftAt = LogPosition.START;
 
@@ -97,6 +98,7 @@ public final class MemoryStorage implements Storage {
         copy.snapshot = snapshot;
         copy.chunks = chunks;
         copy.damage = damage;
+        copy.mark = mark;
         copy.copied = copied;
         copy.leftAt = leftAt;
         copy.machine = machine;
@@ -401,9 +403,26 @@ public final class MemoryStorage implements Storage {
     }
 
     @Override
+    public DiskMark mark() {
+        return mark;
+    }
+
+    @Override
+    public void mark(DiskMark next) {
+        if (env != null) {
+            unsynced.add(() -> mark = next);
+        }
+    }
+
+    @Override
     public void vouched() {
         copied = false;
-        damage = "";
+        if (env != null) {
+            unsynced.add(() -> {
+                mark = DiskMark.NONE;
+                damage = "";
+            });
+        }
     }
 
     @Override

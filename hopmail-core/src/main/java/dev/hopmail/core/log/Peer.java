@@ -37,6 +37,7 @@ final class Peer {
     // What its latest boot has said. The verified values come only from frames that it sent while verified.
     private long boot;
     private boolean verified;
+    private DiskOrigin disk = DiskOrigin.OWN;
     private long match;
     private long verifiedMatch;
     private long verifiedRound;
@@ -85,6 +86,10 @@ final class Peer {
         return verified;
     }
 
+    DiskOrigin disk() {
+        return disk;
+    }
+
     long match() {
         return match;
     }
@@ -124,6 +129,7 @@ final class Peer {
             // It may have come back with less than it acknowledged.
             boot = itsBoot;
             verified = false;
+            disk = DiskOrigin.OWN;
             match = 0;
             verifiedMatch = 0;
             applied = 0;
@@ -152,6 +158,7 @@ final class Peer {
     }
 
     private void acknowledged(Ack ack) {
+        disk = ack.disk();
         match = Math.max(match, ack.match());
         applied = Math.max(applied, ack.applied());
         if (ack.verified()) {

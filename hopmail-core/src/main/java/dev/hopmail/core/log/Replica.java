@@ -27,6 +27,7 @@ final class Replica {
     final Snapshots snapshots;
     final CommittedLog committed;
     final Resumption resumption;
+    final DiskStanding standing;
     final Patience patience;
     final Lineage lineage = new Lineage(this);
     long boot;
@@ -38,9 +39,6 @@ final class Replica {
 
     // False until it is certain that this disk lacks nothing that an earlier boot promised.
     boolean verified;
-
-    // False while the disk is a copy, old or damaged, and no committed roll names this boot.
-    private boolean vouched;
 
     private final long lastIndexAtStart;
     private final Voter voter = new Voter(this);
@@ -69,7 +67,7 @@ final class Replica {
         committed = new CommittedLog(log, snapshots, setup);
         copied = storage.copied() || log.roll().held();
         resumption = new Resumption(this);
-        vouched = !copied && damage.isEmpty() && !resumption.rolledBack();
+        standing = new DiskStanding(this);
         role = Candidate.after(this, rank(self) == 0 ? 0 : tuning.heartbeatMillis());
     }
 
@@ -115,26 +113,7 @@ final class Replica {
     }
 
     DiskOrigin origin() {
-        if (verified) {
-            return lineage.isTrusted() ? DiskOrigin.TRUSTED : DiskOrigin.OWN;
-        } else if (!vouched && !damage.isEmpty()) {
-            return DiskOrigin.DAMAGED;
-        } else if (!vouched && resumption.rolledBack()) {
-            return DiskOrigin.OLD;
-        } else if (!vouched) {
-            return DiskOrigin.COPY;
-        }
-        return log.lastIndex() == 0 ? DiskOrigin.EMPTY : DiskOrigin.OWN;
-    }
-
-    /** Why this disk is known to lack what it may have promised, or empty. */
-    String knownLoss() {
-        return switch (origin()) {
-            case OWN, TRUSTED, COPY -> "";
-            case OLD -> "its disk is older than what it had promised on this machine";
-            case DAMAGED -> "its log is damaged: " + damage;
-            case EMPTY -> "its log is empty";
-        };
+        return standing.origin();
     }
 
     /** Numbered across peers, since a member may leave and join again within one term. */
@@ -226,7 +205,7 @@ final class Replica {
             voter.vote(member, request);
         } else if (fromLeader && role instanceof Leader leader) {
             leader.meetRival(member);
-        } else {
+        } else if (!fromLeader || standing.mayFollow()) {
             if (fromLeader && !member.equals(role.leader())) {
                 become(new Follower(this, member));
             }
@@ -237,14 +216,11 @@ final class Replica {
     /** The restart rule: a boot is verified once it holds a committed entry that names it. Precedes each promise. */
     void verifyIfNamed() {
         lineage.checkRoll();
-        if ((!verified || !vouched)
-                && log.rollAt(Math.min(log.commit(), log.synced())).names(self, boot)) {
+        // An operator's trust alone vouches for nothing, since a restart ends that.
+        if ((!verified || !standing.vouched())
+                && log.rollAt(Math.min(log.commit(), log.synced())).names(self, boot)
+                && standing.vouch()) {
             verified = true;
-            // An operator's trust alone does not get here, since a restart ends that.
-            if (!vouched) {
-                vouched = true;
-                storage.vouched();
-            }
         }
         resumption.leaveEvidence();
     }
@@ -273,7 +249,7 @@ final class Replica {
                 applier.applied(),
                 log.appendedBytes(),
                 fault.isEmpty() ? role.waitingFor() : self + LogStatus.DISK_FAILS + fault,
-                knownLoss(),
+                standing.knownLoss(),
                 role.unheard(),
                 replays() ? List.of(self) : role.farBehind(),
                 halt(),

@@ -51,6 +51,11 @@ final class Resumption {
         return rolledBack;
     }
 
+    /** Whether the evidence shows that the disk has all that the last boot on this machine promised. */
+    boolean keptItsPromises() {
+        return request != null;
+    }
+
     private @Nullable ResumeRequest requestFor(RestartEvidence found) {
         Ballot promised = found.ballot();
         boolean keptVote = durableBallot.term() > promised.term()

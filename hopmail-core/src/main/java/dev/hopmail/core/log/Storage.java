@@ -135,7 +135,12 @@ public interface Storage {
     /** Whether this disk is a copy that its group has not yet vouched for. */
     boolean copied();
 
-    /** Its group has vouched for it, so no later start counts it as a copy, or reports the same damage. */
+    DiskMark mark();
+
+    /** It reaches the disk in order with ballots and entries. */
+    void mark(DiskMark mark);
+
+    /** Its group has vouched for it, so it loses its {@link #mark}, and no later start counts it as a copy or as damaged. */
     void vouched();
 
     /** Why nothing can be synced at present, or empty. Pending writes are kept, and complete when this clears. */

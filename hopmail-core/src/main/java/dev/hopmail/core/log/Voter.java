@@ -62,6 +62,9 @@ final class Voter {
                 replica.verified,
                 request.voterBoot() == replica.boot,
                 replica.origin());
+        if (request.lastIndex() == 0 && vote.named()) {
+            replica.standing.founding();
+        }
         Candidate waiting = Candidate.afterSilence(replica);
         replica.become(waiting);
         waiting.castVote(new Ballot(request.term(), request.candidateBoot()), () -> replica.network.send(member, vote));

@@ -21,7 +21,7 @@ class CountingTest {
     }
 
     private void ack(String from, boolean verified, long match) {
-        tell(from, new Ack(group.member(0).log.term(), BOOT, verified, 0, -1, match, 0));
+        tell(from, new Ack(group.member(0).log.term(), BOOT, verified, 0, -1, match, 0, DiskOrigin.OWN));
     }
 
     private long proposeAlone() {

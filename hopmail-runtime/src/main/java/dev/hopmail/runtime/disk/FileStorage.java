@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.disk;
 
+import dev.hopmail.core.log.DiskMark;
 import dev.hopmail.core.log.ReplayBudget;
 import dev.hopmail.core.log.Storage;
 import dev.hopmail.core.node.Era;
@@ -48,12 +49,12 @@ public final class FileStorage implements Closeable {
 
     private final DataFolder folder;
     private final Segments segments;
-    private final String damage;
-    private final List<String> scars;
-    private final Repairs repairs;
     private final Disk disk;
     private final DiskFaults faults;
     private final AtomicLong tidyAtNanos = new AtomicLong(System.nanoTime());
+    // Counts against a group that has nothing here. Any repair ends that, or no new group could be founded on two such
+    // servers.
+    private volatile String damage;
     private volatile boolean shortOfRoom;
     private @Nullable SpillFolder spill;
     private boolean closed;
@@ -73,15 +74,12 @@ public final class FileStorage implements Closeable {
             LOG.info("Read {} log files in {} ms", recovery.used().size(), millis);
         }
         damage = recovery.damage();
-        scars = recovery.scars();
-        repairs = new Repairs(folder.root());
+        recovery.scars().forEach(scar -> LOG.warn("The log in {} has damage: {}", folder.wal(), scar));
         copyMarks = new CopyMarks(folder, recovery.holdings().keySet());
         segments = new Segments(folder.wal(), disk, tuning.segmentBytes(), recovery);
         reader = new WalReader(disk, segments);
         writer = new WalWriter(disk, segments, housekeeper, tuning.segmentBytes(), recovery);
-        recovery.holdings()
-                .forEach((group, holding) ->
-                        members.put(group, new MemberStorage(this, group, repairs.review(group, holding))));
+        recovery.holdings().forEach((group, holding) -> members.put(group, new MemberStorage(this, group, holding)));
         writer.start();
     }
 
@@ -131,7 +129,7 @@ public final class FileStorage implements Closeable {
     public boolean blank() {
         return damage.isEmpty()
                 && members.values().stream()
-                        .allMatch(member -> member.furthest().index() == 0);
+                        .allMatch(member -> member.furthest().index() == 0 && member.mark() != DiskMark.DAMAGED);
     }
 
     /** Work that is asked for after closing is dropped, as by a crash. */
@@ -151,10 +149,7 @@ public final class FileStorage implements Closeable {
         return members.computeIfAbsent(group, _ -> {
             // It would be about another log, perhaps of an earlier cluster in this folder.
             evidence.delete(group);
-            Recovery.Holding nothing = new Recovery.Holding();
-            nothing.damage = damage;
-            nothing.scars.addAll(scars);
-            return new MemberStorage(this, group, repairs.reviewAbsent(group, nothing));
+            return new MemberStorage(this, group, Recovery.nothing(damage));
         });
     }
 
@@ -177,10 +172,9 @@ public final class FileStorage implements Closeable {
     }
 
     void vouched(int group) {
-        housekeeper.execute(() -> attempt("note that a group has vouched for this disk", () -> {
-            copyMarks.remove(group);
-            repairs.repaired(group);
-        }));
+        damage = "";
+        housekeeper.execute(
+                () -> attempt("note that a group has vouched for this disk", () -> copyMarks.remove(group)));
     }
 
     /** The size of all members' snapshots. */

@@ -101,7 +101,7 @@ public final class FolderCopy {
 
         @Override
         public boolean whole() {
-            return holding.damage.isEmpty();
+            return !holding.mark.flawed();
         }
 
         @Override

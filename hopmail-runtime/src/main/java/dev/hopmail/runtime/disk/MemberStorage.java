@@ -1,6 +1,7 @@
 package dev.hopmail.runtime.disk;
 
 import dev.hopmail.core.log.Ballot;
+import dev.hopmail.core.log.DiskMark;
 import dev.hopmail.core.log.LogEntry;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.ReplayBudget;
@@ -42,12 +43,12 @@ final class MemberStorage implements Storage {
     private volatile @Nullable SnapshotJob job;
     private volatile long snapshotBytes;
     private volatile LogPosition furthest;
+    private volatile Statement statement;
 
     // The rest is for the member's thread.
     private final Renewal renewal = new Renewal();
     private @Nullable Recovered recovered;
     private Consumer<Recovered> onDamage = _ -> {};
-    private Ballot ballot;
     private Snapshot snapshot;
     private long logBytes;
     private long unsyncedBytes;
@@ -63,7 +64,7 @@ final class MemberStorage implements Storage {
         this.files = files;
         this.group = group;
         recovered = holding.recovered();
-        ballot = holding.ballot;
+        statement = holding.statement();
         snapshot = holding.snapshot;
         snapshotBytes = holding.snapshotBytes;
         index.clear(snapshot.index());
@@ -97,8 +98,24 @@ final class MemberStorage implements Storage {
 
     @Override
     public void save(Ballot next) {
-        ballot = next;
-        write(WalRecord.of(group, next), null);
+        state(new Statement(next, statement.end(), statement.mark(), statement.damage()));
+    }
+
+    @Override
+    public DiskMark mark() {
+        return statement.mark();
+    }
+
+    @Override
+    public void mark(DiskMark next) {
+        if (next != statement.mark()) {
+            state(new Statement(statement.ballot(), statement.end(), next, ""));
+        }
+    }
+
+    private void state(Statement next) {
+        statement = next;
+        write(next.record(group), null);
     }
 
     @Override
@@ -106,7 +123,9 @@ final class MemberStorage implements Storage {
         logBytes += entry.bytes();
         unsyncedBytes += entry.bytes();
         furthest = new LogPosition(at, entry.term());
-        write(WalRecord.of(group, at, previousTerm, entry), index);
+        WalRecord record = WalRecord.of(group, at, previousTerm, entry);
+        statement = statement.endingWith(record);
+        write(record, index);
     }
 
     private void write(WalRecord record, @Nullable EntryIndex into) {
@@ -182,7 +201,10 @@ final class MemberStorage implements Storage {
         index.clear(snapshot.index());
         logBytes = 0;
         callbacks = new Callbacks(env);
-        onDamage.accept(new Recovered(ballot, snapshot, List.of(), cause));
+        LogPosition end = new LogPosition(snapshot.index(), snapshot.term());
+        state(new Statement(statement.ballot(), end, DiskMark.DAMAGED, cause));
+        sync(() -> {});
+        onDamage.accept(new Recovered(statement.ballot(), snapshot, List.of(), cause));
     }
 
     /** Cancels all callbacks and any draft. From any thread. */
@@ -214,6 +236,7 @@ final class MemberStorage implements Storage {
 
     @Override
     public void vouched() {
+        mark(DiskMark.NONE);
         files.vouched(group);
     }
 

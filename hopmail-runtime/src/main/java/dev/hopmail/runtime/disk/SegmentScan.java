@@ -10,32 +10,45 @@ import java.util.List;
  *
  * @param records in order, without ordinary entries' data
  * @param end where the last sound batch ends
- * @param holed whether something unsound lies before a sound batch. One write is under way at a time, so that is damage
- *     and not a torn tail.
+ * @param holeEnd where the last unsound stretch ends that lies before a sound batch, or 0. One write is under way at a time,
+ *     so that is damage and not a torn tail.
+ * @param torn whether the remains of a batch lie at the end
  * @param unreadable whether some block could not be read. Even past the end, it may have held a batch.
  */
-record SegmentScan(Segment segment, List<Found> records, long end, boolean holed, boolean unreadable) {
+record SegmentScan(Segment segment, List<Found> records, long end, long holeEnd, boolean torn, boolean unreadable) {
     record Found(WalRecord record, WalPosition place) {}
 
     static SegmentScan of(Segment segment, Disk.Contents contents) {
         MemorySegment file = contents.bytes();
         List<Found> records = new ArrayList<>();
         long end = 0;
-        boolean holed = false;
+        long holeEnd = 0;
         for (long offset = 0; offset + WalBatch.HEADER_BYTES <= file.byteSize(); ) {
             ByteBuffer header = file.asSlice(offset, WalBatch.HEADER_BYTES).asByteBuffer();
             int length = WalBatch.length(header, segment.salt(), offset);
             if (length > 0
                     && offset + length <= file.byteSize()
                     && readBatch(segment, file.asSlice(offset, length).asByteBuffer(), offset, records)) {
-                holed |= offset != end;
+                holeEnd = offset == end ? holeEnd : offset;
                 end = Disk.wholeBlocks(offset + length);
                 offset = end;
             } else {
                 offset += Disk.BLOCK_BYTES;
             }
         }
-        return new SegmentScan(segment, records, end, holed, contents.unreadableBlocks() > 0);
+        return new SegmentScan(
+                segment, records, end, holeEnd, beginsBatch(segment, file, end), contents.unreadableBlocks() > 0);
+    }
+
+    /** Whether a header or a first record there has this segment's salt, which nothing that the file held before has. */
+    private static boolean beginsBatch(Segment segment, MemorySegment file, long offset) {
+        if (offset + WalBatch.HEADER_BYTES > file.byteSize()) {
+            return false;
+        }
+        ByteBuffer rest = file.asSlice(offset, Math.min(file.byteSize() - offset, 1 << 30))
+                .asByteBuffer();
+        return WalBatch.length(rest, segment.salt(), offset) > 0
+                || WalRecord.soundLength(rest.position(WalBatch.HEADER_BYTES), segment.salt()) > 0;
     }
 
     private static boolean readBatch(Segment segment, ByteBuffer batch, long offset, List<Found> records) {

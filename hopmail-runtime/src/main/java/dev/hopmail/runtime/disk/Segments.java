@@ -55,6 +55,10 @@ final class Segments {
         used.put(segment.number(), segment);
     }
 
+    void noteNewest() throws IOException {
+        NewestSegment.note(folder, disk, newest());
+    }
+
     @Nullable
     Segment find(long number) {
         return used.get(number);

@@ -73,6 +73,7 @@ final class SnapshotFiles {
     void describe(int group, Recovery.Holding holding) throws IOException {
         discardDraft(group);
         disk.delete(replaced(group));
+        String cause = "a damaged snapshot was set aside as " + damaged(group);
         if (Files.exists(finished(group))) {
             try (SnapshotFile file = new SnapshotFile(disk, finished(group))) {
                 holding.snapshot = file.description();
@@ -82,11 +83,11 @@ final class SnapshotFiles {
                     throw e;
                 }
                 setAside(group);
-                holding.damage = e.toString();
+                holding.damage = cause;
             }
         }
         if (Files.exists(damaged(group))) {
-            holding.damage = "a damaged snapshot was set aside as " + damaged(group);
+            holding.doubt = cause;
             holding.scars.add(damaged(group).getFileName() + " of " + Files.getLastModifiedTime(damaged(group)));
         }
     }

@@ -3,6 +3,7 @@ package dev.hopmail.runtime.disk;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.log.Ballot;
 import dev.hopmail.core.log.LogEntry;
+import dev.hopmail.core.log.LogPosition;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Set;
@@ -23,7 +24,7 @@ record WalRecord(Kind kind, int group, long index, long term, long other, Slice 
     enum Kind {
         /** Starts a segment. {@code other} is where the previous one ends; the data lists the groups that exist. */
         OPENING,
-        /** {@code other} is the boot voted for. */
+        /** {@code other} is the boot voted for; the data is the rest of a {@link Statement}. */
         BALLOT,
         /** {@code other} is the previous entry's term. */
         ENTRY,
@@ -36,10 +37,6 @@ record WalRecord(Kind kind, int group, long index, long term, long other, Slice 
     static final int HEADER_BYTES = 37;
     private static final int CHECKSUM_BYTES = 4;
     private static final Kind[] KINDS = Kind.values();
-
-    static WalRecord of(int group, Ballot ballot) {
-        return new WalRecord(Kind.BALLOT, group, 0, ballot.term(), ballot.votedForBoot(), Slice.EMPTY);
-    }
 
     static WalRecord of(int group, long index, long previousTerm, LogEntry entry) {
         return new WalRecord(
@@ -68,6 +65,10 @@ record WalRecord(Kind kind, int group, long index, long term, long other, Slice 
         return new Ballot(term, other);
     }
 
+    LogPosition position() {
+        return new LogPosition(index, term);
+    }
+
     LogEntry entry() {
         return new LogEntry(term, kind == Kind.ROLL, data);
     }
@@ -86,10 +87,8 @@ record WalRecord(Kind kind, int group, long index, long term, long other, Slice 
     /** Reads the record at the buffer's position and moves past it, leaving out an ordinary entry's data if asked. */
     static WalRecord read(ByteBuffer in, int salt, boolean outline) throws DamageException {
         int start = in.position();
-        int length = in.remaining() < HEADER_BYTES ? 0 : in.getInt(start + CHECKSUM_BYTES);
-        if (length < HEADER_BYTES
-                || length > in.remaining()
-                || (checksum(in, start + CHECKSUM_BYTES, length - CHECKSUM_BYTES) ^ salt) != in.getInt(start)) {
+        int length = soundLength(in, salt);
+        if (length == 0) {
             throw new DamageException("a record fails its checksum");
         }
         int ordinal = in.position(start + CHECKSUM_BYTES + Integer.BYTES).get() & 0xFF;
@@ -101,6 +100,16 @@ record WalRecord(Kind kind, int group, long index, long term, long other, Slice 
         WalRecord record = new WalRecord(kind, in.getInt(), in.getLong(), in.getLong(), in.getLong(), data);
         in.get(data.array()).position(start + length);
         return record;
+    }
+
+    /** That of the record at the buffer's position, or 0 if it fails its checksum. */
+    static int soundLength(ByteBuffer in, int salt) {
+        int start = in.position();
+        int length = in.remaining() < HEADER_BYTES ? 0 : in.getInt(start + CHECKSUM_BYTES);
+        boolean unsound = length < HEADER_BYTES
+                || length > in.remaining()
+                || (checksum(in, start + CHECKSUM_BYTES, length - CHECKSUM_BYTES) ^ salt) != in.getInt(start);
+        return unsound ? 0 : length;
     }
 
     static int checksum(ByteBuffer buffer, int offset, int length) {

@@ -1,6 +1,5 @@
 package dev.hopmail.runtime.disk;
 
-import dev.hopmail.core.log.Ballot;
 import dev.hopmail.core.node.Env;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -57,7 +56,7 @@ final class WalWriter {
     private volatile boolean closing;
 
     // The rest is the thread's own.
-    private final Map<Integer, Ballot> ballots = new TreeMap<>();
+    private final Map<Integer, Statement> statements = new TreeMap<>();
     private final List<Task> tasks = new ArrayList<>();
     private final List<WalRecord> records = new ArrayList<>();
     private ByteBuffer buffer = Disk.alignedBuffer(USUAL_BATCH_BYTES);
@@ -71,7 +70,7 @@ final class WalWriter {
         this.segments = segments;
         this.housekeeper = housekeeper;
         this.segmentBytes = segmentBytes;
-        recovery.holdings().forEach((group, holding) -> ballots.put(group, holding.ballot));
+        recovery.holdings().forEach((group, holding) -> statements.put(group, holding.statement()));
         end = recovery.end();
         thread = Thread.ofPlatform().name("wal-writer").daemon().unstarted(this::run);
         wake = () -> LockSupport.unpark(thread);
@@ -218,9 +217,13 @@ final class WalWriter {
         long offset = opening ? 0 : end;
         records.clear();
         if (opening) {
-            // Each segment repeats the ballots, so that none is kept for their sake.
-            records.add(WalRecord.opening(end, ballots.keySet()));
-            ballots.forEach((group, ballot) -> records.add(WalRecord.of(group, ballot)));
+            records.add(WalRecord.opening(end, statements.keySet()));
+        }
+        // Each segment repeats them, so that none is kept for their sake. A member that finds damage writes its own,
+        // and
+        // the others' then show whether that damage has cost them anything.
+        if (opening || hasStatement()) {
+            statements.forEach((group, statement) -> records.add(statement.record(group)));
         }
         int preamble = WalBatch.HEADER_BYTES;
         for (WalRecord record : records) {
@@ -256,6 +259,15 @@ final class WalWriter {
         }
     }
 
+    private boolean hasStatement() {
+        for (Task task : tasks) {
+            if (task instanceof Write write && write.record().kind() == WalRecord.Kind.BALLOT) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** A full segment grows rather than make anyone wait for the next. */
     private Segments.Writable target(int bytes) throws IOException {
         Segments.Writable next = prepared;
@@ -277,9 +289,14 @@ final class WalWriter {
         for (Task task : tasks) {
             if (task instanceof Write(WalRecord record, EntryIndex index)) {
                 switch (record.kind()) {
-                    case BALLOT -> ballots.put(record.group(), record.ballot());
-                    case DROP -> ballots.remove(record.group());
-                    case ENTRY, ROLL, OPENING -> ballots.putIfAbsent(record.group(), Ballot.NONE);
+                    case BALLOT -> statements.put(record.group(), Objects.requireNonNull(Statement.in(record)));
+                    case DROP -> statements.remove(record.group());
+                    case ENTRY, ROLL, OPENING ->
+                        statements.put(
+                                record.group(),
+                                statements
+                                        .getOrDefault(record.group(), Statement.NONE)
+                                        .endingWith(record));
                 }
                 if (index != null) {
                     index.add(record.index(), new WalPosition(segment.number(), offset, record.bytes()));
@@ -299,6 +316,7 @@ final class WalWriter {
         }
         openedAtNanos = now;
         segments.add(next.segment());
+        housekeeper.execute(() -> FileStorage.attempt("note the newest log file", segments::noteNewest));
         prepared = null;
         preparing.set(false);
     }
