@@ -9,7 +9,10 @@ final class Patience {
     /** A member that stood still for longer was suspended, not starved, which says nothing of its leader. */
     private static final long OUTAGE_SILENCES = 8;
 
+    private static final int MOST_DOUBLINGS = 5;
+
     private final LogTuning tuning;
+    private int termsSinceCommit;
     private long extraMillis;
     private long halvedAt;
 
@@ -37,5 +40,18 @@ final class Patience {
 
     long extraMillis(long now) {
         return extraMillis >> Math.min((now - halvedAt) / HALF_LIFE_MILLIS, Long.SIZE - 1);
+    }
+
+    void termBegan() {
+        termsSinceCommit++;
+    }
+
+    void termHasCommitted() {
+        termsSinceCommit = 0;
+    }
+
+    /** That wait, doubled for each term in a row that has ended without a commit, since it may have been too short. */
+    long stretched(long millis) {
+        return millis << Math.clamp(termsSinceCommit - 1L, 0, MOST_DOUBLINGS);
     }
 }

@@ -123,6 +123,7 @@ final class Replica {
 
     void save(Ballot ballot) {
         if (ballot.term() > term()) {
+            patience.termBegan();
             snapshots.abandonReceived();
         }
         log.save(ballot);
@@ -145,6 +146,9 @@ final class Replica {
         lastTickNanos += TimeUnit.MILLISECONDS.toNanos(passed);
         now += Math.min(passed, tuning.heartbeatMillis());
         patience.stoodStill(passed, now);
+        if (log.termAt(log.commit()) == term()) {
+            patience.termHasCommitted();
+        }
         lineage.checkRoll();
         resumption.tick();
         role.tick();

@@ -47,6 +47,7 @@ final class TestGroup {
     double loss;
     double disorder;
     long delayNanos = 200_000;
+    long patienceMillis = 30_000;
     long now;
 
     private final PriorityQueue<Event> events = new PriorityQueue<>();
@@ -112,7 +113,10 @@ final class TestGroup {
                 return;
             }
         }
-        after(lastArrival.merge(way, now + delayNanos + random.nextLong(delayNanos), Math::max) - now, arrive);
+        long distance = members.get(from).distanceNanos + members.get(to).distanceNanos;
+        after(
+                lastArrival.merge(way, now + distance + delayNanos + random.nextLong(delayNanos), Math::max) - now,
+                arrive);
     }
 
     void cut(String from, String to) {
@@ -163,7 +167,9 @@ final class TestGroup {
     /** Runs until the condition holds, and returns the simulated milliseconds that took. */
     long await(String what, BooleanSupplier done) {
         long start = now;
-        assertThat(runUntil(30_000, done)).as(() -> what + ": " + describe()).isTrue();
+        assertThat(runUntil(patienceMillis, done))
+                .as(() -> what + ": " + describe())
+                .isTrue();
         return (now - start) / MILLI;
     }
 

@@ -23,6 +23,8 @@ final class TestMember implements StateMachine {
     int restoredChunks;
     int reads;
     long pausedUntil;
+    /** Added to the delay of every frame to or from it. */
+    long distanceNanos;
 
     private final TestGroup group;
     private final ArrayDeque<Long> proposed = new ArrayDeque<>();

@@ -1,0 +1,90 @@
+package dev.hopmail.core.log;
+
+import static dev.hopmail.core.log.TestGroup.MILLI;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A quorum that can talk elects a leader and keeps it, however slow its disks and lines are. */
+class SlowVotersTest {
+    private static void slow(TestMember member, long syncMillis, long roundTripMillis) {
+        member.disk.syncDelay(syncMillis * MILLI, syncMillis * MILLI);
+        member.distanceNanos = roundTripMillis * MILLI / 2;
+    }
+
+    private static void strike(TestGroup group, boolean powerCut) {
+        if (powerCut) {
+            group.members.values().forEach(TestMember::powerCut);
+            group.members.values().forEach(TestMember::start);
+        } else {
+            group.member(0).kill();
+        }
+    }
+
+    private static boolean electsAndKeeps(TestGroup group, long withinMillis) {
+        long deadline = group.now + withinMillis * MILLI;
+        while (group.now < deadline && group.runUntil((deadline - group.now) / MILLI, () -> group.leader() != null)) {
+            TestMember leader = group.leader();
+            long value = leader.propose();
+            if (!group.runUntil(30_000, () -> !leader.leading)) {
+                return group.history.contains(value);
+            }
+        }
+        return false;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1200, 0, false", "4, 2500, 0, false", "3, 1500, 0, true", "3, 1, 1000, false", "3, 1, 1000, true"})
+    void oneSlowVoterCostsAFewOfItsDelays(int size, long syncMillis, long roundTripMillis, boolean powerCut) {
+        TestGroup group = TestGroup.running(1, size);
+        TestMember slow = group.member(size - 1);
+        slow(slow, syncMillis, roundTripMillis);
+        group.run(3_000);
+        strike(group, powerCut);
+        slow.act(log -> log.linesMeasured(true, Set.of()));
+
+        assertThat(electsAndKeeps(group, 6 * (syncMillis + roundTripMillis)))
+                .as(group::describe)
+                .isTrue();
+    }
+
+    @Test
+    void anyMixOfSyncsAndRoundTripsOfSecondsElects() {
+        assertThat(LongStream.rangeClosed(1, 400)
+                        .parallel()
+                        .filter(seed -> !elects(seed))
+                        .boxed())
+                .isEmpty();
+    }
+
+    private static boolean elects(long seed) {
+        TestGroup group = TestGroup.running(seed, 3 + (int) (seed % 4));
+        List<Long> delays = List.of(1L, 1L, 400L, 1_000L, 3_000L);
+        for (TestMember member : group.members.values()) {
+            slow(member, delays.get(group.random.nextInt(5)), delays.get(group.random.nextInt(5)));
+        }
+        strike(group, group.random.nextBoolean());
+        return electsAndKeeps(group, 180_000);
+    }
+
+    @Test
+    void aLeaderWhoseEntriesStandUncommittedNamesTheDisksThatHang() {
+        TestGroup group = TestGroup.running(1, 3);
+        TestMember leader = group.leader();
+        group.run(20_000);
+        slow(group.member(0), 20_000, 0);
+        slow(group.member(2), 20_000, 0);
+        leader.propose();
+        group.run(3_000);
+        assertThat(leader.log.status().waitingFor()).isEmpty();
+        group.run(9_000);
+        assertThat(leader.log.status().waitingFor()).contains("s0, s2");
+        group.run(9_000);
+        assertThat(leader.log.status().waitingFor()).isEmpty();
+    }
+}
