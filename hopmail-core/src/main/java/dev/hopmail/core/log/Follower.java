@@ -83,8 +83,9 @@ final class Follower implements Role {
         if (objects(append.previousIndex(), append.previousTerm())) {
             return;
         }
-        if (!log.holds(append.previousIndex(), append.previousTerm())) {
-            long hint = Math.max(log.base(), log.lastAtMost(append.previousIndex(), append.previousTerm()));
+        long sure = replica.ownTail.lastSure(append.previousIndex());
+        if (sure < append.previousIndex() || !log.holds(append.previousIndex(), append.previousTerm())) {
+            long hint = Math.max(log.base(), log.lastAtMost(sure, append.previousTerm()));
             replica.network.send(
                     leader,
                     new Reject(term, replica.boot, replica.verified, round, append.attempt(), hint, log.termAt(hint)));
@@ -97,18 +98,23 @@ final class Follower implements Role {
             if (objects(++index, entry.term())) {
                 return;
             }
-            if (!log.holds(index, entry.term())) {
+            if (!log.holds(index, entry.term()) || replica.ownTail.differs(index, entry)) {
                 if (index <= log.lastIndex()) {
                     log.truncate(index);
                 }
                 log.append(entry);
             }
         }
-        matched = Math.max(matched, index);
+        matchThrough(index);
         log.commitThrough(Math.min(append.commit(), matched));
         if (!append.entries().isEmpty()) {
             replica.snapshots.abandonReceived();
         }
+    }
+
+    private void matchThrough(long index) {
+        matched = Math.max(matched, index);
+        replica.ownTail.agreed(index);
     }
 
     /** Given an entry of the leader's. A member keeps what it knows to be committed, for a salvage, and bears witness to it. */
@@ -154,7 +160,7 @@ final class Follower implements Role {
         }
         boolean held = log.holds(snapshot.index(), snapshot.term());
         if (held) {
-            matched = Math.max(matched, snapshot.index());
+            matchThrough(snapshot.index());
             ackDue = true;
         }
         return held;

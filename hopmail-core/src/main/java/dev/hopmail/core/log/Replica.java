@@ -23,6 +23,7 @@ final class Replica {
     final String damage;
     final boolean copied;
     final LocalLog log;
+    final OwnTail ownTail;
     final Applier applier;
     final Snapshots snapshots;
     final CommittedLog committed;
@@ -61,6 +62,7 @@ final class Replica {
         damage = disk.damage();
         lastTickNanos = env.nanos();
         log = new LocalLog(storage, disk, founders, () -> role().synced());
+        ownTail = new OwnTail(log);
         lastIndexAtStart = log.lastIndex();
         applier = new Applier(log, setup, new ReplayPace(this), () -> role().applied());
         snapshots = new Snapshots(log, applier, setup);
@@ -217,12 +219,15 @@ final class Replica {
         }
     }
 
-    /** The restart rule: a boot is verified once it holds a committed entry that names it. Precedes each promise. */
+    /**
+     * The restart rule: a boot is verified once it holds a committed entry that names it. Precedes each promise. The first
+     * roll need not have committed: every founder had an empty log when it voted for that leader, so nothing can be lost.
+     */
     void verifyIfNamed() {
         lineage.checkRoll();
         // An operator's trust alone vouches for nothing, since a restart ends that.
         if ((!verified || !standing.vouched())
-                && log.rollAt(Math.min(log.commit(), log.synced())).names(self, boot)
+                && log.rollAt(Math.min(Math.max(log.commit(), 1), log.synced())).names(self, boot)
                 && standing.vouch()) {
             verified = true;
         }

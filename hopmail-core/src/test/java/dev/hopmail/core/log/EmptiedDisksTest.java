@@ -104,4 +104,17 @@ class EmptiedDisksTest {
         group.awaitAgreement();
         assertThat(group.member(1).log.status().knownLoss()).isEmpty();
     }
+
+    @Test
+    void foundersThatHoldTheFirstRollOutlastItsLeader() {
+        TestGroup group = new TestGroup(1, 3, LogTuning.DEFAULT);
+        group.members.values().forEach(TestMember::start);
+        group.await(
+                "the roll",
+                () -> group.member(1).log.lastIndex() > 0 && group.member(2).log.lastIndex() > 0);
+        group.member(0).powerCut();
+
+        group.commit();
+        assertThat(group.leader().values).hasSize(1);
+    }
 }
