@@ -1,6 +1,7 @@
 package dev.hopmail.cli.cluster;
 
 import dev.hopmail.core.cluster.Names;
+import dev.hopmail.runtime.operate.DiskTrust;
 import dev.hopmail.runtime.operate.Operator;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,10 @@ public final class TrustDiskCommand extends OperatorCommand {
     @Option(names = "--all", description = "Every server that runs.")
     private boolean all;
 
-    @Option(names = "--yes", description = "Confirms that each disk has the last data that its server wrote.")
+    @Option(
+            names = "--yes",
+            description =
+                    "Confirms that each disk has the last data that its server wrote, and that no earlier folder of it will be started.")
     private boolean confirmed;
 
     @Option(
@@ -35,11 +39,10 @@ public final class TrustDiskCommand extends OperatorCommand {
         if (all != servers.isEmpty()) {
             throw new IllegalArgumentException("name the servers, or give --all");
         } else if (!confirmed) {
-            throw new IllegalArgumentException(
-                    "if a disk was restored, replaced or rolled back, this loses acknowledged mail. "
-                            + "Bring any missing server back if you can; otherwise repeat with --yes");
+            throw new IllegalArgumentException(DiskTrust.RISK + " repeat with --yes");
         }
-        Map<String, List<String>> trusted = operator.trustDisks(servers, acceptLoss);
+        Map<String, List<String>> trusted =
+                operator.trustDisks(servers, acceptLoss ? DiskTrust.DESPITE_LOSS : DiskTrust.CURRENT);
         List<String> groups =
                 trusted.values().stream().flatMap(List::stream).distinct().toList();
         output.print(

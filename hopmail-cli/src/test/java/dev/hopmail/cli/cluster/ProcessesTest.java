@@ -20,6 +20,7 @@ import dev.hopmail.runtime.fault.Puppet;
 import dev.hopmail.runtime.files.PrivateFiles;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.net.NodeLoop;
+import dev.hopmail.runtime.operate.DiskTrust;
 import dev.hopmail.runtime.operate.Operator;
 import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
@@ -216,7 +217,9 @@ class ProcessesTest {
                 Run status = Run.in(folder, "status");
                 assertThat(status.status()).isEqualTo(1);
                 assertThat(status.out()).contains("STALLED", "server-1 is unverified", "server-2 is down");
-                assertThat(Run.in(folder, "trust-disk", "server-1").failed()).contains("--yes");
+                assertThat(Run.in(folder, "trust-disk", "server-1").failed()).contains("--yes", "earlier data folder");
+                assertThatThrownBy(() -> operator.trustDisks(List.of("server-1"), DiskTrust.UNCONFIRMED))
+                        .hasMessageContaining("loses acknowledged mail");
 
                 Run.in(folder, "trust-disk", "server-1", "--yes").succeeded();
 

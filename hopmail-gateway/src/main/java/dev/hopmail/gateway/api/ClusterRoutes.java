@@ -11,6 +11,7 @@ import dev.hopmail.gateway.http.HttpProblem;
 import dev.hopmail.gateway.status.HostQuery;
 import dev.hopmail.gateway.status.StatusFeed;
 import dev.hopmail.runtime.net.Addresses;
+import dev.hopmail.runtime.operate.DiskTrust;
 import dev.hopmail.runtime.operate.DrainProgress;
 import dev.hopmail.runtime.operate.Operator;
 import java.time.Instant;
@@ -71,7 +72,8 @@ final class ClusterRoutes {
                 Route.get("/v1/servers/{server}", ClusterRoutes::inspectServer),
                 Route.delete("/v1/servers/{server}", ClusterRoutes::removeServer, "heir")
                         .needingTag(),
-                Route.order("/v1/servers/{server}/trust-disk", ClusterRoutes::trustDisk),
+                Route.post("/v1/servers/{server}/trust-disk", ClusterRoutes::trustDisk, "confirm")
+                        .needingTag(),
                 Route.post("/v1/revocations", ClusterRoutes::revoke));
     }
 
@@ -236,7 +238,8 @@ final class ClusterRoutes {
     private static void trustDisk(Call call) {
         String server = call.context().pathParam("server");
         long tagged = call.tags().count(Subject.server(server), call.ifMatch());
-        Map<String, List<String>> trusted = operator(call).trustDisks(List.of(server), false, () -> {
+        DiskTrust word = call.queryFlag("confirm", false) ? DiskTrust.CURRENT : DiskTrust.UNCONFIRMED;
+        Map<String, List<String>> trusted = operator(call).trustDisks(List.of(server), word, () -> {
             if (tagged != boot(call, server)) {
                 throw HttpProblem.staleTag(server + " has restarted since that ETag was read, perhaps on another disk");
             }

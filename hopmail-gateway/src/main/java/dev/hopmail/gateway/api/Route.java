@@ -26,8 +26,8 @@ public record Route(
         return new Route(HandlerType.GET, path, List.of(query), Identity.Role.READ, 0, false, handler);
     }
 
-    static Route post(String path, Consumer<Call> handler) {
-        return new Route(HandlerType.POST, path, List.of(), Identity.Role.ADMIN, JSON_BYTES, false, handler);
+    static Route post(String path, Consumer<Call> handler, String... query) {
+        return new Route(HandlerType.POST, path, List.of(query), Identity.Role.ADMIN, JSON_BYTES, false, handler);
     }
 
     static Route put(String path, Consumer<Call> handler) {

@@ -336,14 +336,13 @@ public final class Operator {
      * a disk is in fact old, acknowledged mail can be lost, and any witness of that then halts the group.
      *
      * @param servers none for all that run
-     * @param acceptLoss even where one is known to have lost part of its log
      */
-    public Map<String, List<String>> trustDisks(List<String> servers, boolean acceptLoss) {
-        return trustDisks(servers, acceptLoss, () -> {});
+    public Map<String, List<String>> trustDisks(List<String> servers, DiskTrust word) {
+        return trustDisks(servers, word, () -> {});
     }
 
     /** The same. {@code lastCheck} may throw, and no member that starts after it is trusted. */
-    public Map<String, List<String>> trustDisks(List<String> servers, boolean acceptLoss, Runnable lastCheck) {
+    public Map<String, List<String>> trustDisks(List<String> servers, DiskTrust word, Runnable lastCheck) {
         ClusterStatus status = status();
         List<String> running = status.servers().stream()
                 .filter(ClusterStatus.Server::up)
@@ -368,6 +367,10 @@ public final class Operator {
                                 member -> member.log().knownLoss().isEmpty()))
                         .toList();
         lastCheck.run();
+        if (word == DiskTrust.UNCONFIRMED && !unverified.isEmpty()) {
+            throw new HopmailException(Problem.CONFLICT, DiskTrust.RISK + " repeat with confirm=true");
+        }
+        boolean acceptLoss = word == DiskTrust.DESPITE_LOSS;
         Map<Integer, String> names =
                 status.groups().stream().collect(Collectors.toMap(ClusterStatus.Group::id, ClusterStatus.Group::name));
         Map<String, List<String>> trusted = new TreeMap<>();
