@@ -60,12 +60,16 @@ final class DiskStanding {
     }
 
     /** An empty disk first notes that it is, or half a copy would pass for a sound log after a restart. */
-    boolean mayFollow() {
+    void following() {
         if (isBlank() && !mark.flawed()) {
             mark = DiskMark.EMPTIED;
             storage.mark(mark);
             afterSync(() -> {});
         }
+    }
+
+    /** Entries reach the disk after its mark, but a snapshot could pass it. */
+    boolean mayTakeSnapshot() {
         return !syncing || !isBlank();
     }
 

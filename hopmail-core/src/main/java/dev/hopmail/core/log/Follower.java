@@ -51,7 +51,7 @@ final class Follower implements Role {
             gainedAt = heardAt;
             install(piece);
         } else if (frame instanceof LogFrame.PiecesSent sent) {
-            if (!acknowledgeIfHeld(sent.snapshot())) {
+            if (replica.standing.mayTakeSnapshot() && !acknowledgeIfHeld(sent.snapshot())) {
                 replica.network.send(leader, replica.snapshots.answer(sent));
             }
         } else if (frame instanceof LogFrame.Heartbeat heartbeat) {
@@ -145,7 +145,7 @@ final class Follower implements Role {
     }
 
     private void install(SnapshotPiece piece) {
-        if (!acknowledgeIfHeld(piece.snapshot())) {
+        if (replica.standing.mayTakeSnapshot() && !acknowledgeIfHeld(piece.snapshot())) {
             replica.snapshots.receive(
                     piece,
                     count -> replica.network.send(leader, new PiecesWritten(term, piece.attempt(), count)),

@@ -211,8 +211,9 @@ final class Replica {
             voter.vote(member, request);
         } else if (fromLeader && role instanceof Leader leader) {
             leader.meetRival(member);
-        } else if (!fromLeader || standing.mayFollow()) {
+        } else {
             if (fromLeader && !member.equals(role.leader())) {
+                standing.following();
                 become(new Follower(this, member));
             }
             role.receive(member, frame);

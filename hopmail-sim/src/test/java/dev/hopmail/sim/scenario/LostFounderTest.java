@@ -138,13 +138,13 @@ class LostFounderTest {
         rig.runSeconds(1);
     }
 
-    @KnownIssue
+    @Test
     void aServerThatIsLostAsTheFirstEntryCommitsHoldsUpNoQuery() {
         loseItAsItsFirstEntryArrives();
 
         var audit = rig.newClient().audit();
         rig.runSeconds(20);
-        ExpectedFailure.rightBehaviour(() -> assertThat(audit).isCompleted());
+        assertThat(audit).isCompleted();
     }
 
     @Test
