@@ -1,9 +1,12 @@
 package dev.hopmail.core.node;
 
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * One process's era, and the rules by which its links join that era only. A host or a client enters a higher one as soon
@@ -32,6 +35,7 @@ public final class Eras {
     private volatile Era highest = Era.NONE;
     private volatile boolean aside;
     private long highestShown;
+    private Predicate<String> fellows = _ -> true;
 
     public Eras(Identity.Role role) {
         server = role == Identity.Role.SERVER;
@@ -108,6 +112,20 @@ public final class Eras {
     }
 
     /**
+     * Names the servers of this one's map. Data from before there were eras takes its first only from them, since any other
+     * server may be left over from an upgrade that was taken back.
+     */
+    public synchronized void among(Collection<String> servers) {
+        fellows = Set.copyOf(servers)::contains;
+    }
+
+    private void heardFrom(String peer, Era era) {
+        if (stepTo(era, false) != Step.TAKE || fellows.test(peer)) {
+            heard(era);
+        }
+    }
+
+    /**
      * What this server does about that higher era.
      *
      * @param blank whether its logs are empty
@@ -127,7 +145,7 @@ public final class Eras {
         }
         // Not an admin's word either, which may come from a drill that was restored with the same authority.
         if (role == Identity.Role.SERVER) {
-            heard(theirs);
+            heardFrom(peer.name(), theirs);
         } else if (role == Identity.Role.HOST && theirs.number() <= own.number() + MOST_AHEAD_MILLIS) {
             highestShown = Math.max(highestShown, theirs.number());
         }
@@ -153,9 +171,9 @@ public final class Eras {
      *
      * @param ofNode the era that the link's node is in now
      */
-    public synchronized boolean welcomed(Era theirs, Era ofNode) {
+    public synchronized boolean welcomed(String peer, Era theirs, Era ofNode) {
         Era before = own;
-        heard(theirs);
+        heardFrom(peer, theirs);
         return aside
                 || (theirs.number() == own.number()
                         && (before.none() || before.equals(own))

@@ -70,6 +70,10 @@ public final class ServerSupervisor implements Node {
         this.members = members;
         maps = new MapHistory(firstMap(store.load(), seed));
         topology = maps.topology();
+        env.eras()
+                .among(topology.map().servers().stream()
+                        .map(ClusterMap.Server::name)
+                        .toList());
         roster = new RosterLink(env, server, seen);
         settling = new Settling(env, server, members);
         formed = new FormedGroups(env, members);

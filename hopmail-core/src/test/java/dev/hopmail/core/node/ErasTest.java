@@ -3,6 +3,7 @@ package dev.hopmail.core.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.node.Identity.Role;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,14 +49,14 @@ class ErasTest {
     @Test
     void aHostTakesItsFirstEraOnTheLinkThatNamesItButNoLaterOne() {
         Eras host = new Eras(Role.HOST);
-        assertThat(host.welcomed(FIRST, Era.NONE)).isTrue();
-        assertThat(host.welcomed(RESTORED, Era.NONE)).isFalse();
+        assertThat(host.welcomed("server-0", FIRST, Era.NONE)).isTrue();
+        assertThat(host.welcomed("server-0", RESTORED, Era.NONE)).isFalse();
         assertThat(host.own()).isEqualTo(RESTORED);
-        assertThat(host.welcomed(FIRST, Era.NONE)).isFalse();
-        assertThat(host.welcomed(RESTORED, FIRST))
+        assertThat(host.welcomed("server-0", FIRST, Era.NONE)).isFalse();
+        assertThat(host.welcomed("server-0", RESTORED, FIRST))
                 .as("its node has yet to leave the first")
                 .isFalse();
-        assertThat(host.welcomed(RESTORED, RESTORED)).isTrue();
+        assertThat(host.welcomed("server-0", RESTORED, RESTORED)).isTrue();
     }
 
     @Test
@@ -74,5 +75,21 @@ class ErasTest {
         assertThat(admits(server, Role.HOST, RESTORED)).isFalse();
         assertThat(admits(server, Role.HOST, new Era(Long.MAX_VALUE, true))).isFalse();
         assertThat(Era.after(server.highestShown(), 0, new SplittableRandom(1))).isBetween(201L, 100_000L);
+    }
+
+    @Test
+    void dataWithNoEraTakesItsFirstOnlyFromAServerOfItsMapButARestoredOneFromAny() {
+        Eras upgraded = new Eras(Role.SERVER);
+        upgraded.among(List.of("server-0", "server-1"));
+
+        assertThat(upgraded.admit(new Identity(Role.SERVER, "server-3"), FIRST, false))
+                .isNotEmpty();
+        assertThat(upgraded.welcomed("server-3", FIRST, Era.NONE)).isFalse();
+        assertThat(upgraded.highest()).isEqualTo(Era.NONE);
+
+        var _ = upgraded.welcomed("server-1", FIRST, Era.NONE);
+        assertThat(upgraded.highest()).isEqualTo(FIRST);
+        var _ = upgraded.welcomed("server-3", RESTORED, Era.NONE);
+        assertThat(upgraded.highest()).isEqualTo(RESTORED);
     }
 }

@@ -323,7 +323,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
             return;
         }
         peerRelease = theirs == null ? peerRelease : theirs.release();
-        boolean sameEra = theirs != null && network.eras().welcomed(theirs.era(), loop.era());
+        boolean sameEra = theirs != null && network.eras().welcomed(peer.name(), theirs.era(), loop.era());
         if (welcome.refusal().isEmpty() && sameEra) {
             phase = Phase.OPEN;
             welcomed = true;

@@ -213,7 +213,7 @@ final class SimLink extends StreamLink {
         boolean admitted = theirs.admit(
                         owner.process().identity(), era, owner.eras().standsAside())
                 .isEmpty();
-        return owner.eras().welcomed(admitted ? theirs.own() : theirs.highest(), owner.era())
+        return owner.eras().welcomed(server.identity().name(), admitted ? theirs.own() : theirs.highest(), owner.era())
                 && admitted
                 && acceptor != null
                 && acceptor.era().equals(theirs.own());
