@@ -81,6 +81,7 @@ public final class Bridge implements Executor, AutoCloseable {
     /** The last position that this run has saved of those that were new to the broker. */
     private final Positions saved = new Positions();
 
+    private final Acknowledged acknowledged = new Acknowledged();
     private final SourceOrder order = new SourceOrder();
     /** The missing agents that have held up all others, and are no longer waited for. */
     private final Set<String> unawaited = ConcurrentHashMap.newKeySet();
@@ -109,9 +110,13 @@ public final class Bridge implements Executor, AutoCloseable {
 
     /** Goes on after a restore. No record that is unsettled now will ever be settled. */
     void enterEra() {
-        numbered.clear();
-        order.clear();
-        era = client.era().join();
+        long present = client.era().join();
+        if (present != era) {
+            era = present;
+            numbered.clear();
+            order.clear();
+            acknowledged.clear();
+        }
     }
 
     /** Says whether the records that wait keep all others out. */
@@ -200,7 +205,12 @@ public final class Bridge implements Executor, AutoCloseable {
         } else if (unnumbered) {
             numbered.remove(sent.record().position());
         }
-        if (problem != null) {
+        if (receipt.acknowledged() && !unnumbered) {
+            acknowledged.add(sent.source(), sent.record());
+        }
+        if (problem == Problem.TOO_OLD && acknowledged.has(sent.source(), sent.record())) {
+            reportDuplicate(sent, receipt);
+        } else if (problem != null) {
             // Another bridge may save a skipped record, once its agent exists.
             boolean mayHaveActed = receipt.status() == Receipt.Status.UNKNOWN || !Source.settles(receipt);
             keep(problem.name().toLowerCase(Locale.ROOT).replace('_', '-'), mayHaveActed, sent, receipt.detail());

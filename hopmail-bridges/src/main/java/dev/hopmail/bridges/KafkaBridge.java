@@ -50,7 +50,7 @@ public final class KafkaBridge {
                     "32",
                     "max.partition.fetch.bytes",
                     Math.clamp(MOST_FETCHED_BYTES / Math.max(1, partitions), 16 << 10, 1 << 20)));
-            if (!properties.containsKey("group.protocol")) {
+            if (properties.getOrDefault("group.protocol", "classic").equalsIgnoreCase("classic")) {
                 // So long do a killed bridge's partitions wait.
                 config.put("session.timeout.ms", "10000");
             }

@@ -150,6 +150,18 @@ class BridgeTest {
     }
 
     @Test
+    void aReplayThatIsTooOldIsKeptUnlessThisRunHasDeliveredIt(@TempDir Path home) throws Exception {
+        try (Bridge bridge = bridge(home.resolve("dead"))) {
+            deliver(bridge, "open", 20);
+            answerAll(bridge, Receipt.Status.SAVED, null, "");
+            deliver(bridge, "open", 20);
+            deliver(bridge, "from a restarted counter", 20);
+            answerAll(bridge, Receipt.Status.UNKNOWN, Problem.TOO_OLD, "not compared");
+        }
+        assertThat(home.resolve("dead")).content().containsOnlyOnce("too-old");
+    }
+
+    @Test
     void aTornLineSpoilsNoLaterDeadLetter(@TempDir Path home) throws Exception {
         Path file = Files.writeString(home.resolve("dead"), "{\"ti");
         for (int run = 0; run < 2; run++) {
