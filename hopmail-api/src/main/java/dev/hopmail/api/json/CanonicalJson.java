@@ -11,6 +11,7 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.exc.StreamReadException;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -29,12 +30,14 @@ public final class CanonicalJson extends ByteArrayOutputStream {
 
     private record Member(String key, int from, int to) {}
 
+    private static final JsonMapper MAPPER = new JsonMapper(new ForgetfulFactory(JsonFactory.builder()));
+
     private CanonicalJson() {}
 
     /** Reads the value that begins at the parser's token. */
     public static byte[] read(JsonParser in) {
         CanonicalJson text = new CanonicalJson();
-        try (JsonGenerator out = JsonMapper.shared().createGenerator(text)) {
+        try (JsonGenerator out = MAPPER.createGenerator(text)) {
             text.copy(in, out);
             text.position(out);
         }
@@ -46,7 +49,7 @@ public final class CanonicalJson extends ByteArrayOutputStream {
         if (json.length == 0 || (json[0] != '{' && json[0] != '[')) {
             return json;
         }
-        try (JsonParser in = JsonMapper.shared().createParser(json)) {
+        try (JsonParser in = MAPPER.createParser(json)) {
             in.nextToken();
             byte[] canonical = read(in);
             return in.nextToken() == null ? canonical : json;
