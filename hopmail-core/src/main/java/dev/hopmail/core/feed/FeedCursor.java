@@ -16,6 +16,12 @@ public final class FeedCursor {
      */
     public record Packed(Feed feed, int agent, List<Long> eras, List<FeedPosition> positions) {}
 
+    /** The heap that decoding may take for each character. */
+    public static final int HEAP_PER_CHAR = 32;
+
+    /** Enough for 200 homes and 150 restores. */
+    public static final int MOST_CHARS = 512 << 10;
+
     private static final Codec<Packed> CODEC = Codec.of(Packed.class);
 
     private FeedCursor() {}
@@ -32,6 +38,9 @@ public final class FeedCursor {
 
     /** Refuses it unless it came from a read of that feed, for that agent or for all alike */
     public static List<FeedPosition> decode(Feed feed, String agent, String cursor) {
+        if (cursor.length() > MOST_CHARS) {
+            throw new IllegalArgumentException("a cursor has at most " + MOST_CHARS + " characters");
+        }
         Packed packed;
         List<FeedPosition> positions;
         try {

@@ -4,6 +4,7 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.client.FeedBreak;
 import dev.hopmail.client.FeedPage;
 import dev.hopmail.client.FeedQuery;
+import dev.hopmail.core.feed.FeedCursor;
 import dev.hopmail.gateway.http.HttpProblem;
 import dev.hopmail.runtime.operate.History;
 import java.time.Duration;
@@ -49,6 +50,7 @@ final class FeedRoutes {
                 call.query("device"),
                 call.queryNumber("limit", FeedQuery.USUAL_LIMIT, FeedQuery.MOST_LIMIT),
                 Duration.ofSeconds(wait));
+        call.share().cover((long) FeedCursor.HEAP_PER_CHAR * Math.min(cursor.length(), FeedCursor.MOST_CHARS));
         try {
             // A reader that waits holds no room for a page.
             FeedPage first = call.client().feed(query.limit(1), cursor).join();
