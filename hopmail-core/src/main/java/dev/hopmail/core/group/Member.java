@@ -310,6 +310,11 @@ public final class Member<R> implements Node, GroupContext<R> {
                 && !isDeviceEvent(caller, request)) {
             link.send(CallFrame.Return.of(
                     call.id(), new ServerAnswer.Refused(Problem.DENIED, caller.lacks(request.needs()))));
+        } else if (isDeviceEvent(caller, request) && topology.host(caller.name()) == null) {
+            // A join token names such a host. So does one that has just been added, which tries again.
+            link.send(CallFrame.Return.of(
+                    call.id(),
+                    new ServerAnswer.Refused(Problem.OVERLOADED, "the map has no host " + caller.name() + " yet")));
         } else if (request instanceof ServerRequest.GetStatus || request instanceof ServerRequest.GetEvents) {
             account(
                     request instanceof ServerRequest.GetEvents,

@@ -19,6 +19,10 @@ public record SourceLetter(
     public static final int PASSING_LEVEL = 7;
     public static final long NO_TIME = 0;
 
+    public SourceLetter(long position, long micros, int digest, Payload payload, @Nullable String traceparent) {
+        this(position, micros, digest, payload, traceparent, false);
+    }
+
     private static final int OVERHEAD_BYTES = 100;
 
     public SourceLetter passingOne() {
