@@ -36,6 +36,11 @@ public final class Footprint {
         return text == null || text.isEmpty() ? 0 : ITEM + text.length();
     }
 
+    /** One character outside Latin-1 doubles a text, and a failure's may quote anything. */
+    public static long ofFailure(String text) {
+        return ofText(text) + text.length();
+    }
+
     public static long ofPayload(int kindChars, int bytes) {
         return bytes + padding(bytes) + 2L * kindChars;
     }

@@ -406,7 +406,7 @@ public final class DepotLeader implements DepotEvents {
 
     /** A host speaks only for the agents that are seated on it. */
     public void fromHost(Uplinks.Uplink uplink, HostFrame frame) {
-        obey(uplink, HostFrameGuard.screen(frame, context.env().levels().current()));
+        obey(uplink, HostFrameGuard.screen(frame, context.env().levels().current(), state.totals));
         if (frame.isLarge()) {
             largeRoom.arrived(uplink);
         }
@@ -490,7 +490,7 @@ public final class DepotLeader implements DepotEvents {
     private void judgeTurn(Uplinks.Uplink uplink, TurnBytes turn) {
         if (!turn.plainAndSmall()) {
             HostFrame screened =
-                    HostFrameGuard.screen(turn.decode(), context.env().levels().current());
+                    HostFrameGuard.screen(turn.decode(), context.env().levels().current(), state.totals);
             if (!(screened instanceof HostFrame.Turned)) {
                 obey(uplink, screened);
                 return;

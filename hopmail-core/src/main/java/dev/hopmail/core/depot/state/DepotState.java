@@ -194,6 +194,7 @@ public final class DepotState {
                                 == sum(agent -> agent.outbox().size())
                         && totals.effects() == sum(agent -> agent.effects.size())
                         && totals.effectsFootprint() == sum(agent -> agent.effects.footprint())
+                        && totals.failuresFootprint() == sum(Resident::failuresFootprint)
                         && totals.mail.lanes() == sum(agent -> agent.lanes().size())
                         && totals.mail.footprint() == sum(agent -> agent.footprint() - agent.footprintOutsideArena()),
                 "every change to an agent is counted");

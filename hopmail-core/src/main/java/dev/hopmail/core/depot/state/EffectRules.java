@@ -106,6 +106,7 @@ final class EffectRules {
             withdrawn(agent, effect, effect.attempts().withdrawnBy());
         } else {
             agent.effects.replace(effect);
+            rules.state.recount(agent);
             rules.events.attemptEnded(agent, effect.number());
         }
     }

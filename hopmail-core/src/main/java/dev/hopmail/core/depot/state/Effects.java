@@ -42,6 +42,11 @@ public final class Effects {
             @Since(4) Holders holders) {
         static final Attempts NONE = new Attempts(0, 0, Reach.NOT_SENT, "", 0, 0, "", Holders.NONE);
 
+        public Attempts {
+            // A gateway that is down gives every command the same page.
+            error = error.isEmpty() ? "" : error.intern();
+        }
+
         Attempts next() {
             return new Attempts(made + 1, failed, reach, error, failedMicros, waitMicros, withdrawnBy, holders);
         }
@@ -157,6 +162,7 @@ public final class Effects {
     private long releasedUnder;
     private int size;
     private long footprint;
+    private long errorsFootprint;
 
     Effects(Image image) {
         image.pending().forEach(this::enqueue);
@@ -290,7 +296,7 @@ public final class Effects {
     }
 
     void replace(Pending changed) {
-        byNumber.put(changed.number(), changed);
+        errorsFootprint += errorFootprint(changed) - errorFootprint(byNumber.put(changed.number(), changed));
         expiring.remove(changed);
         if (changed.act().deadlineMicros() != 0 && !changed.released() && !changed.unknown()) {
             expiring.add(changed);
@@ -298,7 +304,7 @@ public final class Effects {
     }
 
     void remove(Pending effect) {
-        byNumber.remove(effect.number());
+        errorsFootprint -= errorFootprint(byNumber.remove(effect.number()));
         expiring.remove(effect);
         queues.computeIfPresent(
                 Device.of(effect), (_, queue) -> queue.remove(effect.number()) && queue.isEmpty() ? null : queue);
@@ -320,6 +326,15 @@ public final class Effects {
                 + Footprint.of(effect.act().command())
                 + Footprint.ofText(effect.act().cause())
                 + Footprint.ofText(effect.act().input());
+    }
+
+    private static long errorFootprint(@Nullable Pending effect) {
+        return effect == null ? 0 : Footprint.ofFailure(effect.attempts().error());
+    }
+
+    /** Apart from {@link #footprint()}, by which parcels are cut and an agent's own limit is judged. */
+    long errorsFootprint() {
+        return errorsFootprint;
     }
 
     public long footprint() {

@@ -41,6 +41,8 @@ public record Health(
     private static final int MAX_STRUCK_INPUTS = 4;
 
     public Health {
+        // One bad broadcast gives thousands of agents the same stack trace.
+        paused = paused.isEmpty() ? "" : paused.intern();
         canary = failed == null && starting == null ? 0 : canary;
     }
 

@@ -113,6 +113,7 @@ public final class Resident extends AgentHeader {
 
     int countedEffects;
     long countedEffectsFootprint;
+    long countedFailuresFootprint;
     long traits;
 
     // Its place in the Directory, and its number among those admitted to that. Not replicated.
@@ -277,7 +278,11 @@ public final class Resident extends AgentHeader {
     }
 
     long footprintOutsideArena() {
-        return bareFootprint + effects.footprint() + keptBytes;
+        return bareFootprint + effects.footprint() + failuresFootprint() + keptBytes;
+    }
+
+    long failuresFootprint() {
+        return Footprint.ofFailure(health.paused()) + effects.errorsFootprint();
     }
 
     void keepSkipped(List<Skips.Kept> kept) {

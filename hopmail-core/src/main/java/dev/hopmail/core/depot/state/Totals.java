@@ -15,6 +15,7 @@ public final class Totals {
     private long footprint;
     private long effects;
     private long effectsFootprint;
+    private long failuresFootprint;
     private int unusual;
 
     Totals(SpillDisk disk) {
@@ -26,7 +27,12 @@ public final class Totals {
         if (agent.admitted == 0) {
             directory.admit(agent);
         }
-        replace(agent, agent.footprintOutsideArena(), agent.effects.size(), agent.effects.footprint());
+        replace(
+                agent,
+                agent.footprintOutsideArena(),
+                agent.effects.size(),
+                agent.effects.footprint(),
+                agent.failuresFootprint());
         replaceTraits(agent, traits.of(agent, isUnusual(agent)));
     }
 
@@ -59,15 +65,17 @@ public final class Totals {
     }
 
     void remove(Resident agent) {
-        replace(agent, 0, 0, 0);
+        replace(agent, 0, 0, 0, 0);
         replaceTraits(agent, 0);
         directory.dismiss(agent);
     }
 
-    private void replace(Resident agent, long bytes, int unfinishedEffects, long effectsBytes) {
+    private void replace(Resident agent, long bytes, int unfinishedEffects, long effectsBytes, long failuresBytes) {
         footprint += bytes - agent.countedFootprint;
         effects += unfinishedEffects - agent.countedEffects;
         effectsFootprint += effectsBytes - agent.countedEffectsFootprint;
+        failuresFootprint += failuresBytes - agent.countedFailuresFootprint;
+        agent.countedFailuresFootprint = failuresBytes;
         agent.countedFootprint = bytes;
         agent.countedEffectsFootprint = effectsBytes;
         agent.countedEffects = unfinishedEffects;
@@ -95,6 +103,11 @@ public final class Totals {
     /** That of all unfinished effects. */
     public long effectsFootprint() {
         return effectsFootprint;
+    }
+
+    /** That of the texts of pauses and of failed attempts. */
+    public long failuresFootprint() {
+        return failuresFootprint;
     }
 
     public long effects() {

@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
+import dev.hopmail.core.depot.state.Totals;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
@@ -12,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 /** Keeps whatever is past a limit or the cluster's level out of the log, whatever a host sends. */
 public final class HostFrameGuard {
     private static final int TEXT_CHARS = 4_000;
+    // A failure cannot be refused for want of memory. So once a depot holds this much of their texts, more are cut
+    // short.
+    private static final int WHOLE_FAILURES_BYTES = 2 << 20;
+    private static final int SHORT_FAILURE_CHARS = 120;
 
     private HostFrameGuard() {}
 
@@ -19,7 +24,8 @@ public final class HostFrameGuard {
      * The frame itself if it is within the limits. A turn that is not becomes its agent's failure, which tells an operator
      * why. Null for a frame that can be about nothing.
      */
-    public static @Nullable HostFrame screen(HostFrame frame, int level) {
+    public static @Nullable HostFrame screen(HostFrame frame, int level, Totals depot) {
+        int failureChars = depot.failuresFootprint() < WHOLE_FAILURES_BYTES ? TEXT_CHARS : SHORT_FAILURE_CHARS;
         return switch (frame) {
             case HostFrame.Turned turn -> possible(turn.input()) ? screenTurn(turn, level) : null;
             case HostFrame.Starting starting -> possible(starting.input()) ? frame : null;
@@ -28,7 +34,7 @@ public final class HostFrameGuard {
                         ? new HostFrame.Failed(
                                 failure.attachment(),
                                 failure.input(),
-                                clip(failure.error()),
+                                clip(failure.error(), failureChars),
                                 failure.fatal(),
                                 failure.canary())
                         : null;
@@ -43,7 +49,7 @@ public final class HostFrameGuard {
                         attempt.reach(),
                         attempt.repeatable(),
                         attempt.retryAfterMicros(),
-                        clip(attempt.detail()),
+                        clip(attempt.detail(), isAnswer(attempt) ? TEXT_CHARS : failureChars),
                         attempt.value());
             case HostFrame.AttemptsEnded(DepotFrame.AskAttempts asked, boolean _) ->
                 asked.agent().length() + asked.id().length() <= TEXT_CHARS ? frame : null;
@@ -74,7 +80,15 @@ public final class HostFrameGuard {
         return value.bytes().length <= Limits.MESSAGE_BYTES && value.kind().length() <= Limits.NAME_CHARS;
     }
 
-    private static String clip(String text) {
-        return text.substring(0, Math.min(text.length(), TEXT_CHARS));
+    /** The device's own word goes to its agent, in the mailbox. */
+    private static boolean isAnswer(HostFrame.Performed attempt) {
+        return switch (attempt.result()) {
+            case ACTED, REFUSED -> true;
+            default -> false;
+        };
+    }
+
+    private static String clip(String text, int chars) {
+        return text.substring(0, Math.min(text.length(), chars));
     }
 }
