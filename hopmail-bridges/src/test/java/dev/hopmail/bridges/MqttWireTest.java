@@ -15,6 +15,7 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +32,7 @@ class MqttWireTest {
 
     private final ServerSocket broker = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
     private final ExecutorService threads = Executors.newCachedThreadPool();
+    private final CountDownLatch ready = new CountDownLatch(1);
     private final Path deadLetters;
 
     MqttWireTest(@TempDir Path home) throws IOException {
@@ -43,7 +45,7 @@ class MqttWireTest {
                                 bridge,
                                 new MqttBroker("127.0.0.1:" + broker.getLocalPort(), "hopmail", login),
                                 new MqttBridge.Settings(List.of("t"), "{topic}", null, null))
-                        .run(() -> {});
+                        .run(ready::countDown);
                 return true;
             }
         });
@@ -117,7 +119,7 @@ class MqttWireTest {
     }
 
     @Test
-    void aBrokenConnectionIsMadeAgainAndALostConnackIsAGap() throws IOException {
+    void aBrokenConnectionIsMadeAgainAndALostConnackIsAGap() throws Exception {
         try (Socket line = accept()) {
             write(line, "2003010000");
             await(line, SUBSCRIBE);
@@ -125,6 +127,7 @@ class MqttWireTest {
         try (Socket line = accept()) {
             write(line, "2003010000");
             write(line, "9004" + await(line, SUBSCRIBE).substring(0, 4) + "0001");
+            assertThat(ready.await(1, TimeUnit.MINUTES)).isTrue();
         }
         try (Socket _ = accept()) {
             assertThat(deadLetters).isEmptyFile();
