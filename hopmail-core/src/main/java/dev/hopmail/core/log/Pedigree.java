@@ -11,8 +11,6 @@ import dev.hopmail.core.log.History.Relation;
  * @param halted whether its group has found that it lost a commit
  */
 public record Pedigree(Mark last, Mark committed, History history, boolean halted) {
-    public static final Pedigree UNKNOWN = new Pedigree(Mark.NONE, Mark.NONE, History.NONE, false);
-
     /**
      * Names one entry among all that a group's members have ever written.
      *

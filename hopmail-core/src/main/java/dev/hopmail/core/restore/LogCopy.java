@@ -13,9 +13,7 @@ public interface LogCopy {
 
     LogPosition end();
 
-    default Pedigree pedigree() {
-        return Pedigree.UNKNOWN;
-    }
+    Pedigree pedigree();
 
     /** By its last roll. */
     List<String> voters();

@@ -3,6 +3,7 @@ package dev.hopmail.runtime.disk;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.group.GroupState;
 import dev.hopmail.core.log.LogPosition;
+import dev.hopmail.core.log.Pedigree;
 import dev.hopmail.core.log.Storage;
 import dev.hopmail.core.log.Storage.Piece;
 import dev.hopmail.core.restore.LogCopy;
@@ -92,6 +93,11 @@ public final class FolderCopy {
         @Override
         public LogPosition end() {
             return recovered.end();
+        }
+
+        @Override
+        public Pedigree pedigree() {
+            return Pedigree.of(recovered);
         }
 
         @Override
