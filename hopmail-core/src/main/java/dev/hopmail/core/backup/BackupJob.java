@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  *
  * <p>A single backup cuts first: in step 1 members only keep their snapshots, and all copying is left to step 5. So it needs
- * nothing that is logged meanwhile. If members cannot keep them that long, it goes back to following the logs.
+ * nothing that is logged meanwhile. Members pin just that much. If their disks cannot, it goes back to following the logs.
  */
 public final class BackupJob {
     private static final long CHECK_NANOS = 10_000_000;
@@ -173,7 +173,8 @@ public final class BackupJob {
         for (ClusterMap.Group group : map.groups()) {
             copies.computeIfAbsent(group.id(), id -> {
                 Source source = new Source(session, id, () -> membersOf(group));
-                return new GroupCopy(paced -> new LogCopy(session, archive(), source, pace, group, mode(paced)));
+                return new GroupCopy(mode -> new LogCopy(
+                        session, archive(), source, pace, group, cutsFirst() ? LogCopy.Mode.CUT_FIRST : mode));
             });
         }
         await(
@@ -187,13 +188,6 @@ public final class BackupJob {
 
     private boolean cutsFirst() {
         return settings.every() == null && lostCuts < MOST_EARLY_CUTS;
-    }
-
-    private LogCopy.Mode mode(boolean paced) {
-        if (cutsFirst()) {
-            return LogCopy.Mode.CUT_FIRST;
-        }
-        return paced ? LogCopy.Mode.PACED : LogCopy.Mode.UNPACED;
     }
 
     /** A cluster that has been restored or emptied may lack the group. */

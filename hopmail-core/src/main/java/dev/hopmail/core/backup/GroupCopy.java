@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a usable {@link LogCopy} of one group. It replaces one that is lost, and one that has grown too long. */
 final class GroupCopy {
-    private final Function<Boolean, LogCopy> fresh;
+    private final Function<LogCopy.Mode, LogCopy> fresh;
     private LogCopy current;
     /** It catches up while cuts go on in the current one. */
     private @Nullable LogCopy successor;
@@ -13,10 +13,10 @@ final class GroupCopy {
     private int losses;
     private boolean resumed;
 
-    /** {@code fresh} starts a copy, given whether it should keep to the pace. */
-    GroupCopy(Function<Boolean, LogCopy> fresh) {
+    /** {@code fresh} starts a copy, given the mode that this group needs. */
+    GroupCopy(Function<LogCopy.Mode, LogCopy> fresh) {
         this.fresh = fresh;
-        this.current = fresh.apply(true);
+        this.current = fresh.apply(LogCopy.Mode.PACED);
     }
 
     LogCopy current() {
@@ -28,7 +28,15 @@ final class GroupCopy {
         return losses;
     }
 
-    /** One loss may be bad luck, but after two the pace is too slow for this group's log. */
+    /** One loss may be bad luck. After two the pace is too slow for this group's log, and after three so is the line. */
+    private LogCopy.Mode nextMode() {
+        return switch (losses) {
+            case 0, 1 -> LogCopy.Mode.PACED;
+            // In turns, since a member may be unable to pin anything.
+            default -> losses % 2 == 1 ? LogCopy.Mode.CUT_FIRST : LogCopy.Mode.UNPACED;
+        };
+    }
+
     void mend() {
         if (current.lost()) {
             // Members are not expected to keep their logs through a pause.
@@ -39,7 +47,7 @@ final class GroupCopy {
 
     private void replace() {
         current.close();
-        current = successor != null ? successor : fresh.apply(losses < 2);
+        current = successor != null ? successor : fresh.apply(nextMode());
         successor = null;
         resumed = false;
     }
@@ -47,11 +55,13 @@ final class GroupCopy {
     /** After a cut, if copying goes on. */
     void renew() {
         losses = 0;
-        if (successor == null) {
-            successor = current.overgrown() ? fresh.apply(true) : null;
+        if (!current.follows()) {
+            replace();
+        } else if (successor == null) {
+            successor = current.overgrown() ? fresh.apply(LogCopy.Mode.PACED) : null;
         } else if (successor.lost()) {
             successor.close();
-            successor = fresh.apply(false);
+            successor = fresh.apply(LogCopy.Mode.UNPACED);
         } else if (successor.ready()) {
             replace();
         }
@@ -64,7 +74,7 @@ final class GroupCopy {
     }
 
     void resume() {
-        if (current.overgrown() || current.lost()) {
+        if (current.overgrown() || current.lost() || !current.follows()) {
             replace();
         } else {
             resumed = true;

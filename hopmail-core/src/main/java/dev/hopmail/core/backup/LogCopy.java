@@ -28,6 +28,7 @@ final class LogCopy {
         UNPACED
     }
 
+    private static final long PIN_AGAIN_NANOS = 1_000_000_000;
     private static final long KEEP_AGAIN_NANOS = 2_000_000_000L;
     // A snapshot that is being written would leave the least to copy, but a hung disk never finishes it.
     private static final long SNAPSHOT_WAIT_NANOS = 10_000_000_000L;
@@ -64,6 +65,7 @@ final class LogCopy {
     private boolean ready;
 
     private long wanted;
+    private long wantedAt;
     private long advancedAt;
     private long switchedAt;
     /** Rises to void the step that is under way. */
@@ -92,11 +94,36 @@ final class LogCopy {
         snapshot = archive.create(stem + ".snapshot");
         log = archive.create(stem + ".log");
         advancedAt = session.env.nanos();
+        session.after(PIN_AGAIN_NANOS, this::pinWhileSlow);
         if (mode == Mode.CUT_FIRST) {
             describe();
         } else {
             whenItsTurn(this::describe);
         }
+    }
+
+    /** One read on a thin line may outlast its member's patience, and a cut may outlast many snapshots. */
+    private void pinWhileSlow() {
+        if (lost) {
+            return;
+        }
+        long now = session.env.nanos();
+        boolean awaited = last.index() < wanted && (mode == Mode.CUT_FIRST || now - wantedAt > PIN_AGAIN_NANOS);
+        if (awaited || now - source.arrivingAt() < PIN_AGAIN_NANOS) {
+            pin();
+        }
+        session.after(PIN_AGAIN_NANOS, this::pinWhileSlow);
+    }
+
+    /** Before level 7 it is refused, and the member only puts its snapshots off for a while. */
+    private void pin() {
+        BackupRequest request = new BackupRequest.PinLog(last.index(), wanted);
+        session.when(session.client.callMember(source.server(), group.id(), request), _ -> {}, _ -> {});
+    }
+
+    /** Whether it can serve another cut. */
+    boolean follows() {
+        return mode != Mode.CUT_FIRST;
     }
 
     private void whenItsTurn(Runnable step) {
@@ -136,7 +163,7 @@ final class LogCopy {
                 parked = () -> begin(member);
                 keepUntilBegun(member);
             } else if (advancedAt - since < SNAPSHOT_WAIT_NANOS) {
-                later(POLL_NANOS, () -> keep(member, since));
+                later(HURRIED_POLL_NANOS, () -> keep(member, since));
             } else {
                 source.fail(member);
                 describe();
@@ -209,7 +236,7 @@ final class LogCopy {
         }
         // A busy log always has a few more entries than the last read could give.
         outrun &= lag > count;
-        boolean follows = mode != Mode.CUT_FIRST;
+        boolean follows = follows();
         if (!follows && last.index() >= wanted) {
             pause();
             parked = this::readLog;
@@ -317,6 +344,10 @@ final class LogCopy {
     /** That entry has committed, and a cut waits for it. */
     void hurryTo(long index) {
         wanted = index;
+        wantedAt = session.env.nanos();
+        if (mode == Mode.CUT_FIRST) {
+            pin();
+        }
         switchedAt = session.env.nanos();
         Runnable step = parked;
         if (step != null) {

@@ -1,5 +1,6 @@
 package dev.hopmail.core.call;
 
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.node.Identity;
@@ -33,10 +34,19 @@ public sealed interface BackupRequest extends Request {
 
     /**
      * Of any member: it keeps its snapshot and log for the next ten seconds, if its disk allows. Answered with {@link
-     * BackupAnswer.Extent}, or with {@link BackupAnswer.Gone} while it is still replacing that snapshot.
+     * BackupAnswer.Extent}, or with {@link BackupAnswer.Gone} while it is still replacing that snapshot. The snapshot
+     * may be one that it has only just begun.
      */
     @Tag(180)
     record KeepLog() implements BackupRequest {}
+
+    /**
+     * Of any member: a reader still needs the entries after {@code from} up to {@code through}, which may be none, and the
+     * snapshot at {@code from} if there is one. It is repeated each second. Answered with {@link BackupAnswer.Extent}.
+     */
+    @Since(7)
+    @Tag(105)
+    record PinLog(long from, long through) implements BackupRequest {}
 
     /** Of any member. Answered with {@link BackupAnswer.Chunks} or {@link BackupAnswer.Gone}. The first position is 0. */
     @Tag(102)

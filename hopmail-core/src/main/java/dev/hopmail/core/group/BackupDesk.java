@@ -53,7 +53,14 @@ final class BackupDesk {
             case BackupRequest.Freeze _ -> reply.accept(freeze.hold(link));
             case BackupRequest.NoteCut _ -> throw new IllegalArgumentException("that is for the roster's service");
             case BackupRequest.DescribeLog _ -> reply.accept(extent());
-            case BackupRequest.KeepLog _ -> reply.accept(log.committed().keep() ? extent() : new BackupAnswer.Gone());
+            case BackupRequest.KeepLog _ -> {
+                LogPosition offered = log.committed().keep();
+                reply.accept(offered == null ? new BackupAnswer.Gone() : extent(offered));
+            }
+            case BackupRequest.PinLog(long from, long through) -> {
+                log.committed().pin(from, through);
+                reply.accept(extent());
+            }
             case BackupRequest.ReadSnapshot(long index, long position, int steps) -> {
                 if (isNew(link, id)) {
                     log.committed().readSnapshot(index, position, bounded(steps), piece -> reply.accept(chunks(piece)));
@@ -101,8 +108,11 @@ final class BackupDesk {
     }
 
     private BackupAnswer.Extent extent() {
-        return new BackupAnswer.Extent(
-                log.committed().snapshot(), log.committed().commitIndex(), log.elected());
+        return extent(log.committed().snapshot());
+    }
+
+    private BackupAnswer.Extent extent(LogPosition snapshot) {
+        return new BackupAnswer.Extent(snapshot, log.committed().commitIndex(), log.elected());
     }
 
     void closed(Link link) {

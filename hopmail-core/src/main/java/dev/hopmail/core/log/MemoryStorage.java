@@ -4,6 +4,7 @@ import dev.hopmail.core.node.Env;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -20,6 +21,10 @@ public final class MemoryStorage implements Storage {
         RestartEvidence evidence;
     }
 
+    private record Pin(long index, List<byte[]> chunks, long through, Map<Long, Stored> entries) {}
+
+    private @Nullable Pin pin;
+    private boolean keepsLog = true;
     private final ReplayBudget replayBudget = new ReplayBudget();
     private final SplittableRandom random;
     private Machine machine = new Machine();
@@ -78,6 +83,7 @@ public final class MemoryStorage implements Storage {
 
     /** Ends the member's boot. A random number of its last unsynced writes are lost. */
     public void crash() {
+        unpin();
         for (int kept = random.nextInt(unsynced.size() + 1); kept > 0; kept--) {
             unsynced.remove().run();
         }
@@ -286,7 +292,7 @@ public final class MemoryStorage implements Storage {
     private List<LogEntry> entriesFrom(long index, int maxBytes) {
         List<LogEntry> read = new ArrayList<>();
         long bytes = 0;
-        for (Stored stored; bytes < maxBytes && (stored = entries.get(index + read.size())) != null; ) {
+        for (Stored stored; bytes < maxBytes && (stored = entryAt(index + read.size())) != null; ) {
             read.add(stored.entry());
             bytes += stored.entry().bytes();
         }
@@ -310,6 +316,9 @@ public final class MemoryStorage implements Storage {
 
     @Override
     public SnapshotWriter writeSnapshot(Snapshot next, boolean urgent, Runnable failed) {
+        if (urgent) {
+            unpin();
+        }
         // A member's own snapshot is paced, so that its state changes while it is pulled.
         return new Draft(next, urgent ? 1 : 1 << random.nextInt(8), failed);
     }
@@ -347,6 +356,9 @@ public final class MemoryStorage implements Storage {
                 snapshot = described;
                 chunks = written;
                 bytesSinceSnapshot = 0;
+                if (pin != null) {
+                    pin.entries().putAll(entries.headMap(Math.min(pin.through(), described.index()), true));
+                }
                 // Like a real log's segments, some covered entries linger.
                 entries.headMap(described.index() - random.nextInt(8), true).clear();
                 later(readNanos(), durable);
@@ -370,11 +382,37 @@ public final class MemoryStorage implements Storage {
 
     @Override
     public void readSnapshot(long index, long position, int maxBytes, Consumer<Piece> found) {
-        Piece piece = index == snapshot.index() ? piece((int) position, maxBytes) : new Piece(List.of(), Piece.GONE);
+        List<byte[]> all =
+                index == snapshot.index() ? chunks : pin != null && pin.index() == index ? pin.chunks() : null;
+        Piece piece = all != null ? piece(all, (int) position, maxBytes) : new Piece(List.of(), Piece.GONE);
         later(readNanos(), () -> found.accept(piece));
     }
 
-    private Piece piece(int from, int maxBytes) {
+    @Override
+    public void pin(long through) {
+        pin = new Pin(snapshot.index(), chunks, through, new TreeMap<>());
+    }
+
+    @Override
+    public void unpin() {
+        pin = null;
+    }
+
+    private @Nullable Stored entryAt(long index) {
+        return pin != null && !entries.containsKey(index) ? pin.entries().get(index) : entries.get(index);
+    }
+
+    /** As on a server whose shared log is so fast that no snapshot can be put off. */
+    public void keepNoLog() {
+        keepsLog = false;
+    }
+
+    @Override
+    public boolean canKeepLog() {
+        return keepsLog;
+    }
+
+    private static Piece piece(List<byte[]> chunks, int from, int maxBytes) {
         int end = from;
         for (long bytes = 0; end < chunks.size() && bytes < maxBytes; end++) {
             bytes += chunks.get(end).length;

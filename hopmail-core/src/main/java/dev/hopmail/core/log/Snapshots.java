@@ -4,6 +4,7 @@ import dev.hopmail.core.log.LogFrame.PiecesLost;
 import dev.hopmail.core.log.LogFrame.PiecesSent;
 import dev.hopmail.core.log.LogFrame.PiecesWritten;
 import dev.hopmail.core.log.LogFrame.SnapshotPiece;
+import dev.hopmail.core.node.Env;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -19,6 +20,8 @@ final class Snapshots {
         final long term;
         final int attempt;
         final Storage.SnapshotWriter writer;
+        long begunNanos;
+        long advancedNanos;
         int received;
         int written;
         boolean finishing;
@@ -50,11 +53,14 @@ final class Snapshots {
     }
 
     private static final int OWN = -1;
+    private static final long FRESH_NANOS = 500_000_000;
+    private static final long HUNG_NANOS = 10_000_000_000L;
 
     private final LocalLog log;
     private final Applier applier;
     private final Storage storage;
     private final StateMachine machine;
+    private final Env env;
     private final int stepBytes;
     private @Nullable Draft draft;
 
@@ -63,6 +69,7 @@ final class Snapshots {
         this.applier = applier;
         this.storage = setup.storage();
         this.machine = setup.machine();
+        this.env = setup.env();
         // Mail waits while the machine produces chunks, so these steps are shorter than a replay's.
         this.stepBytes = Math.max(1, setup.tuning().frameBytes() / 8);
     }
@@ -71,11 +78,32 @@ final class Snapshots {
         return draft != null;
     }
 
+    boolean receiving() {
+        return draft != null && draft.attempt != OWN;
+    }
+
+    /** The last entry of a snapshot of its own that it has only just begun, or null. */
+    @Nullable
+    LogPosition justBegun() {
+        return draft != null && draft.attempt == OWN && env.nanos() - draft.begunNanos < FRESH_NANOS
+                ? new LogPosition(draft.snapshot.index(), draft.snapshot.term())
+                : null;
+    }
+
+    /** Whether it is writing its own snapshot at that index, and the disk has not hung. */
+    boolean willHave(long index) {
+        return draft != null
+                && draft.attempt == OWN
+                && draft.snapshot.index() == index
+                && env.nanos() - draft.advancedNanos < HUNG_NANOS;
+    }
+
     void takeIfWanted() {
         storage.noteFootprint(machine.footprint());
         if (draft == null && applier.aheadOfSnapshot() && storage.wantsSnapshot()) {
             long index = applier.applied();
             Draft own = begin(new Snapshot(index, log.termAt(index), log.rollAt(index)), OWN);
+            own.begunNanos = env.nanos();
             Iterator<byte[]> source = machine.snapshot(stepBytes);
             if (source instanceof Overflowing ahead) {
                 ahead.overflowTo(own.writer::writeNow);
@@ -94,6 +122,7 @@ final class Snapshots {
     }
 
     private void pull(Draft own, Iterator<byte[]> source) {
+        own.advancedNanos = env.nanos();
         List<byte[]> chunks = new ArrayList<>();
         for (long bytes = 0; bytes < stepBytes && source.hasNext(); bytes += chunks.getLast().length + 1) {
             chunks.add(source.next());

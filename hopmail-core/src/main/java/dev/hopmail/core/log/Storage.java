@@ -103,7 +103,15 @@ public interface Storage {
         return true;
     }
 
-    /** A backup is about to read its snapshot. False while it wants a new one first, since this could not be kept for long. */
+    /**
+     * Keeps the present snapshot readable, and the entries after it up to that index, whatever snapshots of its own follow.
+     * So what it keeps does not grow with the load. It replaces any earlier pin, and ends if the disk runs short of room.
+     */
+    void pin(long through);
+
+    void unpin();
+
+    /** A backup is about to read its snapshot. False while it wants a new one first, since much log has followed this. */
     default boolean offerSnapshot() {
         return true;
     }

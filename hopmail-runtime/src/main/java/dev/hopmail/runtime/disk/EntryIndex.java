@@ -53,6 +53,13 @@ final class EntryIndex {
         covered = index;
     }
 
+    /** Gives another index the places of the entries that no snapshot covers yet, up to that one. */
+    synchronized void copyTo(EntryIndex other, long through) {
+        for (int at = firstNeeded(); at < size && first + at <= through; at++) {
+            other.add(first + at, placeAt(at));
+        }
+    }
+
     synchronized void clear(long coveredIndex) {
         size = 0;
         covered = coveredIndex;
@@ -82,11 +89,14 @@ final class EntryIndex {
         List<WalPosition> places = new ArrayList<>();
         long bytes = 0;
         for (long at = index - first; at >= 0 && at < size && bytes < maxBytes; at++) {
-            long span = spans[(int) at];
-            places.add(
-                    new WalPosition(segments[(int) at], span >>> LENGTH_BITS, (int) span & ((1 << LENGTH_BITS) - 1)));
+            places.add(placeAt((int) at));
             bytes += places.getLast().bytes();
         }
         return places;
+    }
+
+    private WalPosition placeAt(int position) {
+        long span = spans[position];
+        return new WalPosition(segments[position], span >>> LENGTH_BITS, (int) span & ((1 << LENGTH_BITS) - 1));
     }
 }

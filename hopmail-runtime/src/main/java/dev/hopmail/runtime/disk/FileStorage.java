@@ -195,8 +195,7 @@ public final class FileStorage implements Closeable {
         housekeeper.execute(() -> attempt(
                 "free old log files",
                 () -> segments.reclaim(
-                        shortOfRoom,
-                        number -> members.values().stream().anyMatch(member -> member.index.needs(number)))));
+                        shortOfRoom, number -> members.values().stream().anyMatch(member -> member.needs(number)))));
     }
 
     /** Whether the disk is so nearly full that the log should be kept as short as can be, while snapshots still fit. */

@@ -31,8 +31,13 @@ final class MemberStorage implements Storage {
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
     /** A log is fast if it would force a new snapshot this soon after the last, even for a member that puts it off. */
     private static final double FAST_LOG_NANOS = TimeUnit.SECONDS.toNanos(40);
+    /** A backup copies this much log sooner than it would wait for a snapshot. */
+    private static final long SHORT_LOG_BYTES = 8 << 20;
 
     final EntryIndex index = new EntryIndex();
+    /** Entries that snapshots have covered since they were pinned. */
+    private volatile EntryIndex pinned = new EntryIndex();
+
     private final FileStorage files;
     private final int group;
 
@@ -55,6 +60,7 @@ final class MemberStorage implements Storage {
     private long addedReplayCost;
     private long footprint = Long.MAX_VALUE;
     private long footprintAtSnapshot = Long.MAX_VALUE;
+    private long pinnedThrough;
     private long movedFrom;
     private boolean hasTurn;
     private long snapshotAtNanos = System.nanoTime();
@@ -155,7 +161,35 @@ final class MemberStorage implements Storage {
 
     @Override
     public void read(long from, int maxBytes, Consumer<List<LogEntry>> found) {
-        read(() -> files.reader.read(index.find(from, maxBytes)), found, false);
+        read(() -> files.reader.read(find(from, maxBytes)), found, false);
+    }
+
+    private List<WalPosition> find(long from, int maxBytes) {
+        List<WalPosition> places = index.find(from, maxBytes);
+        return places.isEmpty() ? pinned.find(from, maxBytes) : places;
+    }
+
+    /** From any thread. In this order, since an entry is pinned before the index lets go of it. */
+    boolean needs(long segment) {
+        return index.needs(segment) || pinned.needs(segment);
+    }
+
+    @Override
+    public void pin(long through) {
+        unpin();
+        pinnedThrough = through;
+        files.snapshotThread.execute(() -> FileStorage.attempt("pin a snapshot", () -> files.snapshots.pin(group)));
+    }
+
+    @Override
+    public void unpin() {
+        if (pinnedThrough != 0) {
+            pinnedThrough = 0;
+            pinned = new EntryIndex();
+            files.snapshotThread.execute(
+                    () -> FileStorage.attempt("delete a pinned snapshot", () -> files.snapshots.unpin(group)));
+            files.reclaim();
+        }
     }
 
     @Override
@@ -198,6 +232,7 @@ final class MemberStorage implements Storage {
             files.snapshotThread.execute(
                     () -> FileStorage.attempt("set a snapshot aside", () -> files.snapshots.setAside(group)));
         }
+        unpin();
         index.clear(snapshot.index());
         logBytes = 0;
         callbacks = new Callbacks(env);
@@ -258,6 +293,9 @@ final class MemberStorage implements Storage {
     public void noteFootprint(long bytes) {
         footprint = bytes;
         files.tidySoon();
+        if (files.shortOfRoom()) {
+            unpin();
+        }
     }
 
     /** Against its footprint then as well, so that a low estimate cannot ask for one snapshot after another. */
@@ -290,7 +328,8 @@ final class MemberStorage implements Storage {
     @Override
     public boolean offerSnapshot() {
         double share = Math.clamp((System.nanoTime() - snapshotAtNanos) / FAST_LOG_NANOS, 0.125, 1);
-        renewal.offer(job == null && files.tooOld(index.oldestNeeded(), (long) (share * keepableBytes())));
+        boolean shortLived = files.tooOld(index.oldestNeeded(), (long) (share * keepableBytes()));
+        renewal.offer(job == null && (shortLived || logBytes > Math.max(SHORT_LOG_BYTES, snapshotBytes / 2)));
         return !renewal.wanted();
     }
 
@@ -325,6 +364,10 @@ final class MemberStorage implements Storage {
 
     @Override
     public SnapshotWriter writeSnapshot(Snapshot next, boolean urgent, Runnable failed) {
+        if (urgent) {
+            // A leader's snapshot may cover entries of this log that never committed.
+            unpin();
+        }
         long coveredBytes = logBytes;
         long coveredCost = addedReplayCost;
         long coveredFootprint = urgent ? Long.MAX_VALUE : footprint;
@@ -343,6 +386,7 @@ final class MemberStorage implements Storage {
                     snapshotAtNanos = System.nanoTime();
                     logBytes -= coveredBytes;
                     addedReplayCost -= coveredCost;
+                    index.copyTo(pinned, Math.min(pinnedThrough, next.index()));
                     index.cover(next.index());
                     files.reclaim();
                 },

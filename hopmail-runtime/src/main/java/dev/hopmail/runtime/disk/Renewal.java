@@ -7,8 +7,8 @@ import java.util.concurrent.TimeUnit;
  * or it would lose the snapshot that it had been offered.
  */
 final class Renewal {
-    // Less than a backup waits before it turns to another member.
-    private static final long TURN_NANOS = TimeUnit.SECONDS.toNanos(8);
+    // The cut waits meanwhile, and all that any group logs until then must be copied too.
+    private static final long TURN_NANOS = TimeUnit.SECONDS.toNanos(2);
     // Longer than a backup takes to try every other member.
     private static final long OFFER_NANOS = TimeUnit.MINUTES.toNanos(2);
 

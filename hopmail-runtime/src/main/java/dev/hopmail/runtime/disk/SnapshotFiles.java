@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 
 /** The folder of snapshots: for each group a finished one, perhaps a draft, and perhaps one set aside as damaged. */
 final class SnapshotFiles {
-    private static final Pattern NAME = Pattern.compile("([0-9]{1,9})\\.(snapshot|draft|replaced|damaged)");
+    private static final Pattern NAME = Pattern.compile("([0-9]{1,9})\\.(snapshot|draft|replaced|pinned|damaged)");
 
     private final Path folder;
     private final Disk disk;
@@ -39,6 +39,22 @@ final class SnapshotFiles {
     /** A second name for a snapshot that is about to be replaced. */
     private Path replaced(int group) {
         return folder.resolve(group + ".replaced");
+    }
+
+    /** A second name for a snapshot that a backup reads, which outlasts its replacement. */
+    private Path pinned(int group) {
+        return folder.resolve(group + ".pinned");
+    }
+
+    void pin(int group) throws IOException {
+        unpin(group);
+        if (Files.exists(finished(group))) {
+            disk.link(finished(group), pinned(group));
+        }
+    }
+
+    void unpin(int group) throws IOException {
+        disk.delete(pinned(group));
     }
 
     private Path finished(int group) {
@@ -72,6 +88,7 @@ final class SnapshotFiles {
     /** Fills in what the group's snapshot covers. Its chunks are checked as they are read. */
     void describe(int group, Recovery.Holding holding) throws IOException {
         discardDraft(group);
+        unpin(group);
         disk.delete(replaced(group));
         String cause = "a damaged snapshot was set aside as " + damaged(group);
         if (Files.exists(finished(group))) {
@@ -102,7 +119,19 @@ final class SnapshotFiles {
     }
 
     private Piece readOnce(int group, long index, long position, int maxBytes) throws IOException {
-        try (SnapshotFile file = new SnapshotFile(disk, finished(group))) {
+        Piece piece = read(finished(group), index, position, maxBytes);
+        try {
+            return piece.next() == Piece.GONE && Files.exists(pinned(group))
+                    ? read(pinned(group), index, position, maxBytes)
+                    : piece;
+        } catch (IOException e) {
+            // The member no longer rests on that file, so only the backup starts again.
+            return piece;
+        }
+    }
+
+    private Piece read(Path snapshot, long index, long position, int maxBytes) throws IOException {
+        try (SnapshotFile file = new SnapshotFile(disk, snapshot)) {
             return file.description().index() == index
                     ? file.piece(position, maxBytes)
                     : new Piece(List.of(), Piece.GONE);
@@ -127,7 +156,9 @@ final class SnapshotFiles {
     /** Puts a synced draft in the snapshot's place. That is durable only after {@link #settle}. */
     void promoteDraft(int group) throws IOException {
         disk.delete(replaced(group));
-        if (Files.exists(finished(group)) && Files.size(finished(group)) > spareBytes) {
+        boolean reusable = Files.exists(finished(group))
+                && !(Files.exists(pinned(group)) && Files.isSameFile(pinned(group), finished(group)));
+        if (reusable && Files.size(finished(group)) > spareBytes) {
             disk.link(finished(group), replaced(group));
         }
         disk.rename(draft(group), finished(group));
@@ -155,7 +186,7 @@ final class SnapshotFiles {
     }
 
     void delete(int group) throws IOException {
-        for (Path file : List.of(draft(group), replaced(group), damaged(group), finished(group))) {
+        for (Path file : List.of(draft(group), replaced(group), pinned(group), damaged(group), finished(group))) {
             disk.delete(file);
         }
     }

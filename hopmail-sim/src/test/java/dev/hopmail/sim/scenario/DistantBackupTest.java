@@ -13,12 +13,12 @@ import dev.hopmail.core.backup.MemoryStore;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.LogTuning;
+import dev.hopmail.core.log.MemoryStorage;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.sim.cluster.Shape;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.Software;
-import dev.hopmail.sim.world.Network;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
@@ -53,14 +53,14 @@ final class DistantBackupTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aCopyOvertakesALogThatGrowsByMoreThanASmallReadInEachRoundTrip(boolean lasting) {
-        backUpWithin(40, lasting, (network, far) -> network.lengthen(far, 120 * World.MILLI));
+        backUpWithin(40, lasting, (cluster, far) -> cluster.network().lengthen(far, 120 * World.MILLI));
     }
 
     /** The line carries an eighth of what the log grows by, and members would drop what the copy needs after 10 s. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aCutIsTakenOfALogThatNoCopyCanOvertake(boolean lasting) {
-        backUpWithin(120, lasting, (network, far) -> network.bandwidth(List.of(far), 3_200_000));
+        backUpWithin(120, lasting, (cluster, far) -> cluster.network().bandwidth(List.of(far), 3_200_000));
     }
 
     /** Twelve depots write 36 MB a second, and the line carries 12. */
@@ -94,10 +94,7 @@ final class DistantBackupTest {
         Rig rig = new Rig();
         rig.create("a", "host-1");
         rig.onDisksOf(rig.depotOf("host-1"), disk -> disk.snapshotEvery(Integer.MAX_VALUE));
-        rig.on(
-                "write",
-                (turn, _) ->
-                        Rig.numbered("page", 8).forEach(key -> turn.set(StateKey.bytes(key), Noise.bytes(1_000_000))));
+        rig.on("write", (turn, _) -> hoard(turn));
         rig.send("a", "write");
         rig.awaitDiary("a", 1);
         SimMachine far = rig.cluster.addClientMachine();
@@ -109,17 +106,36 @@ final class DistantBackupTest {
         assertThat(rig.world.await(cut, 120 * World.SECOND).bytes()).isGreaterThan(8_000_000);
     }
 
-    private static void backUpWithin(int seconds, boolean lasting, BiConsumer<Network, SimMachine> line) {
+    /** Each member replaces its snapshot every 5 s, and the line needs over 20 s for one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCutOutlastsSnapshotsThatCannotBePutOff(boolean lasting) {
+        backUpWithin(200, lasting, (cluster, far) -> {
+            cluster.servers().forEach(server -> server.folder().disks().values().forEach(MemoryStorage::keepNoLog));
+            ClientNode client = cluster.connect(cluster.addClientMachine(), Duration.ofSeconds(30));
+            cluster.world().await(client.create("hoard", "Hoard", "host-1", "start"), 30 * World.SECOND);
+            cluster.network().bandwidth(List.of(far), 3_200_000);
+        });
+    }
+
+    private static void hoard(Turn turn) {
+        Rig.numbered("page", 8).forEach(key -> turn.set(StateKey.bytes(key), Noise.bytes(1_000_000)));
+    }
+
+    private static void backUpWithin(int seconds, boolean lasting, BiConsumer<SimCluster, SimMachine> line) {
         World world = new World(1);
         Shape shape =
                 new Shape(3, 3, 1, Shape.numberedHosts(2), 2, World.MILLI, 16 << 20, Tuning.DEFAULT, LogTuning.DEFAULT);
-        SimCluster cluster =
-                new SimCluster(world, shape, new Software(Map.of("Writer", _ -> new Writer()), _ -> Map.of()));
+        SimCluster cluster = new SimCluster(
+                world,
+                shape,
+                new Software(
+                        Map.of("Writer", _ -> new Writer(), "Hoard", _ -> (turn, _) -> hoard(turn)), _ -> Map.of()));
         cluster.start();
         SimMachine far = cluster.addClientMachine();
         ClientNode client = cluster.connect(far, Duration.ofSeconds(30));
         world.await(client.create("writer", "Writer", "host-1", "start"), 30 * World.SECOND);
-        line.accept(cluster.network(), far);
+        line.accept(cluster, far);
         world.runFor(3 * World.SECOND);
 
         CompletableFuture<Manifest> first = new CompletableFuture<>();
