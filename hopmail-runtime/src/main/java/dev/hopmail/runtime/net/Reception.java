@@ -81,6 +81,10 @@ final class Reception implements TlsConnection.Owner {
             String refusal = network.levels().admit(peer, standing.release(), standing.level());
             if (refusal.isEmpty()) {
                 admit(hello, standing, peer);
+            } else if (peer.role() == Identity.Role.SERVER) {
+                // A restore may have ended the level that parts them, so each must still hear of the other's era.
+                var _ = network.eras().admit(peer, standing.era(), false);
+                refuse(refusal, false, network.eras().highest());
             } else {
                 refuse(refusal, false);
             }

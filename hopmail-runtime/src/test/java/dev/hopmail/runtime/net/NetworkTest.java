@@ -233,6 +233,22 @@ final class NetworkTest {
     }
 
     @Test
+    void serversOfLevelsTooFarApartStillHearEachOthersEra() throws Exception {
+        Era restored = new Era(200, true);
+        server.eras().enter(new Era(100, false));
+        server.levels().learn(Release.CURRENT.newest());
+        Release old = Release.firstOf(Release.CURRENT.oldest());
+        KeyManager[] keys = {
+            networks.open(Role.SERVER, "server-1").credentials().keyManager()
+        };
+
+        try (Raw raw = greet(connect(keys), Frame.VERSION, new Greeting.Standing(old, old.newest(), restored, false))) {
+            assertThat(raw.welcome().refusal()).contains("too old");
+        }
+        assertThat(server.eras().highest()).isEqualTo(restored);
+    }
+
+    @Test
     void revokingEndsLiveLinksAndRefusesNewOnes() throws Exception {
         Link link = openLink();
         server.revoke(Set.of(new Identity(Role.HOST, "host-0")));
@@ -569,10 +585,14 @@ final class NetworkTest {
     }
 
     private static Raw greet(SSLSocket socket, int version) throws Exception {
+        return greet(socket, version, new Greeting.Standing(Release.CURRENT, 0, Era.NONE, false));
+    }
+
+    private static Raw greet(SSLSocket socket, int version, Greeting.Standing own) throws Exception {
         write(socket, Greeting.HELLO.encode(new Greeting.Hello(version, "tallow", 7, Link.SUPERVISOR)));
         boolean standing = version >= Greeting.FIRST_WITH_STANDING;
         if (standing) {
-            write(socket, Greeting.STANDING.encode(new Greeting.Standing(Release.CURRENT, 0, Era.NONE, false)));
+            write(socket, Greeting.STANDING.encode(own));
         }
         DataInputStream in = new DataInputStream(socket.getInputStream());
         Greeting.Welcome welcome = Greeting.WELCOME.decode(in.readNBytes(in.readInt()));
