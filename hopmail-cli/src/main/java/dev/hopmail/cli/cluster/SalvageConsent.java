@@ -23,6 +23,7 @@ final class SalvageConsent {
 
     /** Throws unless the operator says yes, now or by an option. */
     void obtain(boolean given) throws IOException {
+        list("These servers do not answer, so whatever only they have is lost", losses.silentServers());
         list("Nothing is left of these groups", losses.emptyGroups());
         list("These groups go back to the backup, and lose all that they took since", losses.groupsFromBackup());
         list("These copies are dropped, with every agent and message that only they have", losses.droppedCopies());

@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 /**
  * What a restore is known to lack, beyond all that came after its data.
  *
+ * @param silentServers that did not answer, and so gave nothing
  * @param emptyGroups of which nothing is left
  * @param groupsFromBackup that a salvage takes back to a backup
  * @param droppedCopies of groups, which may have agents and acknowledged mail that nothing else has
@@ -18,6 +19,7 @@ import java.util.function.Predicate;
  * @param doubled agents of which an older copy is dropped
  */
 public record Losses(
+        List<String> silentServers,
         List<String> emptyGroups,
         List<String> groupsFromBackup,
         List<String> droppedCopies,
@@ -26,9 +28,10 @@ public record Losses(
         List<String> lost,
         List<String> outdated,
         List<String> doubled) {
-    static Losses of(ClusterMap map, Remains remains, Census census) {
+    static Losses of(ClusterMap map, Remains remains, Census census, List<String> silent) {
         boolean salvage = remains.source() == Restore.Source.SALVAGE;
         return new Losses(
+                silent,
                 labels(map, group -> !remains.groups().contains(group.id())),
                 labels(
                         map,

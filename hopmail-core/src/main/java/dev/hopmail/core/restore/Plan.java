@@ -9,6 +9,7 @@ import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Reseating;
 import dev.hopmail.core.cluster.Restore;
 import dev.hopmail.core.node.Era;
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.roster.RosterRewrite;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -61,7 +62,6 @@ public final class Plan {
         requireNewNames(contents, site.map());
         ClusterMap wanted = order.layout().apply(site.map());
         map = place(contents, wanted);
-        requireOneCluster();
         owed = site.silent().stream()
                 .filter(server -> wanted.groups().stream()
                         .anyMatch(group -> group.members().contains(server)))
@@ -70,7 +70,7 @@ public final class Plan {
         if (remains.source() != Restore.Source.SALVAGE) {
             requireOneMoment(contents);
         }
-        losses = Losses.of(contents, remains, census);
+        losses = Losses.of(contents, remains, census, site.silent());
         rewrite = new Rewrite(remains, census, map, order.micros());
     }
 
@@ -98,10 +98,15 @@ public final class Plan {
         long version = Math.max(restored.restoreStamp(), Math.max(contents.version(), wanted.version()) + 1);
         List<String> running =
                 site.running().stream().map(ClusterMap.Server::name).toList();
+        // Their groups are placed anew, which is all that their removal waited for.
+        List<String> removed = site.map().retiring().stream()
+                .map(server -> ClusterMap.revocationOf(new Identity(Identity.Role.SERVER, server)))
+                .toList();
         boolean informed = remains.continuedAt(site, contents.era());
         List<String> revoked = Stream.of(
                         contents.revoked(),
                         site.revoked(),
+                        removed,
                         informed ? List.<String>of() : Admissions.holding(era, order.operator()))
                 .flatMap(List::stream)
                 .toList();
@@ -120,7 +125,8 @@ public final class Plan {
         }
     }
 
-    private void requireOneCluster() {
+    /** Throws unless the operator has ruled out that the old era goes on. */
+    void requireOneCluster() {
         List<String> strays = Strays.among(site.silent(), site.map());
         if (!order.switchedOff().containsAll(strays)) {
             throw refusal("the old cluster could go on serving on " + Names.summary(strays)

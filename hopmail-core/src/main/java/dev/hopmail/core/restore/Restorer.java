@@ -40,6 +40,7 @@ public final class Restorer {
 
     /** Gives every server its folder. If it throws a {@link HopmailException}, the cluster is as it was. */
     public void stage() {
+        plan.requireOneCluster();
         try {
             await(call(plan.servers(), new StagingRequest.Begin(plan.map(), plan.level())));
             List<ClusterMap.Group> groups = plan.map().groups();
@@ -49,12 +50,36 @@ public final class Restorer {
             }
             progress.accept("Sealing the servers' new folders");
             await(call(plan.servers(), new StagingRequest.Seal(era)));
+            requireStraysSilent();
             requireNoNews();
         } catch (HopmailException e) {
             throw new HopmailException(
                     e.problem(),
                     e.getMessage()
                             + ". The cluster is as it was. Run the restore again, which leaves out servers that are off");
+        }
+    }
+
+    /** One that answers now is not off, and its groups may have acknowledged mail since they were read. */
+    private void requireStraysSilent() {
+        ClusterMap old = plan.site().map();
+        List<String> names = Strays.among(plan.site().silent(), old);
+        List<ClusterMap.Server> strays = old.servers().stream()
+                .filter(server -> names.contains(server.name()))
+                .toList();
+        for (Call survey : call(strays, new StagingRequest.Survey())) {
+            if (answers(survey)) {
+                throw new HopmailException(Problem.CONFLICT, survey.server() + " is not switched off");
+            }
+        }
+    }
+
+    private boolean answers(Call call) {
+        try {
+            connection.await(call.answer());
+            return true;
+        } catch (HopmailException e) {
+            return false;
         }
     }
 
@@ -104,9 +129,7 @@ public final class Restorer {
         Site site = plan.site();
         List<String> unheard = new ArrayList<>();
         for (Call call : call(site.running(), new StagingRequest.Announce(era))) {
-            try {
-                connection.await(call.answer());
-            } catch (HopmailException e) {
+            if (!answers(call)) {
                 unheard.add(call.server());
                 progress.accept(call.server() + " did not answer, and will hear of it from the others");
             }

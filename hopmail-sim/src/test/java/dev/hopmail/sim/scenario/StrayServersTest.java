@@ -4,9 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Tuning;
+import dev.hopmail.core.restore.Plan;
+import dev.hopmail.core.restore.ServerLogs;
+import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.SimMachine;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -15,19 +21,20 @@ class StrayServersTest {
     private final Rig rig = new Rig(9, 6, 2, Tuning.DEFAULT);
     private final Backup backup = new Backup(rig.cluster);
 
-    private List<SimMachine> silence(int members) {
-        List<SimMachine> silent = rig.cluster.servers().stream()
+    private final List<SimMachine> silent = new ArrayList<>();
+
+    private void silence(int members) {
+        rig.cluster.servers().stream()
                 .filter(server -> server.members().containsKey(rig.depotOf("host-1")))
                 .map(SimServer::machine)
                 .limit(members)
-                .toList();
+                .forEach(silent::add);
         rig.network.tap((from, _, frame, _) -> !(frame instanceof CallFrame.Return && silent.contains(from)));
-        return silent;
     }
 
     @Test
     void aDepotsSilentMajorityMustBeSwitchedOffFirst() {
-        List<SimMachine> silent = silence(2);
+        silence(2);
 
         assertThatThrownBy(backup::restore)
                 .hasMessageContaining("--switched-off " + silent.getFirst().name() + ","
@@ -39,8 +46,35 @@ class StrayServersTest {
 
     @Test
     void aSilentMinorityCanServeNothing() {
-        var _ = silence(1);
+        silence(1);
 
         assertThat(backup.restore().servers()).hasSize(8);
+    }
+
+    @Test
+    void aSalvageNamesSilentServersAndStopsIfTheyReturnAtItsQuestion() {
+        silence(2);
+        silent.forEach(SimMachine::kill);
+        SimRestore restore = new SimRestore(rig.cluster);
+        Plan plan = restore.plan(new ServerLogs(restore, restore.site()).remains(null));
+        assertThat(plan.losses().silentServers())
+                .isEqualTo(silent.stream().map(SimMachine::name).toList());
+
+        silent.forEach(rig.cluster::restart);
+        silent.clear();
+
+        assertThatThrownBy(restore.restorer(plan)::stage).hasMessageContaining("is not switched off");
+    }
+
+    @Test
+    void aRemovalThatHadStalledEndsWithTheRestore() {
+        silence(2);
+        silent.forEach(SimMachine::kill);
+        String stolen = silent.getLast().name();
+        rig.runSeconds(10);
+        rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.RemoveServer(stolen, "")));
+        rig.runSeconds(2);
+
+        assertThat(backup.restore().map().revokedServers()).containsExactly(stolen);
     }
 }
