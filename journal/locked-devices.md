@@ -1,5 +1,7 @@
 # Locked devices
 
+This is the design of 0.5.0. [Only proof frees a device](proof-of-locks.md) has replaced its trust in hosts' disks.
+
 **The problem.** After a restore, agents do again what they did after the backup, under new ids. 0.4.0 withheld the commands of old mail,
 old timers and a quiet minute. Testers found one way round after another: an outcome that waited in a paused agent's mailbox, a step
 after a read, a step on a timer. No mark can end that, since state is old work too: "step the tap at the next heartbeat" repeats on

@@ -56,6 +56,7 @@ public final class HostsCommand {
             }
             names.forEach(name -> connection.folder().requireOwnName(new Identity(Identity.Role.HOST, name)));
             String on = machine == null ? before.servers().getFirst().machine() : machine;
+            String warning = operator.locks(names.getFirst()).restoreOpen() ? "\n" + LocksCommand.RESTORE_OPEN : "";
             operator.addHosts(
                     names.stream()
                             .map(name -> new ClusterMap.Host(name, region.strip(), on, depot, false))
@@ -70,7 +71,8 @@ public final class HostsCommand {
                     .map(host -> "depot " + host.depot())
                     .distinct()
                     .toList();
-            output.print(added, "Added " + Names.summary(names) + " to " + Names.summary(depots) + ". " + next);
+            output.print(
+                    added, "Added " + Names.summary(names) + " to " + Names.summary(depots) + ". " + next + warning);
             return 0;
         }
     }

@@ -17,6 +17,10 @@ import picocli.CommandLine.Parameters;
         name = "locks",
         description = "List the devices that a restore has locked, with the commands lost and withheld.")
 public final class LocksCommand extends OperatorCommand {
+    static final String RESTORE_OPEN =
+            "The last restore is open, so hosts and connectors that are added now are locked too."
+                    + " To close it: hopmail unlock --all --write-off";
+
     @Parameters(arity = "0..1", paramLabel = "HOST", description = "Only this host's.")
     private String host = "";
 
@@ -45,6 +49,12 @@ public final class LocksCommand extends OperatorCommand {
         if (!locks.unreported().isEmpty()) {
             output.line("These hosts have not been heard since the restore, and may lock more when they are: "
                     + Names.summary(locks.unreported()));
+        }
+        if (locks.locks().stream().anyMatch(lock -> lock.concerns(Target.UNPROVED))) {
+            output.line("To end every lock that has no known lost command: hopmail unlock --unproved --write-off");
+        }
+        if (locks.restoreOpen()) {
+            output.line(RESTORE_OPEN);
         }
     }
 

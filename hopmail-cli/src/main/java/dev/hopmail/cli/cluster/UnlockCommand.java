@@ -25,7 +25,13 @@ public final class UnlockCommand extends OperatorCommand {
     @Option(names = "--connector", paramLabel = "NAME", description = "Unlock a shared connector instead.")
     private String connector = "";
 
-    @Option(names = "--all", description = "End every lock.")
+    @Option(names = "--unproved", description = "End every lock that has no known lost command.")
+    private boolean unproved;
+
+    @Option(
+            names = "--all",
+            description =
+                    "End every lock. With --write-off, also close the restore, so that new hosts and connectors are free.")
     private boolean all;
 
     @Option(
@@ -38,18 +44,18 @@ public final class UnlockCommand extends OperatorCommand {
 
     @Override
     void prepare() {
-        if (Stream.of(!host.isEmpty(), !connector.isEmpty(), all)
+        if (Stream.of(!host.isEmpty(), !connector.isEmpty(), unproved, all)
                         .filter(given -> given)
                         .count()
                 != 1) {
             throw new IllegalArgumentException(
-                    "name a host, or give --connector or --all; \"hopmail locks\" lists what is locked");
+                    "name a host, or give --connector, --unproved or --all; \"hopmail locks\" lists what is locked");
         }
     }
 
     @Override
     int run(Operator operator) {
-        Target target = new Target(host, device, connector);
+        Target target = unproved ? Target.UNPROVED : new Target(host, device, connector);
         RosterAnswer.Locks before = operator.locks(host);
         List<Lock> chosen =
                 before.locks().stream().filter(lock -> lock.concerns(target)).toList();

@@ -13,7 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a host's {@link CommandHistory} on its disk. One write is under way at a time, and all that comes meanwhile shares
- * the next. No command waits long for a disk that fails or hangs: the record then has a gap, and begins again after it.
+ * the next. No command waits long for a disk that fails or hangs: the disk proves nothing after a restore, and only
+ * tells which commands a process that has ended is known to have sent.
  */
 final class CommandLog {
     private static final Logger LOG = LoggerFactory.getLogger(CommandLog.class);
@@ -21,63 +22,32 @@ final class CommandLog {
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int SPARE_LINES = 4_096;
 
-    final CommandHistory history;
-
+    private final CommandHistory history;
     private final Env env;
     private final CommandStore store;
-    private final Runnable onGapChanged;
     private List<Line> unwritten = new ArrayList<>();
     private List<Runnable> waiting = new ArrayList<>();
     /** Those who wait for the write that is under way, if one is. */
     private @Nullable List<Runnable> writing;
 
-    private @Nullable Clearance clearance;
-    private @Nullable Moment now;
+    private @Nullable Moment lastSent;
     private int storedLines;
-    private boolean rewrite;
+    // The file may be missing or torn, or have an earlier release's word that it is whole.
+    private boolean rewrite = true;
     private boolean broken;
     private boolean resting;
     private boolean watching;
     private long writeBeganNanos;
-    // How often a command has gone without its line.
-    private long unrecorded;
-    private long gap;
-    private boolean gapOpen;
 
-    /** {@code onGapChanged} hears when {@link #gap} opens or closes. */
-    CommandLog(Env env, String host, CommandStore store, Runnable onGapChanged) {
+    CommandLog(Env env, CommandStore store, CommandHistory history) {
         this.env = env;
         this.store = store;
-        this.onGapChanged = onGapChanged;
-        history = new CommandHistory(host);
-        List<Line> lines = store.load();
-        storedLines = lines.size();
-        for (Line line : lines) {
-            switch (line) {
-                case CommandStore.Since since -> history.beginAt(since.moment());
-                case CommandStore.Sent sent -> history.add(sent);
-                case CommandStore.Cleared cleared -> clearance = cleared.clearance();
-            }
-        }
-    }
-
-    /** Takes the depot's word that no command so far has had a later moment. */
-    void reached(Moment moment) {
-        now = now == null ? moment : now.orLater(moment);
-        if (history.since() == null) {
-            beginAgain();
-        }
-    }
-
-    /** The roster's latest word, of whatever era. */
-    @Nullable
-    Clearance clearance() {
-        return clearance;
+        this.history = history;
     }
 
     void keep(Clearance latest) {
-        if (!latest.equals(clearance)) {
-            clearance = latest;
+        if (!latest.equals(history.clearance())) {
+            history.keep(latest);
             // It may be large, so the file never has two.
             rewrite = true;
             write();
@@ -91,7 +61,7 @@ final class CommandLog {
     }
 
     private void add(CommandStore.Sent sent) {
-        reached(sent.moment());
+        lastSent = sent.moment();
         if (history.add(sent) && !broken) {
             unwritten.add(sent);
         }
@@ -100,9 +70,7 @@ final class CommandLog {
     /** Runs the task once the line is synced, or once the disk has failed. */
     void record(CommandStore.Sent sent, Runnable then) {
         add(sent);
-        if (broken) {
-            goUnrecorded(List.of(then));
-        } else if (writing == null && unwritten.isEmpty() && !rewrite) {
+        if (broken || (writing == null && unwritten.isEmpty() && !rewrite)) {
             then.run();
         } else {
             waiting.add(then);
@@ -110,46 +78,8 @@ final class CommandLog {
         write();
     }
 
-    /** The id of the last gap in the record, or 0. */
-    long gap() {
-        return gap;
-    }
-
-    /** Whether the disk may still claim that its record is whole. */
-    boolean gapOpen() {
-        return gapOpen;
-    }
-
-    /** An earlier process sent commands without recording them, and could not say so on the disk. */
-    void inheritGap(long id) {
-        gap = id;
-        gapOpen = true;
-        beginAgain();
-    }
-
-    private void beginAgain() {
-        if (now != null) {
-            history.beginAt(now);
-        }
-        unrecorded++;
-        rewrite = true;
-        write();
-    }
-
-    private void goUnrecorded(List<Runnable> commands) {
-        if (!commands.isEmpty()) {
-            boolean opens = !gapOpen;
-            gap = opens ? env.random().nextLong() | 1 : gap;
-            gapOpen = true;
-            if (opens) {
-                onGapChanged.run();
-            }
-            unrecorded++;
-            commands.forEach(Runnable::run);
-        }
-    }
-
-    private void write() {
+    /** Brings the disk up to date. */
+    void write() {
         rewrite |= storedLines > 2 * history.lines() + SPARE_LINES;
         if (writing != null || resting || (unwritten.isEmpty() && !rewrite)) {
             return;
@@ -162,20 +92,13 @@ final class CommandLog {
         unwritten = new ArrayList<>();
         rewrite = false;
         writeBeganNanos = env.nanos();
-        long unrecordedBefore = unrecorded;
-        var _ = store.write(lines, replacing)
-                .whenComplete((_, failure) ->
-                        env.execute(() -> written(failure, replacing && unrecorded == unrecordedBefore)));
+        var _ = store.write(lines, replacing).whenComplete((_, failure) -> env.execute(() -> written(failure)));
         watch();
     }
 
     private List<Line> everything() {
         List<Line> lines = new ArrayList<>();
-        Moment since = history.since();
-        // Commands do not wait for this write, so it cannot vouch for them.
-        if (since != null && !broken) {
-            lines.add(new CommandStore.Since(since));
-        }
+        Clearance clearance = history.clearance();
         history.all().forEach(lines::add);
         if (clearance != null) {
             lines.add(new CommandStore.Cleared(clearance));
@@ -183,11 +106,13 @@ final class CommandLog {
         return lines;
     }
 
-    /** {@code whole} says that the disk now has all that this host knows. */
-    private void written(@Nullable Throwable failure, boolean whole) {
+    private void written(@Nullable Throwable failure) {
         List<Runnable> done = writing == null ? List.of() : writing;
         writing = null;
         if (failure != null) {
+            if (lastSent != null) {
+                history.failedToWrite(lastSent);
+            }
             breakDown(done, failure.toString());
             resting = true;
             env.schedule(RETRY_NANOS, () -> {
@@ -201,9 +126,6 @@ final class CommandLog {
             broken = false;
             rewrite = true;
             LOG.info("This host can record its commands again");
-        } else if (whole && gapOpen) {
-            gapOpen = false;
-            onGapChanged.run();
         }
         done.forEach(Runnable::run);
         if (unwritten.isEmpty() && !rewrite) {
@@ -225,7 +147,7 @@ final class CommandLog {
         List<Runnable> commands = new ArrayList<>(unsynced);
         commands.addAll(waiting);
         waiting.clear();
-        goUnrecorded(commands);
+        commands.forEach(Runnable::run);
     }
 
     private void watch() {
@@ -238,8 +160,6 @@ final class CommandLog {
             if (writing != null && env.nanos() - writeBeganNanos >= HUNG_NANOS) {
                 List<Runnable> unsynced = writing;
                 writing = List.of();
-                // Next in line, so that whoever reads the file does not take it for whole.
-                var _ = store.write(List.of(), true);
                 breakDown(unsynced, "its disk has not answered for 5 s");
             } else {
                 watch();

@@ -6,44 +6,58 @@ import dev.hopmail.core.lock.CommandNote;
 import dev.hopmail.core.lock.Moment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
-/** Where a host keeps its record of commands. Writes are made in order, off the caller's thread. */
-public interface CommandStore {
-    /** For a host that has no folder. Its record begins with each start. */
-    CommandStore NONE = new CommandStore() {
-        @Override
-        public List<Line> load() {
-            return List.of();
-        }
+/** Where one process keeps its record of commands, across eras. Writes are made in order, off the caller's thread. */
+public abstract class CommandStore {
+    private @Nullable CommandHistory history;
 
-        @Override
-        public CompletableFuture<?> write(List<Line> lines, boolean replacing) {
-            return CompletableFuture.completedFuture(lines);
-        }
-    };
+    /** For a host that has no folder. */
+    public static CommandStore inMemory() {
+        return new CommandStore() {
+            @Override
+            public List<Line> load() {
+                return List.of();
+            }
+
+            @Override
+            public CompletableFuture<?> write(List<Line> lines, boolean replacing) {
+                return CompletableFuture.completedFuture(lines);
+            }
+        };
+    }
 
     /** One line of the record. */
-    sealed interface Line {}
+    public sealed interface Line {}
 
-    /** The record has every command that came after this. A record without such a line vouches for nothing. */
+    /** Only 0.5.0 writes and heeds it, as a sign that the record has every later command. */
     @Tag(1)
-    record Since(Moment moment) implements Line {}
+    public record Since(Moment moment) implements Line {}
 
     /** A command was about to be handed to its connector. */
     @Tag(2)
-    record Sent(Moment moment, CommandNote command) implements Line {}
+    public record Sent(Moment moment, CommandNote command) implements Line {}
 
     /** The roster's latest word, so that a host that starts again does not need the roster. */
     @Tag(3)
-    record Cleared(Clearance clearance) implements Line {}
+    public record Cleared(Clearance clearance) implements Line {}
 
-    /** Every line that can be read, once all earlier writes have ended. No {@link Since} if any may be missing. */
-    List<Line> load();
+    /** The same one for the process's host of each era. */
+    final synchronized CommandHistory history(String host, RandomGenerator random) {
+        if (history == null) {
+            history = new CommandHistory(host, load(), random.nextLong());
+        }
+        return history;
+    }
+
+    /** Every line that earlier processes have left, as far as it can be read. */
+    public abstract List<Line> load();
 
     /**
-     * Completes, on any thread, once the lines are synced. If it fails, the store has tried to void its {@link Since}.
+     * Completes, on any thread, once the lines are synced.
      *
      * @param replacing whether they take the place of all others, at one stroke
      */
-    CompletableFuture<?> write(List<Line> lines, boolean replacing);
+    public abstract CompletableFuture<?> write(List<Line> lines, boolean replacing);
 }

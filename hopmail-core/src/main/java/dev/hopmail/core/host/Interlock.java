@@ -1,5 +1,6 @@
 package dev.hopmail.core.host;
 
+import dev.hopmail.core.lock.Claim;
 import dev.hopmail.core.lock.Clearance;
 import dev.hopmail.core.lock.CommandNote;
 import dev.hopmail.core.lock.Moment;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +25,13 @@ import org.jspecify.annotations.Nullable;
  * each command first, and holds back those for devices that were commanded in a future that the cluster has forgotten.
  *
  * <p>The roster has the locks, but is asked only about a command that its last word does not allow. So a cluster that was
- * never restored waits for it only once a disk fails, and an unlocking takes effect with the next command.
+ * never restored never waits for it, and an unlocking takes effect with the next command. The roster is also told of each
+ * session, so that a backup names the process that can vouch for this host.
  */
 final class Interlock {
     // An attempt that is under way holds up its agent's hops, so it waits no longer for a roster that may be down.
     private static final long PATIENCE_NANOS = 2_000_000_000L;
+    private static final long LEVEL_NANOS = 1_000_000_000L;
     private static final int MOST_NAMED = 5;
 
     /** What becomes of a command. */
@@ -48,17 +52,19 @@ final class Interlock {
     private final BooleanSupplier inSession;
     private final boolean bare;
     private final List<String> shared;
+    private final List<String> local;
+    private final IntSupplier level;
+    private final CommandHistory history;
     private final CommandLog log;
     private final List<Waiting> waiting = new ArrayList<>();
-    private final List<Runnable> untraceable = new ArrayList<>();
-    private long rostersGap;
     private Era era;
     private boolean neverWentBack;
     private long serials;
     private long round;
     private boolean asking;
     private boolean hasNews = true;
-    private @Nullable Clearance unjudged;
+    private boolean claiming;
+    private RosterAnswer.@Nullable Cleared unjudged;
 
     Interlock(Workshop workshop, CommandStore store, BooleanSupplier inSession) {
         this.env = workshop.env();
@@ -67,23 +73,46 @@ final class Interlock {
         this.inSession = inSession;
         this.era = env.eras().own();
         this.bare = workshop.connectors().isEmpty();
-        this.shared = workshop.connectors().entrySet().stream()
-                .filter(each -> each.getValue().shared())
+        this.shared = connectors(workshop, true);
+        this.local = connectors(workshop, false);
+        this.level = workshop.level();
+        this.history = store.history(host, env.random());
+        this.log = new CommandLog(env, store, history);
+    }
+
+    private static List<String> connectors(Workshop workshop, boolean shared) {
+        return workshop.connectors().entrySet().stream()
+                .filter(each -> each.getValue().shared() == shared)
                 .map(Map.Entry::getKey)
                 .sorted()
                 .limit(CheckLocks.MOST)
                 .toList();
-        this.log = new CommandLog(env, host, store, this::tellRoster);
     }
 
     /** Only the process that has the session reports, since a second one under its name may have another's disk. */
     void sessionBegan(long cut) {
         era = era.none() ? env.eras().own() : era;
-        log.reached(new Moment(era.number(), cut));
-        neverWentBack = !era.restored() && !log.history.knowsOtherEraThan(era.number());
+        history.reached(new Moment(era.number(), cut));
+        log.write();
+        neverWentBack = !era.restored() && !history.knowsOtherEraThan(era.number());
         hasNews |= asking;
         asking = false;
-        round++;
+        claimSession(++round);
+    }
+
+    /** An upgrade may be finalised in the middle of a session. A host that sends no commands need be named only once. */
+    private void claimSession(long begunIn) {
+        if (begunIn != round) {
+            return;
+        }
+        boolean named = claiming;
+        claiming = level.getAsInt() >= Claim.LEVEL;
+        if (!claiming) {
+            env.schedule(LEVEL_NANOS, () -> claimSession(begunIn));
+        } else if (!bare || !named) {
+            history.nextSession();
+            hasNews = true;
+        }
         ask();
     }
 
@@ -110,7 +139,7 @@ final class Interlock {
     }
 
     private @Nullable Clearance clearance() {
-        Clearance kept = log.clearance();
+        Clearance kept = history.clearance();
         return kept != null && kept.era() == era.number() ? kept : null;
     }
 
@@ -123,31 +152,8 @@ final class Interlock {
             log.note(line);
             go.run();
         } else {
-            log.record(line, () -> onceTraceable(go, entry.then()));
+            log.record(line, go);
         }
-    }
-
-    /** A command that the disk lacks waits until the roster knows of the gap. After a power cut, nothing else would. */
-    private void onceTraceable(Runnable go, Consumer<Verdict> then) {
-        if (!hidesGap()) {
-            go.run();
-            return;
-        }
-        untraceable.add(go);
-        env.schedule(PATIENCE_NANOS, () -> {
-            if (untraceable.remove(go)) {
-                then.accept(new Wait());
-            }
-        });
-    }
-
-    private boolean hidesGap() {
-        return log.gapOpen() && rostersGap != log.gap();
-    }
-
-    private void tellRoster() {
-        hasNews = true;
-        ask();
     }
 
     private void ask() {
@@ -160,15 +166,16 @@ final class Interlock {
         long askedIn = round;
         List<Waiting> asked = waiting.stream().limit(CheckLocks.MOST).toList();
         CheckLocks check = new CheckLocks(
-                unjudged == null ? null : log.history.losses(unjudged),
+                unjudged == null ? null : history.losses(unjudged.clearance(), unjudged.presence()),
                 bare,
                 shared,
                 asked.stream()
                         .map(Waiting::command)
                         .filter(this::mayRepeatALostOne)
                         .toList(),
-                log.gap(),
-                log.gapOpen());
+                0,
+                false,
+                claiming ? history.claim(local) : null);
         fleet.insist(
                 check,
                 "ask which of its devices are locked",
@@ -184,20 +191,17 @@ final class Interlock {
 
     /** A retry of a command that the backup knows to have been sent is withheld too, but must not balance a lost one. */
     private boolean mayRepeatALostOne(CommandNote command) {
-        Clearance known = unjudged != null ? unjudged : clearance();
-        return known == null || !log.history.sentBeforeTheCut(command, known);
+        Clearance known = unjudged != null ? unjudged.clearance() : clearance();
+        return known == null || !history.sentBeforeTheCut(command, known);
     }
 
     private void answered(RosterAnswer.Cleared answer, List<Waiting> asked) {
-        if (answer.gap() != 0 && answer.gap() != log.gap()) {
-            log.inheritGap(answer.gap());
-        }
-        rostersGap = answer.gap();
-        while (!hidesGap() && !untraceable.isEmpty()) {
-            untraceable.removeFirst().run();
-        }
+        history.heard(answer.presence());
         Clearance clearance = answer.clearance();
-        unjudged = neverWentBack || bare || clearance.judged() ? null : clearance;
+        boolean owesReport = !neverWentBack && !clearance.judged();
+        // Even a host with no connector reports once, since it may have had one.
+        hasNews |= owesReport && unjudged == null;
+        unjudged = owesReport ? answer : null;
         if (!clearance.judged()) {
             return;
         }
@@ -215,7 +219,7 @@ final class Interlock {
 
     private String whyWithheld(CommandNote command, Clearance clearance) {
         Target target = command.target(host);
-        List<CommandNote> lost = log.history.lost(target, clearance);
+        List<CommandNote> lost = history.lost(target, clearance);
         String named = lost.stream()
                 .skip(Math.max(0, lost.size() - MOST_NAMED))
                 .map(each -> each.summary() + " by " + each.agent() + " at "

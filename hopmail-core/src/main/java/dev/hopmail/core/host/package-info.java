@@ -1,4 +1,4 @@
-/** The host: runs agents' turns on a working copy, and keeps nothing that only it has. */
+/** The host: runs agents' turns on a working copy, and keeps nothing that only it has but its record of commands. */
 @NullMarked
 package dev.hopmail.core.host;
 

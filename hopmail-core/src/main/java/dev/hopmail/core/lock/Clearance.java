@@ -1,16 +1,20 @@
 package dev.hopmail.core.lock;
 
 import dev.hopmail.core.cluster.Restore;
+import dev.hopmail.core.codec.Since;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The roster's word on what one host may send. Within an era it only ever widens, so an old one is safe to act on.
+ * The roster's word on what one host may send. Within an era nothing that it has freed needs a lock again, so an old one is
+ * safe to act on.
  *
  * @param judgedIn the era in which the host last reported its losses, or 0. In a restored era it sends nothing before it has.
  * @param locked its devices that are locked
  * @param wholeHost whether all its devices are locked, but for those in {@code except}
  * @param freeShared the shared connectors that it has asked about and may use
  * @param withheld the ids of commands that a lock has counted, which stay withheld after it has ended
+ * @param proof if it rests on one, only those local connectors are free
  */
 public record Clearance(
         long era,
@@ -20,17 +24,18 @@ public record Clearance(
         boolean wholeHost,
         List<String> except,
         List<String> freeShared,
-        List<String> withheld) {
+        List<String> withheld,
+        @Since(Claim.LEVEL) @Nullable Proof proof) {
     public boolean judged() {
         return judgedIn == era;
     }
 
     public boolean allows(CommandNote command) {
-        if (!judged() || withheld.contains(command.id())) {
-            return false;
-        }
-        return command.shared()
+        // Whatever the connector is called now, the same device is behind it.
+        boolean deviceFree = !locked.contains(command.device()) && (!wholeHost || except.contains(command.device()));
+        boolean connectorFree = command.shared()
                 ? freeShared.contains(command.connector())
-                : !locked.contains(command.device()) && (!wholeHost || except.contains(command.device()));
+                : proof == null || proof.connectors().contains(command.connector());
+        return judged() && deviceFree && connectorFree && !withheld.contains(command.id());
     }
 }

@@ -42,6 +42,10 @@ public record CommandNote(
         return shared ? Target.shared(connector) : Target.oneDevice(host, device);
     }
 
+    public CommandNote asLocal() {
+        return new CommandNote(micros, connector, false, device, agent, id, summary, digest);
+    }
+
     /** Throws if a host has made it larger than an honest one could. */
     public void check() {
         Limits.checkText("a connector's", connector);

@@ -28,6 +28,21 @@ public record Lock(
         return new Lock(target, lostKnown, lostCount, latest(lost, List.of()), 0, List.of(), List.of());
     }
 
+    /** For what may have been commanded after the backup, though nobody says so. */
+    public static Lock unproved(Target target) {
+        return of(target, false, 0, List.of());
+    }
+
+    /** This lock, without the word that its count of lost commands is whole. */
+    public Lock atLeast() {
+        return new Lock(target, false, lostCount, lost, withheldCount, withheld, except);
+    }
+
+    /** Its losses as a lock on all of that host's devices. */
+    public Lock widenedTo(String host) {
+        return of(Target.wholeHost(host), false, lostCount, lost);
+    }
+
     /** Whether each lost command has had a repeat of its own withheld. Counts cannot tell, since new work is withheld too. */
     public boolean balanced() {
         return lostKnown && withoutRepeat() == 0;
@@ -53,6 +68,8 @@ public record Lock(
     public boolean concerns(Target order) {
         if (order.equals(Target.ALL) || order.equals(target)) {
             return true;
+        } else if (order.equals(Target.UNPROVED)) {
+            return lostCount == 0 && lost.isEmpty();
         }
         return order.connector().isEmpty()
                 && order.host().equals(target.host())

@@ -5,6 +5,9 @@ public record Target(String host, String device, String connector) {
     /** Only in an order to unlock. */
     public static final Target ALL = new Target("", "", "");
 
+    /** Only in an order to unlock: every lock that has no known lost command. No lock has a device without a host. */
+    public static final Target UNPROVED = new Target("", "*", "");
+
     public static Target oneDevice(String host, String device) {
         return new Target(host, device, "");
     }
@@ -21,6 +24,8 @@ public record Target(String host, String device, String connector) {
     public String label() {
         if (equals(ALL)) {
             return "everything";
+        } else if (equals(UNPROVED)) {
+            return "everything with no known lost command";
         } else if (!connector.isEmpty()) {
             return "the shared connector " + connector;
         }

@@ -41,6 +41,7 @@ final class AccessChanges {
                         "a server's identity is revoked by removing it: hopmail servers remove " + server.name());
             }
         }
+        decision.records.addAll(LockDesk.bequests(state, List.of(entry)));
         decision.records.add(RosterRecord.Edited.ofRevoked(List.of(entry)));
         decision.audit("revoke", entry, "");
     }

@@ -5,6 +5,8 @@ import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.lock.Lock;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -77,8 +79,34 @@ final class DeviceChanges {
                         devices.stream().map(register::hostOf).distinct().toList());
     }
 
+    /** A lock belongs to a host, so a device must not slip from under one. A lock on that name anywhere else counts too. */
+    private void requireFree(String host, List<String> devices) {
+        DeviceLocks locks = decision.state.locks;
+        Map<String, String> lockedAt = new HashMap<>();
+        locks.all().stream()
+                .map(Lock::target)
+                .filter(target -> !host.isEmpty() && !target.host().equals(host))
+                .forEach(target -> lockedAt.put(target.device(), target.host()));
+        for (String device : devices) {
+            String from = register.hostOf(device);
+            String holder = locks.covers(from, device) ? from : lockedAt.get(device);
+            if (holder != null) {
+                throw new HopmailException(
+                        Problem.CONFLICT,
+                        "a restore has locked " + device + " of " + holder
+                                + ", and at another host it could act again. Unlock it first; see: hopmail locks");
+            } else if (!from.isEmpty() && locks.awaits(from, decision.state.map())) {
+                throw new HopmailException(
+                        Problem.CONFLICT,
+                        from + " has not been heard since the restore, and may have commanded " + device
+                                + ". Start or remove that host first");
+            }
+        }
+    }
+
     private void change(String host, List<String> devices, String action, String detail) {
         if (!devices.isEmpty()) {
+            requireFree(host, devices);
             decision.records.add(new RosterRecord.Assigned(host, devices));
             decision.audit(action, Names.summary(devices), detail);
         }

@@ -1,15 +1,15 @@
 package dev.hopmail.core.roster;
 
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.cluster.Restore;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.lock.Clearance;
 import dev.hopmail.core.lock.CommandNote;
 import dev.hopmail.core.lock.Lock;
-import dev.hopmail.core.lock.Losses;
+import dev.hopmail.core.lock.Presence;
+import dev.hopmail.core.lock.Proof;
 import dev.hopmail.core.lock.Target;
 import dev.hopmail.core.roster.LockRecord.HostState;
-import java.util.ArrayList;
+import dev.hopmail.core.roster.compat.Format6Locks;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -19,26 +19,54 @@ import java.util.SequencedSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The roster's replicated state about locked devices. A restore needs to change none of it: the new era alone makes every
- * host's report out of date.
+ * The roster's replicated state about locked devices. {@link LockJudge} decides what goes into it.
+ *
+ * <p>A restore is <em>open</em> until an operator writes off everything. Meanwhile any host or connector that turns up may have
+ * been at work in the future that was lost.
  */
 final class DeviceLocks {
     private static final int MOST_WITHHELD_IDS = 4_096;
     private static final int MOST_IDS_TOLD = 256;
     // Hosts name them, and a stolen one must not fill the roster.
     private static final int MOST_SHARED = 1_024;
+    private static final String UNNAMED = "";
+
+    static final LockRecord CLOSING = opening(0);
 
     private final SortedMap<Target, Lock> locks = new TreeMap<>(
             Comparator.comparing(Target::host).thenComparing(Target::device).thenComparing(Target::connector));
     private final Map<String, HostState> hosts = new TreeMap<>();
+    private final Map<String, Presence> presences = new TreeMap<>();
+    private final Map<String, Proof> proofs = new TreeMap<>();
     private final Map<String, Long> sharedLockedIn = new TreeMap<>();
     private final SequencedSet<LockRecord.Withheld> withheld = new LinkedHashSet<>();
 
+    static LockRecord opening(long era) {
+        return new LockRecord.SharedState(UNNAMED, era);
+    }
+
     void apply(LockRecord record, RosterState state) {
         switch (record) {
-            case LockRecord.Reported report -> judge(report, state.map());
+            case LockRecord.Judged verdict -> take(verdict, state.map());
+            case LockRecord.Present(String name, Presence heard) ->
+                presences.put(name, Presence.after(presence(name), heard));
+            case LockRecord.Reconfigured(String name) -> {
+                if (proofs.remove(name) != null) {
+                    add(Lock.unproved(Target.wholeHost(name)));
+                }
+            }
+            case LockRecord.Reported report -> {
+                ClusterMap map = state.map();
+                HostState was = host(report.host());
+                if (was.judgedIn() != map.era()) {
+                    Format6Locks.judge(
+                                    report, was, map, unreported(map).findAny().isPresent())
+                            .forEach(each -> apply(each, state));
+                }
+            }
             case LockRecord.Shares shares -> shares.shared().forEach(connector -> lockShared(connector, state.map()));
             case LockRecord.Asked asked ->
                 asked.commands().forEach(command -> withhold(asked.host(), command, state.map()));
@@ -51,8 +79,7 @@ final class DeviceLocks {
             case LockRecord.Gap gap -> {
                 HostState was = host(gap.host());
                 if (gap.open() || was.gap() == gap.id()) {
-                    put(new HostState(
-                            gap.host(), was.judgedIn(), was.addedIn(), was.bareIn(), gap.open() ? gap.id() : 0));
+                    put(Format6Locks.after(gap, was));
                 }
             }
             case LockRecord.Bare(String name) -> {
@@ -62,7 +89,13 @@ final class DeviceLocks {
             }
             case LockRecord.Held(Lock lock) -> locks.put(lock.target(), lock);
             case HostState host -> put(host);
-            case LockRecord.SharedState shared -> sharedLockedIn.put(shared.connector(), shared.lockedIn());
+            case LockRecord.Proved(String name, Proof proof) -> proofs.put(name, proof);
+            case LockRecord.SharedState(String connector, long era) -> {
+                sharedLockedIn.put(connector, era);
+                if (connector.equals(UNNAMED)) {
+                    proofs.clear();
+                }
+            }
             case LockRecord.Withheld id -> withheld.add(id);
         }
     }
@@ -71,11 +104,34 @@ final class DeviceLocks {
         return hosts.getOrDefault(name, new HostState(name, 0, 0, 0, 0));
     }
 
+    @Nullable
+    Presence presence(String host) {
+        return presences.get(host);
+    }
+
+    @Nullable
+    Proof proof(String host) {
+        return proofs.get(host);
+    }
+
+    boolean restoreOpen(ClusterMap map) {
+        return map.statedEra().restored() && lockedInThisEra(UNNAMED, map);
+    }
+
+    /** Whether that host may have sent commands after the cut, and has yet to be judged. */
+    boolean needsProof(String name, ClusterMap map) {
+        return restoreOpen(map) ? host(name).judgedIn() != map.era() : unheard(name, map);
+    }
+
+    private void add(Lock lock) {
+        locks.merge(lock.target(), lock, Lock::and);
+    }
+
     private void put(HostState host) {
         hosts.put(host.host(), host);
     }
 
-    /** A host that is new since the restore has an empty record with good reason. */
+    /** Nobody waits for the report of a host that is added after the restore. */
     void noteAdded(List<ClusterMap.Host> edited, Topology before) {
         if (before.map().statedEra().restored()) {
             edited.stream()
@@ -90,59 +146,26 @@ final class DeviceLocks {
         }
     }
 
-    private void judge(LockRecord.Reported report, ClusterMap map) {
-        String name = report.host();
-        HostState was = host(name);
+    private void take(LockRecord.Judged verdict, ClusterMap map) {
+        HostState was = host(verdict.host());
         if (was.judgedIn() == map.era()) {
             return;
         }
-        Losses losses = report.losses();
-        boolean predates = was.addedIn() != map.era() || losses.since().era() != map.era();
-        if (map.statedEra().restored() && (predates || unreported(map).findAny().isPresent())) {
-            report.shared().forEach(connector -> lockShared(connector, map));
+        put(was.judged(map.era()));
+        if (verdict.proof() != null && restoreOpen(map)) {
+            proofs.put(verdict.host(), verdict.proof());
         }
-        put(new HostState(name, map.era(), was.addedIn(), 0, was.gap()));
-        List<CommandNote> ofHost = new ArrayList<>();
-        // Without a restore, as after a second upgrade, its lines are the only sign that anything went back.
-        boolean whole = map.statedEra().restored()
-                ? predates && !recordIsWhole(losses, was, map)
-                : was.gap() != 0 || !losses.locks().isEmpty();
-        for (Lock claimed : losses.locks()) {
-            Target target = claimed.target();
-            Lock lock = Lock.of(target, claimed.lostKnown(), claimed.lostCount(), claimed.lost());
-            if (!target.connector().isEmpty() && !hostLockCoversShared(map)) {
-                locks.computeIfPresent(target, (_, held) -> held.and(lock));
-            } else if (whole) {
-                ofHost.addAll(lock.lost());
-            } else {
-                locks.merge(target, lock, Lock::and);
-            }
-        }
-        if (whole) {
-            Target all = Target.wholeHost(name);
-            locks.merge(all, Lock.of(all, false, 0, ofHost), Lock::and);
-        }
+        // Other hosts may have heard that a shared connector is free again.
+        verdict.locks().stream()
+                .filter(lock -> lock.target().connector().isEmpty() || locks.containsKey(lock.target()))
+                .forEach(this::add);
     }
 
-    /** Whether the host's record reaches back to before everything that the cluster has forgotten since its last report. */
-    private static boolean recordIsWhole(Losses losses, HostState host, ClusterMap map) {
-        List<Restore> unjudged = map.restores().stream()
-                .filter(restore -> restore.era() > host.judgedIn())
-                .toList();
-        return host.gap() == 0
-                && !losses.since().lostTo(map.restores(), host.judgedIn())
-                && unjudged.stream()
-                        .allMatch(restore -> restore.lossesKnown()
-                                && restore.era() > losses.since().era());
-    }
-
-    /** No host can say what all the others have sent through it. */
     private void lockShared(String connector, ClusterMap map) {
         if (!lockedInThisEra(connector, map)
                 && (sharedLockedIn.size() < MOST_SHARED || sharedLockedIn.containsKey(connector))) {
             sharedLockedIn.put(connector, map.era());
-            Target target = Target.shared(connector);
-            locks.merge(target, Lock.of(target, false, 0, List.of()), Lock::and);
+            add(Lock.unproved(Target.shared(connector)));
         }
     }
 
@@ -150,12 +173,12 @@ final class DeviceLocks {
         return sharedLockedIn.getOrDefault(connector, 0L) == map.era();
     }
 
-    /** Those of the connectors that a host which has yet to report may have used. */
-    List<String> stillToLock(List<String> shared, ClusterMap map) {
-        List<String> unjudged = shared.stream()
+    /** Those of the shared connectors that the restore locks, and that no host has named before. */
+    List<String> yetToLock(List<String> shared, ClusterMap map) {
+        List<String> unnamed = shared.stream()
                 .filter(connector -> !lockedInThisEra(connector, map))
                 .toList();
-        return unjudged.isEmpty() || unreported(map).findAny().isEmpty() ? List.of() : unjudged;
+        return unnamed.isEmpty() || restoreOpen(map) || !unheard(map).isEmpty() ? unnamed : List.of();
     }
 
     private void withhold(String host, CommandNote command, ClusterMap map) {
@@ -170,26 +193,19 @@ final class DeviceLocks {
 
     private List<Lock> covering(String host, CommandNote command, ClusterMap map) {
         Lock ofHost = locks.get(Target.wholeHost(host));
+        // Without a restore no connector is locked, and a shared one's command is not noted as a local one too.
         boolean coversIt = ofHost != null
                 && (command.shared()
-                        ? hostLockCoversShared(map)
+                        ? !map.statedEra().restored()
                         : !ofHost.except().contains(command.device()));
         return Stream.concat(
                         Stream.ofNullable(locks.get(command.target(host))), Stream.ofNullable(coversIt ? ofHost : null))
                 .toList();
     }
 
-    /**
-     * Without a restore, as after a second upgrade, only hosts know that they have been in another era. One host's word must
-     * not lock a connector for all.
-     */
-    private static boolean hostLockCoversShared(ClusterMap map) {
-        return !map.statedEra().restored();
-    }
-
     Clearance clearance(String host, List<String> shared, ClusterMap map) {
         Lock ofHost = locks.get(Target.wholeHost(host));
-        List<String> stillToLock = stillToLock(shared, map);
+        List<String> yetToLock = yetToLock(shared, map);
         return new Clearance(
                 map.era(),
                 host(host).judgedIn(),
@@ -202,8 +218,9 @@ final class DeviceLocks {
                 ofHost == null ? List.of() : ofHost.except(),
                 shared.stream()
                         .filter(connector ->
-                                !locks.containsKey(Target.shared(connector)) && !stillToLock.contains(connector))
-                        .filter(_ -> ofHost == null || !hostLockCoversShared(map))
+                                !locks.containsKey(Target.shared(connector)) && !yetToLock.contains(connector))
+                        // A host of 0.5.0 does not hold these against its own lock.
+                        .filter(_ -> ofHost == null || !ofHost.except().isEmpty())
                         .toList(),
                 withheld.reversed().stream()
                         .filter(id -> id.host().isEmpty()
@@ -211,22 +228,55 @@ final class DeviceLocks {
                                 : id.host().equals(host))
                         .limit(MOST_IDS_TOLD)
                         .map(LockRecord.Withheld::id)
-                        .toList());
+                        .toList(),
+                proof(host));
     }
 
     /** The hosts that were in the restored map, and have not said what they sent after its cut. */
     private Stream<String> unreported(ClusterMap map) {
-        if (!map.statedEra().restored()) {
-            return Stream.of();
-        }
-        return map.hosts().stream()
-                .map(ClusterMap.Host::name)
-                .filter(name -> host(name).judgedIn() != map.era() && host(name).addedIn() != map.era());
+        return map.statedEra().restored()
+                ? map.hosts().stream().map(ClusterMap.Host::name).filter(name -> unreported(host(name), map.era()))
+                : Stream.of();
+    }
+
+    private static boolean unreported(HostState host, long era) {
+        return host.judgedIn() != era && host.addedIn() != era;
     }
 
     /** Those of them that an operator has to wait for. */
     List<String> unheard(ClusterMap map) {
-        return unreported(map).filter(name -> host(name).bareIn() != map.era()).toList();
+        return unreported(map).filter(name -> unheard(name, map)).toList();
+    }
+
+    private boolean unheard(String name, ClusterMap map) {
+        return map.statedEra().restored()
+                && unreported(host(name), map.era())
+                && host(name).bareIn() != map.era();
+    }
+
+    /** Whether that host has yet to say if it commanded anything. One that has no connector has said enough. */
+    boolean awaits(String name, ClusterMap map) {
+        return needsProof(name, map) && host(name).bareIn() != map.era();
+    }
+
+    boolean has(Target target) {
+        return locks.containsKey(target);
+    }
+
+    /** Whether that host has a lock on that device, or on all its devices. */
+    boolean covers(String host, String device) {
+        Target target = Target.oneDevice(host, device);
+        return has(target) || underHostsLock(target);
+    }
+
+    private boolean underHostsLock(Target target) {
+        Lock ofHost = locks.get(Target.wholeHost(target.host()));
+        return ofHost != null && ofHost.concerns(target);
+    }
+
+    /** While its host is locked whole, a device may have lost more commands than its own lock counts. */
+    Lock asShown(Lock lock) {
+        return underHostsLock(lock.target()) ? lock.atLeast() : lock;
     }
 
     Collection<Lock> all() {
@@ -244,6 +294,9 @@ final class DeviceLocks {
                         hosts.values().stream(),
                         sharedLockedIn.entrySet().stream()
                                 .map(each -> new LockRecord.SharedState(each.getKey(), each.getValue())),
+                        presences.entrySet().stream()
+                                .map(each -> new LockRecord.Present(each.getKey(), each.getValue())),
+                        proofs.entrySet().stream().map(each -> new LockRecord.Proved(each.getKey(), each.getValue())),
                         withheld.stream())
                 .flatMap(records -> records);
     }

@@ -229,8 +229,10 @@ final class HostChanges {
                         Problem.CONFLICT, name + " may still run agents; first run: hopmail drain " + name);
             }
         }
-        decision.records.add(RosterRecord.Edited.ofRevoked(
-                leaving.stream().map(RosterState::revocationOfHost).toList()));
+        List<String> revoked =
+                leaving.stream().map(RosterState::revocationOfHost).toList();
+        decision.records.addAll(LockDesk.bequests(decision.state, revoked));
+        decision.records.add(RosterRecord.Edited.ofRevoked(revoked));
         decision.records.add(new RosterRecord.Stopping(leaving, false));
         decision.audit("remove hosts", Names.summary(leaving), "");
     }

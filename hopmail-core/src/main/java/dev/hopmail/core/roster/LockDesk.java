@@ -6,14 +6,20 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.lock.CommandNote;
 import dev.hopmail.core.lock.Lock;
 import dev.hopmail.core.lock.Target;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What the roster's leader does about locked devices: it answers hosts, lists the locks, and decides orders to end them. */
@@ -38,8 +44,9 @@ final class LockDesk {
         }
         Runnable answer = () -> reply.accept(new RosterAnswer.Cleared(
                 state.locks.clearance(host, check.shared(), state.map()),
-                state.locks.host(host).gap()));
-        List<LockRecord> records = recordsFor(state, host, check);
+                state.locks.host(host).gap(),
+                state.locks.presence(host)));
+        List<LockRecord> records = LockJudge.recordsFor(state, host, check);
         if (records.isEmpty()) {
             context.confirm(answer);
         } else {
@@ -49,61 +56,73 @@ final class LockDesk {
     }
 
     private static void validate(String host, SupervisorRequest.CheckLocks check) {
-        if (Math.max(check.shared().size(), check.commands().size()) > SupervisorRequest.CheckLocks.MOST) {
+        List<String> local = check.claim() == null ? List.of() : check.claim().local();
+        if (Stream.of(check.shared(), local, check.commands())
+                .anyMatch(list -> list.size() > SupervisorRequest.CheckLocks.MOST)) {
             throw new IllegalArgumentException(
                     "a host may ask about " + SupervisorRequest.CheckLocks.MOST + " commands or connectors at once");
         }
-        check.shared().forEach(connector -> Limits.checkText("a connector's", connector));
+        Stream.concat(check.shared().stream(), local.stream())
+                .forEach(connector -> Limits.checkText("a connector's", connector));
         check.commands().forEach(CommandNote::check);
         if (check.losses() != null) {
             check.losses().check(host);
         }
     }
 
-    private static List<LockRecord> recordsFor(RosterState state, String host, SupervisorRequest.CheckLocks check) {
-        List<LockRecord> records = new ArrayList<>();
-        LockRecord.HostState known = state.locks.host(host);
-        boolean judged = known.judgedIn() == state.map().era();
-        if (!judged && check.losses() != null) {
-            records.add(new LockRecord.Reported(host, check.losses(), check.shared()));
-        }
-        if (!judged
-                && check.bare()
-                && state.map().statedEra().restored()
-                && known.bareIn() != state.map().era()) {
-            records.add(new LockRecord.Bare(host));
-        }
-        List<String> unjudged = judged ? state.locks.stillToLock(check.shared(), state.map()) : List.of();
-        if (!unjudged.isEmpty()) {
-            records.add(new LockRecord.Shares(unjudged));
-        }
-        if (!check.commands().isEmpty() && (judged || check.losses() != null)) {
-            records.add(new LockRecord.Asked(host, check.commands()));
-        }
-        if (check.gap() != 0 && check.gapOpen() != (known.gap() == check.gap())) {
-            records.add(new LockRecord.Gap(host, check.gap(), check.gapOpen()));
-        }
-        return records;
+    /**
+     * The locks that the hosts which these entries revoke must leave behind. One that has not reported never will, and the
+     * register forgets which devices a host had.
+     */
+    static List<RosterRecord> bequests(RosterState state, List<String> revoked) {
+        return bequests(state, revoked, host -> state.locks.awaits(host, state.map()));
+    }
+
+    static List<RosterRecord> bequests(RosterState state, List<String> revoked, Predicate<String> unheard) {
+        Set<String> entries = Set.copyOf(revoked);
+        Set<String> leaving = state.map().hosts().stream()
+                .map(ClusterMap.Host::name)
+                .filter(host -> entries.contains(RosterState.revocationOfHost(host)))
+                .collect(Collectors.toCollection(TreeSet::new));
+        Stream<Target> devices = state.register.devices().stream()
+                .map(device -> Target.oneDevice(state.register.hostOf(device), device))
+                .filter(each -> leaving.contains(each.host())
+                        && (unheard.test(each.host()) || state.locks.covers(each.host(), each.device())));
+        return Stream.concat(leaving.stream().filter(unheard).map(Target::wholeHost), devices)
+                .filter(target -> !state.locks.has(target))
+                .<RosterRecord>map(target -> new RosterRecord.Locking(new LockRecord.Held(Lock.unproved(target))))
+                .toList();
     }
 
     static RosterAnswer.Locks list(RosterState state, RosterRequest.ListLocks query) {
         Collection<Lock> locks = query.host().isEmpty() ? state.locks.all() : state.locks.ofHost(query.host());
         return new RosterAnswer.Locks(
-                locks.stream().limit(MOST_LISTED).toList(),
+                // Thousands of unproved hosts must not push a known loss out of sight.
+                locks.stream()
+                        .sorted(Comparator.comparing(lock -> lock.concerns(Target.UNPROVED)))
+                        .limit(MOST_LISTED)
+                        .map(state.locks::asShown)
+                        .toList(),
                 locks.size(),
                 state.locks.unheard(state.map()).stream()
                         .filter(host -> query.host().isEmpty() || host.equals(query.host()))
-                        .toList());
+                        .toList(),
+                state.locks.restoreOpen(state.map()));
     }
 
     static void unlock(Decision decision, RosterRequest.Unlock order) {
         List<Lock> chosen = decision.state.locks.all().stream()
                 .filter(lock -> lock.concerns(order.target()))
                 .toList();
-        if (chosen.isEmpty()) {
+        boolean closing = order.target().equals(Target.ALL)
+                && order.writeOff()
+                && decision.state.locks.restoreOpen(decision.state.map());
+        if (chosen.isEmpty() && !closing) {
             String what = order.target().equals(Target.ALL)
                     ? "nothing is"
-                    : order.target().label() + " is not";
+                    : order.target().equals(Target.UNPROVED)
+                            ? "nothing without a known lost command is"
+                            : order.target().label() + " is not";
             throw new HopmailException(Problem.CONFLICT, what + " locked; \"hopmail locks\" lists what is");
         }
         List<Lock> unbalanced = chosen.stream().filter(lock -> !lock.balanced()).toList();
@@ -115,7 +134,11 @@ final class LockDesk {
                             + (unbalanced.size() > 1 ? " (" + (unbalanced.size() - 1) + " more locks are like it)" : "")
                             + ", so an agent may yet send a lost command again. Wait for that, or make sure that none will and add --write-off");
         }
-        boolean oneDevice = !order.target().device().isEmpty();
+        if (closing) {
+            decision.records.add(new RosterRecord.Locking(DeviceLocks.CLOSING));
+        }
+        boolean oneDevice =
+                !order.target().host().isEmpty() && !order.target().device().isEmpty();
         Stream<Target> targets =
                 oneDevice ? Stream.of(order.target()) : chosen.stream().map(Lock::target);
         targets.forEach(target -> decision.records.add(new RosterRecord.Locking(new LockRecord.Unlocked(target))));
@@ -124,7 +147,10 @@ final class LockDesk {
                 : chosen.size() + " locks, with "
                         + chosen.stream().mapToLong(Lock::lostCount).sum() + " commands known to be lost and "
                         + chosen.stream().mapToLong(Lock::withheldCount).sum() + " withheld";
-        decision.audit("unlock", order.target().label(), tally + (unbalanced.isEmpty() ? "" : "; written off"));
+        decision.audit(
+                "unlock",
+                order.target().label(),
+                tally + (unbalanced.isEmpty() ? "" : "; written off") + (closing ? "; the restore is closed" : ""));
     }
 
     /** With an alert for each of the first locks. */

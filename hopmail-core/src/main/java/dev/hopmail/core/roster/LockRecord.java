@@ -1,19 +1,39 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.lock.Claim;
 import dev.hopmail.core.lock.CommandNote;
 import dev.hopmail.core.lock.Lock;
 import dev.hopmail.core.lock.Losses;
+import dev.hopmail.core.lock.Presence;
+import dev.hopmail.core.lock.Proof;
 import dev.hopmail.core.lock.Target;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The roster's records about locked devices. */
 public sealed interface LockRecord {
-    /** A host's first report in an era. Later copies change nothing. */
+    /** The verdict on a host's first report in an era. Later copies change nothing. */
+    @Tag(11)
+    @Since(Claim.LEVEL)
+    record Judged(String host, List<Lock> locks, @Nullable Proof proof) implements LockRecord {}
+
+    /** That process has begun a session under the host's name. */
+    @Tag(12)
+    @Since(Claim.LEVEL)
+    record Present(String host, Presence presence) implements LockRecord {}
+
+    /** A host has a local connector that its proof does not cover, and is locked whole instead. */
+    @Tag(13)
+    @Since(Claim.LEVEL)
+    record Reconfigured(String host) implements LockRecord {}
+
+    /** In place of {@link Judged}, for a report of level 6. */
     @Tag(1)
     record Reported(String host, Losses losses, List<String> shared) implements LockRecord {}
 
-    /** A host has those shared connectors, which it did not have at its report. */
+    /** Locks each of those shared connectors, once in an era. */
     @Tag(2)
     record Shares(List<String> shared) implements LockRecord {}
 
@@ -25,7 +45,7 @@ public sealed interface LockRecord {
     @Tag(4)
     record Unlocked(Target target) implements LockRecord {}
 
-    /** A host has sent commands that it could not record, or its record has since been made to begin after them. */
+    /** A host of 0.5.0 has sent commands that it could not record, or its record has since been made to begin after them. */
     @Tag(5)
     record Gap(String host, long id, boolean open) implements LockRecord {}
 
@@ -33,7 +53,7 @@ public sealed interface LockRecord {
     @Tag(10)
     record Bare(String host) implements LockRecord {}
 
-    /** This and those below are only in snapshots. */
+    /** This and those below set a part of the state outright, as a snapshot does. */
     @Tag(6)
     record Held(Lock lock) implements LockRecord {}
 
@@ -46,9 +66,21 @@ public sealed interface LockRecord {
      * @param gap the id of its open {@link Gap}, or 0
      */
     @Tag(7)
-    record HostState(String host, long judgedIn, long addedIn, long bareIn, long gap) implements LockRecord {}
+    record HostState(String host, long judgedIn, long addedIn, long bareIn, long gap) implements LockRecord {
+        public HostState judged(long era) {
+            return new HostState(host, era, addedIn, 0, gap);
+        }
+    }
 
-    /** The era in which a shared connector was last locked. */
+    /** Kept only while the restore is open. */
+    @Tag(14)
+    @Since(Claim.LEVEL)
+    record Proved(String host, Proof proof) implements LockRecord {}
+
+    /**
+     * The era in which a shared connector was last locked. The empty name stands for all that has yet to be named, and so has
+     * the era whose restore is open. A backup of any level can be restored with that.
+     */
     @Tag(8)
     record SharedState(String connector, long lockedIn) implements LockRecord {}
 

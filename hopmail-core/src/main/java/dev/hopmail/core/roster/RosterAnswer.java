@@ -8,8 +8,10 @@ import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.lock.Claim;
 import dev.hopmail.core.lock.Clearance;
 import dev.hopmail.core.lock.Lock;
+import dev.hopmail.core.lock.Presence;
 import dev.hopmail.core.node.Release;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -67,17 +69,25 @@ public sealed interface RosterAnswer extends Answer {
         }
     }
 
-    /** {@code gap} is the id of an open gap in the host's record of commands, or 0. */
+    /** {@code gap} is the id of an open gap in the record of a host of 0.5.0, or 0. Until the host is judged, {@code presence} is the backup's. */
     @Tag(120)
-    record Cleared(Clearance clearance, long gap) implements RosterAnswer {}
+    record Cleared(
+            Clearance clearance,
+            long gap,
+            @Since(Claim.LEVEL) @Nullable Presence presence) implements RosterAnswer {}
 
     /**
      * The first 1,000 of {@code total} locks.
      *
      * @param unreported hosts that have not said what they sent after the backup. They send no command until they have.
+     * @param restoreOpen whether hosts and connectors that are added now are locked too
      */
     @Tag(121)
-    record Locks(List<Lock> locks, int total, List<String> unreported) implements RosterAnswer {}
+    record Locks(
+            List<Lock> locks,
+            int total,
+            List<String> unreported,
+            @Since(Claim.LEVEL) boolean restoreOpen) implements RosterAnswer {}
 
     @Tag(51)
     record Piece(Bundle bundle, int index, byte[] bytes) implements RosterAnswer {}

@@ -38,6 +38,8 @@ public final class RosterRewrite {
                     0);
         }
         state.apply(new RosterRecord.Resumed(map.restoreStamp()), 0);
+        state.locks.apply(DeviceLocks.opening(map.era()), state);
+        LockDesk.bequests(state, map.revoked(), _ -> true).forEach(lock -> state.apply(lock, 0));
         state.apply(RosterRecord.Edited.ofRevoked(map.revoked()), 0);
         state.apply(new RosterRecord.Audited(audit), 0);
         state.owed.clear();

@@ -3,7 +3,9 @@ package dev.hopmail.core.roster;
 import dev.hopmail.api.HostFilter;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.cluster.HostProfile;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.lock.Claim;
 import dev.hopmail.core.lock.CommandNote;
 import dev.hopmail.core.lock.Losses;
 import dev.hopmail.core.node.Identity;
@@ -91,11 +93,12 @@ public sealed interface SupervisorRequest extends Request {
      * A host's one question about locks. Answered with {@link RosterAnswer.Cleared}. A late copy does no harm.
      *
      * @param losses its report, once an answer has said that it owes one
-     * @param bare it has no connector, and so owes none yet
+     * @param bare it has no connector
      * @param shared its shared connectors
      * @param commands that it would send, and that its last clearance does not allow
-     * @param gap the id of the last gap in its record, or 0
+     * @param gap from a host of 0.5.0, the id of the last gap in its record, or 0
      * @param gapOpen whether its disk may not show that gap
+     * @param claim null below its level
      */
     @Tag(120)
     record CheckLocks(
@@ -104,7 +107,8 @@ public sealed interface SupervisorRequest extends Request {
             List<String> shared,
             List<CommandNote> commands,
             long gap,
-            boolean gapOpen)
+            boolean gapOpen,
+            @Since(Claim.LEVEL) @Nullable Claim claim)
             implements SupervisorRequest {
         /** Of commands, and of connectors. */
         public static final int MOST = 256;

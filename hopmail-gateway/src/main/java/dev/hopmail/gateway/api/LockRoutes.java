@@ -14,7 +14,7 @@ final class LockRoutes {
     static final List<Route> ALL =
             List.of(Route.get("/v1/locks", LockRoutes::list, "host"), Route.order("/v1/unlock", LockRoutes::unlock));
 
-    record Locks(List<LockView> locks, int total, List<String> unreported) {}
+    record Locks(List<LockView> locks, int total, List<String> unreported, boolean restoreOpen) {}
 
     record LockView(
             String host,
@@ -59,17 +59,25 @@ final class LockRoutes {
 
     private static void list(Call call) {
         RosterAnswer.Locks locks = new Operator(call.client()).locks(call.query("host"));
-        call.answer(new Locks(locks.locks().stream().map(LockView::of).toList(), locks.total(), locks.unreported()));
+        call.answer(new Locks(
+                locks.locks().stream().map(LockView::of).toList(),
+                locks.total(),
+                locks.unreported(),
+                locks.restoreOpen()));
     }
 
     private static void unlock(Call call) {
-        Fields body = call.body("host", "device", "connector", "all", "writeOff");
-        Target target = new Target(name(body, "host"), name(body, "device"), name(body, "connector"));
+        Fields body = call.body("host", "device", "connector", "unproved", "all", "writeOff");
+        Target named = new Target(name(body, "host"), name(body, "device"), name(body, "connector"));
+        boolean unproved = body.has("unproved") && body.bool("unproved");
         boolean all = body.has("all") && body.bool("all");
+        Target target = unproved ? Target.UNPROVED : named;
         body.require(
-                all ? target.equals(Target.ALL) : body.has("host") != body.has("connector"),
+                all || unproved
+                        ? all != unproved && named.equals(Target.ALL)
+                        : body.has("host") != body.has("connector"),
                 "host",
-                "given, or else connector or all, but only one of them");
+                "given, or else connector, unproved or all, but only one of them");
         body.require(body.has("host") || !body.has("device"), "device", "given only with host");
         boolean writeOff = body.has("writeOff") && body.bool("writeOff");
         call.operator(target, writeOff).unlock(target, writeOff);

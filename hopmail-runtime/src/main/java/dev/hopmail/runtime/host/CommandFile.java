@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * length of the body (4 bytes) | CRC32C of the rest (4 bytes) | format (4 bytes) | a {@link Block}
  * </pre>
  */
-final class CommandFile implements CommandStore, AutoCloseable {
+final class CommandFile extends CommandStore implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CommandFile.class);
     private static final Codec<Block> BLOCK = Codec.of(Block.class);
     private static final int HEADER_BYTES = 12;
@@ -43,7 +43,6 @@ final class CommandFile implements CommandStore, AutoCloseable {
             Thread.ofPlatform().daemon().name("commands").factory());
     // The rest is for that thread.
     private @Nullable FileChannel open;
-    private boolean failed;
 
     /** {@code owner} is empty but in the first, where it keeps another cluster's record from passing for this one's. */
     public record Block(String owner, List<Line> lines) {}
@@ -71,19 +70,15 @@ final class CommandFile implements CommandStore, AutoCloseable {
                 }
                 lines.addAll(block.lines());
             }
-            // An earlier process may have been unable to write too.
-            if (!failed && Files.isWritable(file)) {
-                return lines;
-            }
         } catch (NoSuchFileException first) {
             return List.of();
         } catch (IOException | MalformedException e) {
             LOG.warn(
-                    "{} is damaged, so restoring an earlier backup would lock all this host's devices: {}",
+                    "{} is damaged, so restoring an earlier backup may not list all this host's lost commands: {}",
                     file,
                     e.toString());
         }
-        return lines.stream().filter(line -> !(line instanceof Since)).toList();
+        return lines;
     }
 
     /** A torn end counts as damage too, since it looks just like a last block that has rotted. */
@@ -129,12 +124,10 @@ final class CommandFile implements CommandStore, AutoCloseable {
                         if (replacing) {
                             closeFile();
                             PrivateFiles.replace(file, encode(new Block(owner, lines)));
-                            failed = false;
                         } else {
                             append(encode(new Block("", lines)));
                         }
                     } catch (IOException e) {
-                        giveUp(e);
                         throw new UncheckedIOException(e);
                     }
                 },
@@ -149,19 +142,6 @@ final class CommandFile implements CommandStore, AutoCloseable {
             open.write(rest);
         }
         open.force(false);
-    }
-
-    /** A full disk still lets a file be deleted, and no record is better than one with a gap that nothing shows. */
-    private void giveUp(IOException cause) {
-        failed = true;
-        try {
-            closeFile();
-            if (Files.deleteIfExists(file)) {
-                PrivateFiles.sync(file.resolveSibling("."));
-            }
-        } catch (IOException e) {
-            cause.addSuppressed(e);
-        }
     }
 
     private void closeFile() throws IOException {

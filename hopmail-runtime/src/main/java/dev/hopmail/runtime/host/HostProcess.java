@@ -36,7 +36,7 @@ public final class HostProcess implements AutoCloseable {
     private final Seen seen;
     private final Tuning tuning;
     private final HostEra savedEra;
-    private final @Nullable CommandFile commands;
+    private final CommandStore commands;
     private final Map<String, ConnectorThread> connectorThreads = new HashMap<>();
     private final List<Long> endedBoots;
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
@@ -79,7 +79,7 @@ public final class HostProcess implements AutoCloseable {
         savedEra = new HostEra(lock.folder(), network.credentials().owner());
         Path folder = lock.folder();
         commands = folder == null
-                ? null
+                ? CommandStore.inMemory()
                 : new CommandFile(folder, network.credentials().owner());
         era = savedEra.load();
 
@@ -102,16 +102,7 @@ public final class HostProcess implements AutoCloseable {
         NodeLoop loop = network.loop(name);
         HandlerPool handlers = new HandlerPool(loop, code::bundle);
         Host host = new Host(
-                loop,
-                name,
-                seeds,
-                code,
-                Map.copyOf(connectorThreads),
-                handlers,
-                endedBoots,
-                seen,
-                commands == null ? CommandStore.NONE : commands,
-                tuning);
+                loop, name, seeds, code, Map.copyOf(connectorThreads), handlers, endedBoots, seen, commands, tuning);
         lock.note(host.boot());
         var _ = host.ready().thenRun(() -> ready.complete(null));
         return new Life(loop, handlers, host);
@@ -207,8 +198,8 @@ public final class HostProcess implements AutoCloseable {
         closed = true;
         life.end();
         connectorThreads.values().forEach(ConnectorThread::close);
-        if (commands != null) {
-            commands.close();
+        if (commands instanceof CommandFile file) {
+            file.close();
         }
         if (health != null) {
             health.close();

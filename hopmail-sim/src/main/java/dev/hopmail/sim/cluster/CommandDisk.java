@@ -27,6 +27,15 @@ public final class CommandDisk {
         synced.clear();
     }
 
+    /** Gives what puts it back as it is now, which may run only while its host is down. */
+    public Runnable image() {
+        List<CommandStore.Line> copy = List.copyOf(synced);
+        return () -> {
+            wipe();
+            synced.addAll(copy);
+        };
+    }
+
     /** While so, nothing can be written or deleted. */
     public void readOnly(boolean now) {
         readOnly = now;
@@ -57,10 +66,9 @@ public final class CommandDisk {
         }
     }
 
-    private final class Store implements CommandStore {
+    private final class Store extends CommandStore {
         private final SimProcess process;
         private final Deque<Write> queue = new ArrayDeque<>();
-        private boolean failed;
 
         Store(SimProcess process) {
             this.process = process;
@@ -68,11 +76,7 @@ public final class CommandDisk {
 
         @Override
         public List<Line> load() {
-            // A real one waits for the writes of the last era's host.
-            List<Line> file = new ArrayList<>(synced);
-            queue.stream().filter(_ -> !readOnly).forEach(write -> write.applyTo(file));
-            file.removeIf(line -> (readOnly || failed) && line instanceof Since);
-            return file;
+            return List.copyOf(synced);
         }
 
         @Override
@@ -91,7 +95,6 @@ public final class CommandDisk {
                 if (!queue.isEmpty()) {
                     beginNext();
                 }
-                failed = readOnly || (failed && !write.replacing());
                 if (readOnly) {
                     write.done().completeExceptionally(new IOException("Read-only file system"));
                 } else {

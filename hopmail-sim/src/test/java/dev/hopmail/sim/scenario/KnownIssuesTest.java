@@ -9,8 +9,6 @@ import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.RosterRequest;
-import dev.hopmail.sim.Report;
-import dev.hopmail.sim.Simulation;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
@@ -20,12 +18,6 @@ import java.util.List;
 /** The open bugs of docs/known-issues.md. Once one is fixed, its case moves beside the other tests of its mechanism. */
 class KnownIssuesTest {
     private static final int MIB = 1 << 20;
-
-    @KnownIssue
-    void aRestoreLocksADeviceWhoseHostCouldNotRecordItsCommands() {
-        Report report = new Simulation(3407).run();
-        rightBehaviour(() -> assertThat(report.failure()).isNull());
-    }
 
     @KnownIssue
     void aMessageThatWouldFreeMemoryPassesAnotherSendersThatWaitsForIt() {

@@ -76,6 +76,10 @@ final class Substations {
     }
 
     Substations(long seed, int districtSize, Map<String, String> machines) {
+        this(seed, districtSize, machines, _ -> {});
+    }
+
+    Substations(long seed, int districtSize, Map<String, String> machines, Consumer<SimCluster> beforeStart) {
         world = new World(seed);
         Shape shape = new Shape(
                 machines.isEmpty() ? 3 : 6,
@@ -101,6 +105,7 @@ final class Substations {
                                 host.machine().name().equals("host-5") ? RARE : "spare",
                                 new Device(host.machine().name(), false)),
                         profiles));
+        beforeStart.accept(cluster);
         cluster.start();
         client = cluster.connect(cluster.addClientMachine(), Duration.ofSeconds(30));
         sender = client.sender("ops");
