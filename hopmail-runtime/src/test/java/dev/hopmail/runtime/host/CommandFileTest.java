@@ -51,17 +51,17 @@ class CommandFileTest {
     }
 
     @Test
-    void afterDamageToAnyByteItVouchesForNothing() throws IOException {
+    void afterDamageToAnyByteItGivesOnlyTheBlocksBefore() throws IOException {
         Path file = folder.resolve("commands");
         byte[] whole = Files.readAllBytes(file);
         for (int at = 0; at < whole.length; at++) {
             byte[] damaged = whole.clone();
             damaged[at] ^= 0x40;
             Files.write(file, damaged);
-            assertThat(load("host-0")).as("byte %d", at).doesNotContain(SINCE);
+            assertThat(load("host-0")).as("byte %d", at).isIn(List.of(), List.of(SINCE), List.of(SINCE, sent("a")));
         }
         Files.write(file, Arrays.copyOf(whole, whole.length - 1));
-        assertThat(load("host-0")).containsExactly(sent("a"));
+        assertThat(load("host-0")).containsExactly(SINCE, sent("a"));
     }
 
     @Test

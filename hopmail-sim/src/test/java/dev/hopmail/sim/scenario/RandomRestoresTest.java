@@ -11,6 +11,7 @@ import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
 import dev.hopmail.client.AgentInfo;
+import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.lock.Lock;
@@ -30,6 +31,7 @@ import dev.hopmail.sim.fault.Fault;
 import dev.hopmail.sim.fault.Nemesis;
 import dev.hopmail.sim.world.Dice;
 import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.SimProcess;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,7 +50,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Patrols number their steps, and each step commands a device that its number decides. Under faults the cluster is restored
  * to random cuts, while its old hosts and client run on. An operator then resolves, resumes and unlocks for hours. No step
- * may ever act twice, and no device may be locked that was not commanded after the cut.
+ * may ever act twice, no device may be locked that was not commanded after the cut, and no host may be locked whole
+ * whose process ran through. Hosts are replaced, emptied and put back on older disks, and connectors change.
  */
 class RandomRestoresTest {
     private static final List<Fault> FAULTS = List.of(
@@ -59,10 +63,12 @@ class RandomRestoresTest {
             Fault.BLACKOUT,
             Fault.BAD_WEATHER);
     private static final List<String> HOSTS = Shape.numberedHosts(4);
+    private static final String HEIR = "host-9";
     private static final List<String> PATROLS =
-            IntStream.range(0, 6).mapToObj(i -> "patrol-" + i).toList();
+            IntStream.range(0, 7).mapToObj(i -> "patrol-" + i).toList();
     private static final StateKey<Integer> STEP = StateKey.of("step", Integer.class);
 
+    private boolean everShared;
     private World world;
     private Dice dice;
     private SimCluster cluster;
@@ -71,15 +77,25 @@ class RandomRestoresTest {
     /** When each device's host was last given a command for it. */
     private final Map<Target, Long> lastReleased = new HashMap<>();
 
+    /** By host, since when it has had a session of which the roster has not heard. A backup cannot vouch for those. */
+    private final Map<String, Long> unclaimed = new HashMap<>();
+
     private final Set<String> storedIds = new HashSet<>();
-    private final Set<String> damagedHosts = new HashSet<>();
+    private final List<String> route = new ArrayList<>(HOSTS);
+    private final Set<String> sharingHosts = new HashSet<>();
+    private final Map<SimHost, Runnable> images = new HashMap<>();
 
     /** By each command's id, the world's time. */
     private final Map<String, Long> recordedNanos = new HashMap<>();
 
-    private record Act(String patrol, int step, long recordedNanos, Target device) {}
+    private record Act(String patrol, int step, long recordedNanos, Target device, Target narrowestLock) {}
 
-    private record Cut(Backup backup, long beganNanos, long endedNanos) {}
+    private record Cut(
+            Backup backup,
+            long beganNanos,
+            long endedNanos,
+            Map<String, SimProcess> processes,
+            Map<String, Long> unclaimed) {}
 
     static LongStream seeds() {
         long first = Long.getLong("restores.from", 1);
@@ -97,8 +113,11 @@ class RandomRestoresTest {
                     PATROLS.stream().filter(_ -> dice.chance(0.3)).toList();
             resting.forEach(patrol -> await(client.pause(patrol)));
             long began = world.now();
+            Map<String, SimProcess> processes = processes();
+            Map<String, Long> unclaimedBefore = Map.copyOf(unclaimed);
+            cluster.hosts().forEach(host -> images.put(host, host.commands().image()));
             Backup backup = new Backup(cluster);
-            cuts.add(new Cut(backup, began, world.now()));
+            cuts.add(new Cut(backup, began, world.now(), processes, unclaimedBefore));
             resting.stream().filter(_ -> dice.chance(0.7)).forEach(patrol -> await(client.resume(patrol)));
             storm();
             // Often the same as before, or one from before the last restore.
@@ -121,12 +140,21 @@ class RandomRestoresTest {
                         Map.of("Patrol", _ -> new Patrol()),
                         host -> Map.of(
                                 "gateway",
-                                new Device(host.machine().name(), true),
+                                new Device(host.machine().name(), true, false),
+                                "relay",
+                                new Device(
+                                        host.machine().name(),
+                                        true,
+                                        sharingHosts.contains(host.machine().name())),
                                 "unit",
-                                new Device(host.machine().name(), false))));
+                                new Device(host.machine().name(), false, false))));
         cluster.network().tap((_, to, frame, _) -> {
             if (frame instanceof DepotFrame.Perform order) {
                 lastReleased.put(Target.oneDevice(to.name(), order.effect().device()), world.now());
+            } else if (frame instanceof DepotFrame.Keep) {
+                unclaimed.putIfAbsent(to.name(), world.now());
+            } else if (frame instanceof CallFrame.Return reply && reply.answer() instanceof RosterAnswer.Cleared) {
+                unclaimed.remove(to.name());
             }
             return true;
         });
@@ -145,47 +173,97 @@ class RandomRestoresTest {
         nemesis.start(World.SECOND);
         world.runFor(dice.between(World.SECOND, 5 * World.SECOND));
         nemesis.heal();
-        if (dice.chance(0.15)) {
-            SimHost host = dice.pick(cluster.hosts());
+        if (dice.chance(0.5)) {
+            SimHost host = cluster.host(dice.pick(route));
             host.machine().kill();
-            host.loseDisk();
-            damagedHosts.add(host.machine().name());
+            alter(host);
             cluster.restart(host.machine());
+        }
+        if (!route.contains(HEIR) && dice.chance(0.15)) {
+            replaceLastHost();
         }
         world.runFor(3 * World.SECOND);
         attend(false);
         world.runFor(dice.between(0, World.SECOND));
     }
 
+    private void alter(SimHost host) {
+        String name = host.machine().name();
+        switch (dice.between(0, 2)) {
+            case 0 -> host.loseDisk();
+            case 1 -> images.getOrDefault(host, () -> {}).run();
+            default -> {
+                if (!sharingHosts.remove(name)) {
+                    sharingHosts.add(name);
+                }
+                everShared = true;
+            }
+        }
+    }
+
+    private void replaceLastHost() {
+        cluster.startAdded(addHeir());
+        List<String> old = List.of(route.set(route.size() - 1, HEIR));
+        await(client.call(ClusterMap.ROSTER, new RosterRequest.Drain(old, true)));
+        world.runFor(3 * World.SECOND);
+        await(client.call(ClusterMap.ROSTER, new RosterRequest.RemoveHosts(old)));
+    }
+
+    private ClusterMap.Host addHeir() {
+        ClusterMap.Host old = cluster.founding().host(HOSTS.getLast());
+        ClusterMap.Host heir = new ClusterMap.Host(HEIR, old.region(), HEIR, old.depot(), false);
+        await(client.call(ClusterMap.ROSTER, new RosterRequest.AddHosts(List.of(heir), false)));
+        return heir;
+    }
+
+    private Map<String, SimProcess> processes() {
+        return route.stream()
+                .collect(Collectors.toMap(
+                        name -> name, name -> cluster.host(name).machine().process()));
+    }
+
     private void restore(Cut cut) {
-        SimMachine absent = dice.pick(cluster.hosts()).machine();
+        SimMachine absent = cluster.host(dice.pick(route)).machine();
         switch (dice.between(0, 3)) {
             case 0 -> absent.cutPower();
             case 1 -> absent.process().pause(15 * World.SECOND);
             default -> {}
         }
-        Set<Target> commanded = new HashSet<>();
-        acts.stream().filter(act -> act.recordedNanos() > cut.endedNanos()).forEach(act -> commanded.add(act.device()));
+        List<Act> lost = acts.stream()
+                .filter(act -> act.recordedNanos() > cut.endedNanos())
+                .toList();
 
         cut.backup().restore();
         Map<Target, Long> releasedBefore = Map.copyOf(lastReleased);
         world.runFor(5 * World.SECOND);
         cluster.restart(absent);
+        if (route.contains(HEIR) && await(client.topology()).host(HEIR) == null) {
+            addHeir();
+        }
         world.runFor(15 * World.SECOND);
         await(client.topology());
 
         RosterAnswer.Locks locks = locks();
         assertThat(locks.unreported()).isEmpty();
-        assertThat(commanded)
-                .allMatch(device -> locks.locks().stream().anyMatch(lock -> lock.concerns(device)), "locked");
-        assertThat(locks.locks())
-                .extracting(Lock::target)
+        assertThat(lost)
                 .allMatch(
-                        target -> target.device().isEmpty()
-                                ? damagedHosts.contains(target.host())
-                                : Math.max(releasedBefore.getOrDefault(target, 0L), frozenWith(target, absent))
-                                        > cut.beganNanos(),
-                        "commanded after the cut");
+                        act -> locks.locks().stream()
+                                .anyMatch(lock -> lock.concerns(act.device()) || lock.concerns(act.narrowestLock())),
+                        "locked");
+        for (Lock lock : locks.locks()) {
+            Target target = lock.target();
+            if (!target.connector().isEmpty()) {
+                assertThat(everShared).as("%s was shared", target).isTrue();
+            } else if (target.device().isEmpty()) {
+                assertThat(processes().get(target.host()))
+                        .as("the process of %s", target)
+                        .isNotSameAs(cut.processes().get(target.host()));
+            } else {
+                assertThat(Math.max(releasedBefore.getOrDefault(target, 0L), frozenWith(target, absent)))
+                        .as("when %s was last commanded", target)
+                        .isGreaterThanOrEqualTo(cut.unclaimed().getOrDefault(target.host(), cut.beganNanos() + 1));
+            }
+        }
     }
 
     /** A host that was frozen reads the old era's orders when it wakes. */
@@ -221,6 +299,7 @@ class RandomRestoresTest {
                 }
             }
         }
+        await(client.call(ClusterMap.ROSTER, new RosterRequest.Unlock(Target.ALL, true)));
         int before = acts.size();
         for (int visit = 0; visit < 6; visit++) {
             attend(true);
@@ -251,13 +330,17 @@ class RandomRestoresTest {
         public void onTimer(Turn turn, Timer timer) {
             int step = turn.get(STEP, 0) + 1;
             int number = PATROLS.indexOf(turn.self());
-            String host = HOSTS.get((number + step / 3) % HOSTS.size());
+            String host = route.get((number + step / 3) % route.size());
             turn.set(STEP, step);
             if (!host.equals(turn.host())) {
                 turn.hop(host);
             }
-            String id = turn.effect(Effect.of(number % 2 == 0 ? "gateway" : "unit", turn.self() + "/" + step % 5, step)
-                    .at(host));
+            String device = turn.self() + "/" + step % 5;
+            // Without a deadline, a command that a sharing host recorded would wait for another that shares.
+            Effect command = number == 6
+                    ? Effect.of("relay", device, step).before(turn.now().plusSeconds(1))
+                    : Effect.of(number % 2 == 0 ? "gateway" : "unit", device, step);
+            String id = turn.effect(command.at(host));
             recordedNanos.put(id, world.now());
         }
 
@@ -272,10 +355,17 @@ class RandomRestoresTest {
     private final class Device implements Connector {
         private final String host;
         private final boolean storesIds;
+        private final boolean shared;
 
-        Device(String host, boolean storesIds) {
+        Device(String host, boolean storesIds, boolean shared) {
             this.host = host;
             this.storesIds = storesIds;
+            this.shared = shared;
+        }
+
+        @Override
+        public boolean shared() {
+            return shared;
         }
 
         @Override
@@ -290,7 +380,8 @@ class RandomRestoresTest {
                         command.agent(),
                         command.payload().as(Integer.class),
                         recordedNanos.get(command.id()),
-                        Target.oneDevice(host, command.device()));
+                        Target.oneDevice(host, command.device()),
+                        shared ? Target.shared("relay") : Target.oneDevice(host, command.device()));
                 acts.stream()
                         .filter(earlier -> earlier.patrol().equals(act.patrol()) && earlier.step() == act.step())
                         .forEach(earlier -> world.fail(new AssertionError(act + " repeats " + earlier)));

@@ -19,7 +19,6 @@ import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Sender;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.call.CallFrame;
-import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.lock.CommandNote;
 import dev.hopmail.core.lock.Lock;
 import dev.hopmail.core.lock.Losses;
@@ -28,9 +27,7 @@ import dev.hopmail.core.lock.Target;
 import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterFrame;
-import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.core.roster.SupervisorRequest;
-import dev.hopmail.sim.cluster.CommandDisk;
 import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.world.Network;
 import dev.hopmail.sim.world.World;
@@ -42,80 +39,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No device acts again for work that a restore brings back, and no other is held up. */
-class RestoredCommandsTest {
-    private static final Target BREAKER = Target.oneDevice("host-1", "breaker-7");
-    private static final Target HOST = Target.wholeHost("host-1");
-
-    private final Substations grid = new Substations(1, 2);
-    private int senders;
-
-    private static Effect trip(String connector) {
-        return Effect.of(connector, "breaker-7", "trip");
-    }
-
-    private static void stepTap(Turn turn) {
-        turn.effect(Effect.of(GATEWAY, "tap", "raise"));
-    }
-
-    /** Under a new name each time, since a restore fences senders. */
-    private void order(Consumer<Turn> turn) {
-        grid.await(grid.client.sender("ops/" + ++senders).send(CREW, grid.script(turn)));
-        grid.runSeconds(3);
-    }
-
-    private void tripAgain() {
-        order(turn -> turn.effect(trip(GATEWAY)));
-    }
-
-    private void restore(Backup backup) {
-        grid.outcomes.clear();
-        backup.restore();
-        settle();
-    }
-
-    private void settle() {
-        grid.runSeconds(8);
-        // The client hears of the new era only when it next dials.
-        grid.await(grid.client.topology());
-    }
-
-    /** Takes a backup, trips the breaker, and gives the backup. */
-    private Backup loseATrip() {
-        Backup backup = new Backup(grid.cluster);
-        int before = grid.operated.size();
-        tripAgain();
-        assertThat(grid.operated).hasSize(before + 1);
-        return backup;
-    }
-
-    private RosterAnswer.Locks listing() {
-        return (RosterAnswer.Locks) grid.await(grid.client.call(ClusterMap.ROSTER, new RosterRequest.ListLocks("")));
-    }
-
-    private List<Target> locked() {
-        return listing().locks().stream().map(Lock::target).toList();
-    }
-
-    private void unlock(Target target, boolean writeOff) {
-        grid.await(grid.client.call(ClusterMap.ROSTER, new RosterRequest.Unlock(target, writeOff)));
-    }
-
-    private void resolveAsActed() {
-        grid.inspect().effects().forEach(effect -> grid.await(grid.client.resolve(CREW, effect.id(), true)));
-        grid.runSeconds(3);
-    }
-
-    private CommandDisk disk() {
-        return grid.cluster.host("host-1").commands();
-    }
-
-    private void restartHost(Runnable whileDown) {
-        grid.kill("host-1");
-        whileDown.run();
-        grid.restart("host-1");
-        grid.runSeconds(5);
-    }
-
+class RestoredCommandsTest extends RestoredGrid {
     private void skipHours(int hours) {
         grid.cluster.machines().forEach(machine -> machine.skewClock(machine.skewMicros() + hours * 3_600_000_000L));
         grid.cluster.hosts().forEach(SimHost::allClocksWereSet);
@@ -272,7 +196,7 @@ class RestoredCommandsTest {
         restore(backup);
         grid.restart("host-1");
         grid.runSeconds(5);
-        assertThat(locked()).containsExactly(BREAKER);
+        assertThat(locked()).containsExactly(BREAKER, HOST);
     }
 
     @Test
@@ -280,11 +204,11 @@ class RestoredCommandsTest {
         Backup backup = loseATrip();
         grid.kill("host-1");
         restore(backup);
-        assertThat(listing()).isEqualTo(new RosterAnswer.Locks(List.of(), 0, List.of("host-1")));
+        assertThat(listing()).isEqualTo(new RosterAnswer.Locks(List.of(), 0, List.of("host-1"), true));
         restore(new Backup(grid.cluster));
         grid.restart("host-1");
         grid.runSeconds(5);
-        assertThat(locked()).containsExactly(BREAKER);
+        assertThat(locked()).containsExactly(BREAKER, HOST);
         assertThat(listing().unreported()).isEmpty();
     }
 
@@ -335,7 +259,7 @@ class RestoredCommandsTest {
         order(RestoredCommandsTest::stepTap);
         assertThat(grid.operated).hasSize(2);
         restore(backup);
-        assertThat(locked()).containsExactly(HOST);
+        assertThat(locked()).containsExactly(Target.oneDevice("host-1", "tap"), HOST);
 
         unlock(Target.oneDevice("host-1", "tap"), true);
         tripAgain();
@@ -361,7 +285,7 @@ class RestoredCommandsTest {
         assertThat(locked()).containsExactly(HOST);
     }
 
-    /** Its disk then looks whole. The roster knows better: in the backup, or before the restore. */
+    /** Its disk then looks whole. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void evenIfARebootMendsTheDisk(boolean beforeTheRestore) {
@@ -382,7 +306,8 @@ class RestoredCommandsTest {
     }
 
     @Test
-    void aCommandThatNeitherItsDiskNorTheRosterKnowsOfWaitsForOneOfThem() {
+    void aCommandThatNeitherItsDiskNorTheRosterKnowsOfIsNotRepeated() {
+        Backup backup = new Backup(grid.cluster);
         disk().readOnly(true);
         Runnable pass = grid.cluster
                 .network()
@@ -390,10 +315,15 @@ class RestoredCommandsTest {
                         frame instanceof CallFrame.Call call && call.request() instanceof SupervisorRequest.CheckLocks);
         tripAgain();
         grid.runSeconds(3);
-        assertThat(grid.operated).isEmpty();
-
+        assertThat(grid.operated).hasSize(1);
+        grid.cluster.host("host-1").machine().cutPower();
+        disk().readOnly(false);
         pass.run();
-        grid.runSeconds(5);
+
+        restore(backup);
+        grid.restart("host-1");
+        tripAt("host-1");
+        assertThat(locked()).containsExactly(HOST);
         assertThat(grid.operated).hasSize(1);
     }
 
@@ -411,7 +341,7 @@ class RestoredCommandsTest {
     }
 
     @Test
-    void oneThatStillHangsAtTheRestoreLocksAllItsDevices() {
+    void oneThatStillHangsAtTheRestoreHidesNoCommand() {
         Backup backup = new Backup(grid.cluster);
         disk().syncWithin(1_000 * World.SECOND);
         order(RestoredCommandsTest::stepTap);
@@ -419,12 +349,12 @@ class RestoredCommandsTest {
         tripAgain();
         assertThat(grid.operated).hasSize(2);
         restore(backup);
-        assertThat(locked()).containsExactly(HOST);
+        assertThat(locked()).containsExactly(BREAKER, Target.oneDevice("host-1", "tap"));
     }
 
     /** The write that mends the record lacks the commands that went while it was under way. */
     @Test
-    void soDoesOneThatHasYetToCatchUp() {
+    void norDoesOneThatHasYetToCatchUp() {
         Backup backup = new Backup(grid.cluster);
         disk().readOnly(true);
         order(RestoredCommandsTest::stepTap);
@@ -440,7 +370,7 @@ class RestoredCommandsTest {
         grid.restart("host-1");
         grid.runSeconds(5);
         assertThat(grid.operated).hasSize(2);
-        assertThat(locked()).containsExactly(HOST);
+        assertThat(locked()).containsExactly(Target.oneDevice("host-1", "tap"), HOST);
     }
 
     @Test
@@ -506,19 +436,11 @@ class RestoredCommandsTest {
     }
 
     @Test
-    void aHostThatIsAddedAfterARestoreIsNotLocked() {
+    void aHostThatIsAddedOnceARestoreIsClosedIsNotLocked() {
         restore(new Backup(grid.cluster));
-        ClusterMap.Host added = new ClusterMap.Host(
-                "host-9",
-                "north",
-                "host-9",
-                grid.cluster.founding().host("host-1").depot(),
-                false);
-        grid.await(grid.client.call(ClusterMap.ROSTER, new RosterRequest.AddHosts(List.of(added), false)));
-        grid.cluster.startAdded(added);
-        grid.runSeconds(5);
-        grid.await(grid.client.move(CREW, "host-9"));
-        tripAgain();
+        unlock(Target.ALL, true);
+        grid.cluster.startAdded(addHost("host-9"));
+        tripAt("host-9");
         assertThat(grid.operated).containsExactly("trip@host-9");
     }
 
@@ -573,7 +495,7 @@ class RestoredCommandsTest {
                             ? new CallFrame.Call(
                                     call.id(),
                                     new SupervisorRequest.CheckLocks(
-                                            losses, false, List.of(GATEWAY), List.of(), 0, false),
+                                            losses, false, List.of(GATEWAY), List.of(), 0, false, null),
                                     null)
                             : frame);
             grid.kill("host-2");
