@@ -2,6 +2,8 @@ package dev.hopmail.connectors;
 
 import dev.hopmail.api.Connector;
 import java.lang.reflect.InvocationTargetException;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -18,6 +20,32 @@ public final class Connectors {
      * @throws IllegalArgumentException naming the setting that is wrong
      */
     public static Map<String, Connector> open(Map<String, String> settings) {
+        Map<String, Connector> connectors = new TreeMap<>();
+        byName(settings).forEach((name, values) -> connectors.put(name, open(new Settings(name, values))));
+        return connectors;
+    }
+
+    /** The names of the connectors in {@code settings} that may reach the same devices as one in {@code others}. */
+    public static List<String> overlapping(Map<String, String> settings, Map<String, String> others) {
+        List<?> taken =
+                byName(others).values().stream().map(Connectors::destination).toList();
+        return byName(settings).entrySet().stream()
+                .filter(each -> taken.contains(destination(each.getValue())))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Its machine and port. Any setting of a user's own class may be an address, so all of those count. */
+    private static Object destination(Map<String, String> values) {
+        String url = values.get("url");
+        if (url == null || values.containsKey("class")) {
+            return url == null ? values : url;
+        }
+        Endpoint endpoint = Endpoint.parse(url);
+        return List.of(endpoint.host().toLowerCase(Locale.ROOT), endpoint.port());
+    }
+
+    private static Map<String, Map<String, String>> byName(Map<String, String> settings) {
         Map<String, Map<String, String>> byName = new TreeMap<>();
         settings.forEach((key, value) -> {
             int dot = key.indexOf('.');
@@ -28,9 +56,7 @@ public final class Connectors {
             byName.computeIfAbsent(key.substring(0, dot).strip(), _ -> new TreeMap<>())
                     .put(key.substring(dot + 1).strip(), value.strip());
         });
-        Map<String, Connector> connectors = new TreeMap<>();
-        byName.forEach((name, values) -> connectors.put(name, open(new Settings(name, values))));
-        return connectors;
+        return byName;
     }
 
     private record Shared(Connector connector) implements Connector {

@@ -90,7 +90,12 @@ public final class Hopmail {
         ClientNode client = new ClientNode(loop, seeds, timeout, onBehalfOf, loop::close);
         client.limitWaitingMail(Runtime.getRuntime().maxMemory() / 3);
         client.ownSources().awaitRoomWith(() -> !loop.isOwnThread() && pause());
-        client.onMap(map -> network.distrust(map.version(), map.revokedServers()));
+        client.onMap(map -> {
+            // A drill revokes the servers in use, which these credentials may be meant for.
+            if (!map.drill()) {
+                network.distrust(map.version(), map.revokedServers());
+            }
+        });
         if (embedded) {
             loop.onBug(client::close);
         }

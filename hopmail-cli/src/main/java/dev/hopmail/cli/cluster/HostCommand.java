@@ -9,6 +9,7 @@ import dev.hopmail.core.node.Tuning;
 import dev.hopmail.runtime.MachineMemory;
 import dev.hopmail.runtime.bundle.BundleCode;
 import dev.hopmail.runtime.cluster.ClusterFile;
+import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.KnownServers;
 import dev.hopmail.runtime.host.BuiltInCode;
 import dev.hopmail.runtime.host.HostLock;
@@ -74,12 +75,17 @@ public final class HostCommand implements Callable<Integer> {
             servers = file.seeds();
             settings.putAll(file.connectors());
         }
+        ClusterFolder folder = process.folder.folder();
+        if (!connectors.isEmpty() && folder.exists() && folder.map().drill()) {
+            throw new IllegalArgumentException(
+                    "this host is a drill's, and --connector may lead to real devices. List stand-ins in the drill's machines file");
+        }
         settings.putAll(connectors);
         Tuning tuning = process.tuning();
         Map<String, Connector> devices = Connectors.open(settings);
         HostProfile profile = HostProfile.of(labels, devices.values());
         Network network = process.network(Identity.Role.HOST);
-        try (HostLock lock = HostLock.take(process.folder.folder().data(process.name))) {
+        try (HostLock lock = HostLock.take(folder.data(process.name))) {
             return serve(network, servers, devices, profile, lock, tuning);
         }
     }

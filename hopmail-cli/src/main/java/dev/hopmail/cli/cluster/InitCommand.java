@@ -57,16 +57,27 @@ public final class InitCommand implements Callable<Integer> {
                     "With --like: the new servers replace the old ones, so the file may list the cluster's seeds.")
     private boolean takeOver;
 
+    @Option(
+            names = "--drill",
+            description =
+                    "With --like: the new servers rehearse a restore beside the old ones, and get none of their connectors.")
+    private boolean drill;
+
     @Override
     public Integer call() throws IOException {
+        checkPurpose();
         ClusterFolder old = like == null ? null : ClusterFolder.open(like);
-        ClusterFile file = old == null ? planAnew() : MachinesFile.like(machines, old.read(), old.nextServerNumber());
-        checkSeeds(file);
+        ClusterFile file =
+                old == null ? planAnew() : MachinesFile.like(machines, old.read(), old.nextServerNumber(), drill);
         List<String> apiNames = MachinesFile.apiNames(
                 machines, old == null ? List.of() : old.authority().apiNames());
         Connectors.open(file.connectors());
+        if (old != null && drill) {
+            checkDrill(file, old.read());
+        }
         ClusterMap map = file.map();
-        Map<String, List<String>> devices = MachinesFile.devices(machines, map);
+        // A restore brings its own register.
+        Map<String, List<String>> devices = old == null ? MachinesFile.devices(machines, map) : Map.of();
         Set<String> serverMachines =
                 map.servers().stream().map(ClusterMap.Server::machine).collect(Collectors.toSet());
         Path kits = folder.folder().path().resolve("machines");
@@ -100,13 +111,27 @@ public final class InitCommand implements Callable<Integer> {
         return 0;
     }
 
-    /** Both clusters have one authority, so the old one would take the new one's commands and hosts for its own. */
-    private void checkSeeds(ClusterFile file) {
-        if (like == null && takeOver) {
-            throw new IllegalArgumentException("--take-over goes with --like");
-        } else if (like != null && !takeOver && !file.lastingSeeds().isEmpty()) {
+    private void checkPurpose() {
+        if (like == null && (takeOver || drill)) {
+            throw new IllegalArgumentException((drill ? "--drill" : "--take-over") + " goes with --like");
+        } else if (like != null && takeOver == drill) {
+            throw new IllegalArgumentException(
+                    "add either --take-over, if the new servers replace the old ones, or --drill, if the old ones stay in use");
+        }
+    }
+
+    private void checkDrill(ClusterFile file, ClusterFile inUse) {
+        // Both clusters have one authority, so the old one would take the new one's commands and hosts for its own.
+        if (!file.lastingSeeds().isEmpty()) {
             throw new IllegalArgumentException(machines + " has seeds, which may lead to the cluster in use."
-                    + " For a drill, delete that line. If the new servers replace the old ones, add --take-over");
+                    + " For a drill, delete that line. If the new servers replace the old ones, use --take-over");
+        }
+        List<String> real =
+                inUse.map().drill() ? List.of() : Connectors.overlapping(file.connectors(), inUse.connectors());
+        if (!real.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "in " + machines + ", these connectors lead to the devices of the cluster in use: "
+                            + String.join(", ", real) + ". For a drill, delete them or point them at stand-ins");
         }
     }
 

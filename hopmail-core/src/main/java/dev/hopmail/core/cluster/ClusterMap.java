@@ -46,6 +46,8 @@ public record ClusterMap(
         @Since(Canary.LEVEL) @Nullable Canary canary) {
     public static final int ROSTER = 0;
     public static final int DEFAULT_REPLACE_AFTER_SECONDS = 600;
+    // An entry of the revoked that bars nobody, since a drill works at the level of whatever backup it is given.
+    private static final String DRILL = "drill:";
 
     /** A map of a cluster's first era. */
     public ClusterMap(
@@ -137,6 +139,20 @@ public record ClusterMap(
                 .filter(entry -> entry.startsWith(kind))
                 .map(entry -> entry.substring(kind.length()))
                 .toList();
+    }
+
+    /** Whether its servers only rehearse a restore, beside the cluster in use. */
+    public boolean drill() {
+        return revoked.contains(DRILL);
+    }
+
+    public ClusterMap asDrill(boolean drill) {
+        List<String> entries = new ArrayList<>(revoked);
+        entries.remove(DRILL);
+        if (drill) {
+            entries.add(DRILL);
+        }
+        return copy(draft -> draft.revoked = List.copyOf(entries));
     }
 
     /** Whether everything is on one machine, so that no placement can survive its loss. */

@@ -79,7 +79,7 @@ public final class Reseating {
         List<Server> servers = site.servers().stream()
                 .filter(server -> !contents.revokedServers().contains(server.name()))
                 .toList();
-        ClusterMap map = with(servers, groups, hosts, revoked);
+        ClusterMap map = with(servers, groups, hosts, revoked).asDrill(site.drill());
         Consistency.check(map);
         return map;
     }

@@ -51,6 +51,7 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors, List<S
                 "format",
                 "cluster",
                 "era",
+                "drill",
                 "seeds",
                 "agent_types",
                 "replace_after",
@@ -79,10 +80,11 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors, List<S
                 List.of(),
                 null);
         Map<String, String> connectors = root.settings("connectors");
+        boolean drill = root.has("drill");
         List<String> lastingSeeds = lastingSeeds(root);
         return root.whole(() -> {
             Consistency.check(map);
-            return new ClusterFile(map, connectors, lastingSeeds);
+            return new ClusterFile(map.asDrill(drill), connectors, lastingSeeds);
         });
     }
 
@@ -176,6 +178,9 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors, List<S
         // Empty servers may found a cluster in the era that this names, which must never pass for a restored one.
         if (map.era() != 0 && map.restores().isEmpty()) {
             put(toml, "era", String.valueOf(map.era()));
+        }
+        if (map.drill()) {
+            put(toml, "drill", "beside the cluster in use");
         }
         if (!lastingSeeds.isEmpty()) {
             put(toml, "seeds", lastingSeeds);

@@ -51,7 +51,8 @@ public record Kit(
                 .filter(host -> credentials.containsKey(host.name()))
                 .toList();
         ClusterMap share = new ClusterMap(map.cluster(), 1, map.servers(), map.groups(), hosts, map.agentTypes(), 0)
-                .inEra(map.era(), map.restores());
+                .inEra(map.era(), map.restores())
+                .asDrill(map.drill());
         return new Kit(
                 new ClusterFile(share, hosts.isEmpty() ? Map.of() : file.connectors(), file.lastingSeeds()).toToml(),
                 credentials,
@@ -64,6 +65,11 @@ public record Kit(
     public void unpack(ClusterFolder into) throws IOException {
         ClusterFile file = ClusterFile.parse(into.clusterFile(), clusterFile);
         ClusterFile earlier = into.exists() ? into.read() : file;
+        // A drill would get the folder's real connectors, or the cluster in use a drill's stand-ins.
+        if (earlier.map().drill() != file.map().drill()) {
+            throw new IllegalArgumentException(
+                    "a drill and the cluster in use cannot share " + into.path() + "; give another --dir");
+        }
         for (Map.Entry<String, Map<String, byte[]>> identity : credentials.entrySet()) {
             for (String part : FILES) {
                 PrivateFiles.replace(
@@ -95,7 +101,8 @@ public record Kit(
         into.write(new ClusterFile(
                 merged.replacingAfter(map.replaceAfterSeconds())
                         .with(map.quorums())
-                        .inEra(map.era(), List.of()),
+                        .inEra(map.era(), List.of())
+                        .asDrill(map.drill()),
                 connectors,
                 Stream.concat(earlier.lastingSeeds().stream(), file.lastingSeeds().stream())
                         .distinct()
