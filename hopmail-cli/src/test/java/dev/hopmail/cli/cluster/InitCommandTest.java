@@ -56,7 +56,7 @@ class InitCommandTest {
         for (String setting : List.of("", "api_names = ['other.example']\n")) {
             String name = setting.isEmpty() ? "api.example" : "other.example";
             Files.writeString(machines, setting + text.formatted(""));
-            Run.in(temp.resolve(name), "init", machines.toString(), "--like", office.toString())
+            Run.in(temp.resolve(name), "init", machines.toString(), "--like", office.toString(), "--drill")
                     .succeeded();
 
             Path server = ClusterFolder.open(temp.resolve(name)).credentials("server-3");
@@ -80,7 +80,8 @@ class InitCommandTest {
         Path fresh = temp.resolve("fresh");
         Run.in(office, "init", machines).succeeded();
 
-        assertThat(Run.in(fresh, "init", machines, "--like", office.toString()).failed())
+        assertThat(Run.in(fresh, "init", machines, "--like", office.toString(), "--drill")
+                        .failed())
                 .contains("--take-over");
         assertThat(fresh).doesNotExist();
         Run.in(fresh, "init", machines, "--like", office.toString(), "--take-over")
