@@ -6,7 +6,6 @@ import dev.hopmail.core.lock.CommandNote;
 import dev.hopmail.core.lock.Moment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Where one process keeps its record of commands, across eras. Writes are made in order, off the caller's thread. */
@@ -43,10 +42,10 @@ public abstract class CommandStore {
     @Tag(3)
     public record Cleared(Clearance clearance) implements Line {}
 
-    /** The same one for the process's host of each era. */
-    final synchronized CommandHistory history(String host, RandomGenerator random) {
+    /** The same one for the process's host of each era. Its token is the first one's boot. */
+    final synchronized CommandHistory history(String host, long boot) {
         if (history == null) {
-            history = new CommandHistory(host, load(), random.nextLong());
+            history = new CommandHistory(host, load(), boot);
         }
         return history;
     }

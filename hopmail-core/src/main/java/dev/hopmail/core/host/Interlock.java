@@ -76,7 +76,7 @@ final class Interlock {
         this.shared = connectors(workshop, true);
         this.local = connectors(workshop, false);
         this.level = workshop.level();
-        this.history = store.history(host, env.random());
+        this.history = store.history(host, workshop.salt());
         this.log = new CommandLog(env, store, history);
     }
 
@@ -225,7 +225,8 @@ final class Interlock {
                 .map(each -> each.summary() + " by " + each.agent() + " at "
                         + Instant.EPOCH.plus(each.micros(), ChronoUnit.MICROS).truncatedTo(ChronoUnit.SECONDS))
                 .collect(Collectors.joining("; "));
-        return "it was not sent, since a restore has locked " + target.label()
+        return "it was not sent, since a restore has locked "
+                + (clearance.locks(command.device()) ? Target.oneDevice(host, command.device()) : target).label()
                 + " and it may repeat a command that the backup lacks" + (lost.isEmpty() ? "" : ": " + named)
                 + ". See: hopmail locks";
     }

@@ -30,12 +30,15 @@ public record Clearance(
         return judgedIn == era;
     }
 
+    /** Under any connector, since the same device is behind one whatever its settings say now. */
+    public boolean locks(String device) {
+        return locked.contains(device) || (wholeHost && !except.contains(device));
+    }
+
     public boolean allows(CommandNote command) {
-        // Whatever the connector is called now, the same device is behind it.
-        boolean deviceFree = !locked.contains(command.device()) && (!wholeHost || except.contains(command.device()));
         boolean connectorFree = command.shared()
                 ? freeShared.contains(command.connector())
                 : proof == null || proof.connectors().contains(command.connector());
-        return judged() && deviceFree && connectorFree && !withheld.contains(command.id());
+        return judged() && !locks(command.device()) && connectorFree && !withheld.contains(command.id());
     }
 }
