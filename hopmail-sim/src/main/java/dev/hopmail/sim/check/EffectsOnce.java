@@ -168,9 +168,9 @@ public final class EffectsOnce extends Checker implements Observer {
             case CONFIRMED -> entry.acted;
             case REFUSED -> !entry.acted && (entry.handedOver || entry.mayBeGivenUp());
             case EXPIRED -> entry.recorded.mayExpire() && !entry.handedOver;
-            // A locked device's commands end so, unsent.
+            // A locked device's commands end so, unsent. A shared connector's may be retried at a locked host.
             case UNKNOWN ->
-                (restored && !entry.handedOver)
+                (restored && (!entry.handedOver || entry.recorded.kind().shared))
                         || !entry.recorded.kind().storesIds
                         || entry.recorded.mayExpire()
                         || entry.mayBeGivenUp();
