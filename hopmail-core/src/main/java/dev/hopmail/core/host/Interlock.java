@@ -72,11 +72,11 @@ final class Interlock {
         this.fleet = workshop.fleet();
         this.inSession = inSession;
         this.era = env.eras().own();
-        this.bare = workshop.connectors().isEmpty();
         this.shared = connectors(workshop, true);
         this.local = connectors(workshop, false);
         this.level = workshop.level();
         this.history = store.history(host, workshop.salt());
+        this.bare = workshop.connectors().isEmpty() && history.lines() == 0;
         this.log = new CommandLog(env, store, history);
     }
 
@@ -100,18 +100,17 @@ final class Interlock {
         claimSession(++round);
     }
 
-    /** An upgrade may be finalised in the middle of a session. A host that sends no commands need be named only once. */
+    /** An upgrade may be finalised in the middle of a session. */
     private void claimSession(long begunIn) {
         if (begunIn != round) {
             return;
         }
-        boolean named = claiming;
-        claiming = level.getAsInt() >= Claim.LEVEL;
-        if (!claiming) {
-            env.schedule(LEVEL_NANOS, () -> claimSession(begunIn));
-        } else if (!bare || !named) {
+        claiming = !bare && level.getAsInt() >= Claim.LEVEL;
+        if (claiming) {
             history.nextSession();
             hasNews = true;
+        } else if (!bare) {
+            env.schedule(LEVEL_NANOS, () -> claimSession(begunIn));
         }
         ask();
     }
@@ -198,10 +197,7 @@ final class Interlock {
     private void answered(RosterAnswer.Cleared answer, List<Waiting> asked) {
         history.heard(answer.presence());
         Clearance clearance = answer.clearance();
-        boolean owesReport = !neverWentBack && !clearance.judged();
-        // Even a host with no connector reports once, since it may have had one.
-        hasNews |= owesReport && unjudged == null;
-        unjudged = owesReport ? answer : null;
+        unjudged = neverWentBack || bare || clearance.judged() ? null : answer;
         if (!clearance.judged()) {
             return;
         }

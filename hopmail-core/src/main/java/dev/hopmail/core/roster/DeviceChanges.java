@@ -95,11 +95,11 @@ final class DeviceChanges {
                         Problem.CONFLICT,
                         "a restore has locked " + device + " of " + holder
                                 + ", and at another host it could act again. Unlock it first; see: hopmail locks");
-            } else if (!from.isEmpty() && locks.awaits(from, decision.state.map())) {
+            } else if (!from.isEmpty() && locks.needsProof(from, decision.state.map())) {
                 throw new HopmailException(
                         Problem.CONFLICT,
-                        from + " has not been heard since the restore, and may have commanded " + device
-                                + ". Start or remove that host first");
+                        from + " has not reported since the restore, and may have commanded " + device
+                                + ". Start or remove that host first. If it has no connector, close the restore; see: hopmail locks");
             }
         }
     }

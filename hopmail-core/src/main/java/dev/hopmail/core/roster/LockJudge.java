@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * living process that the backup names. So whatever has gone missing, the worst that follows is a lock.
  */
 final class LockJudge {
-    private final RosterState state;
     private final DeviceLocks locks;
     private final ClusterMap map;
     private final String host;
@@ -29,7 +28,6 @@ final class LockJudge {
     private final List<LockRecord> records = new ArrayList<>();
 
     private LockJudge(RosterState state, String host, SupervisorRequest.CheckLocks check) {
-        this.state = state;
         this.locks = state.locks;
         this.map = state.map();
         this.host = host;
@@ -70,12 +68,8 @@ final class LockJudge {
     /** Says whether the host is judged now. */
     private boolean hearReport() {
         Losses losses = check.losses();
-        Proof proof = losses == null ? null : proof(losses);
-        if (losses == null || (proof == null && hasNothingToLock(losses))) {
-            if (check.bare()
-                    && map.statedEra().restored()
-                    && known.bareIn() != map.era()
-                    && (losses != null || claim == null)) {
+        if (losses == null) {
+            if (check.bare() && map.statedEra().restored() && known.bareIn() != map.era()) {
                 records.add(new LockRecord.Bare(host));
             }
             return false;
@@ -84,15 +78,10 @@ final class LockJudge {
                 .map(lock -> lock.target().connector())
                 .filter(connector -> !connector.isEmpty())
                 .toList());
+        Proof proof = proof(losses);
         LockRecord.Judged verdict = new LockRecord.Judged(host, locksFor(losses.asLocks(), proof != null), proof);
         records.add(claim == null ? Format6Locks.standIn(verdict, known, map.era()) : verdict);
         return true;
-    }
-
-    private boolean hasNothingToLock(Losses losses) {
-        return check.bare()
-                && losses.locks().isEmpty()
-                && (known.bareIn() == map.era() || state.register.countOf(host) == 0);
     }
 
     private @Nullable Proof proof(Losses losses) {

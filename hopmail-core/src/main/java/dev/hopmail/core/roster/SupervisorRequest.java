@@ -93,7 +93,7 @@ public sealed interface SupervisorRequest extends Request {
      * A host's one question about locks. Answered with {@link RosterAnswer.Cleared}. A late copy does no harm.
      *
      * @param losses its report, once an answer has said that it owes one
-     * @param bare it has no connector
+     * @param bare it has no connector and no record of a command, and so owes none yet
      * @param shared its shared connectors
      * @param commands that it would send, and that its last clearance does not allow
      * @param gap from a host of 0.5.0, the id of the last gap in its record, or 0
