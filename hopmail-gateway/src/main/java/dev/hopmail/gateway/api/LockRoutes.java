@@ -73,8 +73,8 @@ final class LockRoutes {
         boolean all = body.has("all") && body.bool("all");
         Target target = unproved ? Target.UNPROVED : named;
         body.require(
-                all || unproved
-                        ? all != unproved && named.equals(Target.ALL)
+                (all || unproved)
+                        ? (all != unproved && named.equals(Target.ALL))
                         : body.has("host") != body.has("connector"),
                 "host",
                 "given, or else connector, unproved or all, but only one of them");
