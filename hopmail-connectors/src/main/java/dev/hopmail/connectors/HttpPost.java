@@ -53,6 +53,7 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
     private @Nullable Channel channel;
     private boolean sent;
     private boolean ended;
+    private boolean closeNotified;
 
     HttpPost(Endpoint url, Duration timeout, BooleanSupplier late, WebhookAnswer answer) {
         this.url = url;
@@ -159,6 +160,9 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
             answer.add(content.content(), why -> fail(": " + why));
         }
         if (part instanceof LastHttpContent && !answer.interim()) {
+            if (context.pipeline().get(SslHandler.class) != null && !closeNotified) {
+                answer.lacksCloseNotify();
+            }
             end(null);
         }
     }
@@ -172,6 +176,7 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (!ended && event instanceof SslCloseCompletionEvent closed && closed.isSuccess()) {
+            closeNotified = true;
             var _ = context.close();
         }
     }

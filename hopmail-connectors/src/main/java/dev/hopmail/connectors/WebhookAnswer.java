@@ -18,6 +18,7 @@ import java.time.format.DateTimeParseException;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers one HTTP answer, and says what it means for a command or a read. */
 final class WebhookAnswer {
@@ -35,11 +36,13 @@ final class WebhookAnswer {
     private static final Set<Integer> VERDICTS = Set.of(400, 412, 422);
     private static final Set<Integer> NO_SUCH_VALUE = Set.of(400, 404, 405, 410, 422);
     private static final int STILL_RUNNING = 409;
+    private static final String JSON = "Json";
     private static final String UNREADABLE = "the answer's body cannot be read: ";
 
     private final Spool.Body body = Spool.SHARED.new Body();
     private final int keptBytes;
     private boolean cut;
+    private boolean endUnproved;
     private int status;
     private HttpHeaders headers = EmptyHttpHeaders.INSTANCE;
 
@@ -67,6 +70,12 @@ final class WebhookAnswer {
         int taken = Math.min(content.readableBytes(), keptBytes - body.size());
         cut |= taken < content.readableBytes();
         body.add(ByteBufUtil.getBytes(content, content.readerIndex(), taken), onLoss);
+    }
+
+    /** Under TLS, only that shows that a body without a length is whole (RFC 9112, 9.8). */
+    void lacksCloseNotify() {
+        endUnproved =
+                !headers.contains("Content-Length") && !headers.containsValue("Transfer-Encoding", "chunked", true);
     }
 
     /** Nothing more comes. A whole answer keeps its room until it has been judged or has given its value. */
@@ -115,6 +124,22 @@ final class WebhookAnswer {
         } else if (status != 200) {
             throw AttemptException.turnedAway(describe()).retryAfter(retryAfter());
         }
+        Connector.Value value = parsed();
+        if (endUnproved && !cut && !showsItsOwnEnd(value.payload())) {
+            throw AttemptException.uncertain(
+                    "the answer may be cut short: it has no Content-Length, and no TLS close_notify followed it");
+        }
+        return value;
+    }
+
+    /** Many small servers never send close_notify. Of JSON values, only a number is still valid when it is cut. */
+    private static boolean showsItsOwnEnd(@Nullable Payload value) {
+        return value != null
+                && value.kind().equals(JSON)
+                && !Character.isDigit(value.bytes()[value.bytes().length - 1]);
+    }
+
+    private Connector.Value parsed() {
         try {
             AnswerBody plain = unpacked();
             if (plain.cut()) {
@@ -122,7 +147,7 @@ final class WebhookAnswer {
             }
             return Connector.Value.of(
                     plain.isJson()
-                            ? new Payload("Json", JsonText.of(plain.value()).bytes())
+                            ? new Payload(JSON, JsonText.of(plain.value()).bytes())
                             : plain.value());
         } catch (IOException e) {
             return Connector.Value.refused(UNREADABLE + e.getMessage());
