@@ -7,7 +7,9 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -19,6 +21,9 @@ import picocli.CommandLine;
  * throws. Bad input ({@link IllegalArgumentException}) exits with 2, and a refusal or an I/O error with 1.
  */
 public final class Failures {
+    private static final int FILE_TYPE = 0xF000;
+    private static final int PIPE = 0x1000;
+
     private Failures() {}
 
     /** Sets a parser up to report failures this way, and returns it. */
@@ -27,8 +32,29 @@ public final class Failures {
         return line.setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Duration.class, Failures::duration)
+                .setExecutionStrategy(Failures::runAndCheckOutput)
                 .setParameterExceptionHandler((problem, _) -> badUsage(problem))
                 .setExecutionExceptionHandler((failure, command, _) -> report(failure, command.getErr()));
+    }
+
+    /** Writers hide their errors, so a short file would pass for the whole. */
+    private static int runAndCheckOutput(CommandLine.ParseResult parsed) {
+        int status = new CommandLine.RunLast().execute(parsed);
+        CommandLine line = parsed.asCommandLineList().getLast();
+        if (status == 0 && (line.getOut().checkError() || System.out.checkError()) && !writesToPipe()) {
+            return report(
+                    new IOException("the command has run, but some of its output could not be written"), line.getErr());
+        }
+        return status;
+    }
+
+    /** A pipe fails only once its reader has left, as {@code head} does, and that one has its own exit code. */
+    private static boolean writesToPipe() {
+        try {
+            return ((int) Files.getAttribute(Path.of("/dev/stdout"), "unix:mode") & FILE_TYPE) == PIPE;
+        } catch (IOException | UnsupportedOperationException _) {
+            return false;
+        }
     }
 
     private static Duration duration(String text) {
