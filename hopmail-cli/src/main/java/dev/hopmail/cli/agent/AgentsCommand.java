@@ -52,7 +52,7 @@ public final class AgentsCommand extends ClientCommand {
 
     @Override
     protected void run(ClientNode client) {
-        options.requireHost(client);
+
         if (namesOnly) {
             List<String> names = client.find(filter, after, Integer.MAX_VALUE).join();
             output.print(

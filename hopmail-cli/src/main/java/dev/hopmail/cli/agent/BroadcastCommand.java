@@ -1,6 +1,7 @@
 package dev.hopmail.cli.agent;
 
 import dev.hopmail.api.Payload;
+import dev.hopmail.cli.Failures;
 import dev.hopmail.client.AgentFilter;
 import dev.hopmail.client.Broadcast;
 import dev.hopmail.client.HopmailException;
@@ -79,13 +80,23 @@ public final class BroadcastCommand extends ClientCommand {
         Broadcast broadcast = payload == null ? client.broadcastStatus(id).join() : send(client, payload);
         while (waits && !broadcast.done()) {
             LockSupport.parkNanos(POLL.toNanos());
-            broadcast = client.broadcastStatus(id).join();
+            broadcast = progress(client);
         }
         output.print(broadcast, describe(broadcast));
     }
 
+    private Broadcast progress(ClientNode client) {
+        try {
+            return client.broadcastStatus(id).join();
+        } catch (CompletionException e) {
+            throw new HopmailException(
+                    Problem.TIMEOUT,
+                    "the broadcast " + id + " is saved, but waiting for it failed: " + Failures.describe(e));
+        }
+    }
+
     private Broadcast send(ClientNode client, Payload content) {
-        options.requireHost(client);
+
         try {
             return client.broadcast(id, filter, content).join();
         } catch (CompletionException e) {

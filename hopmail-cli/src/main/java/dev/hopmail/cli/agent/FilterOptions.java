@@ -1,8 +1,6 @@
 package dev.hopmail.cli.agent;
 
 import dev.hopmail.client.AgentFilter;
-import dev.hopmail.core.client.ClientNode;
-import dev.hopmail.runtime.operate.Operator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -27,11 +25,5 @@ final class FilterOptions {
         filter = type == null ? filter : filter.ofType(type);
         filter = host == null ? filter : filter.onHost(host);
         return region == null ? filter : filter.inRegion(region);
-    }
-
-    void requireHost(ClientNode client) {
-        if (host != null) {
-            new Operator(client).requireHost(host);
-        }
     }
 }

@@ -17,11 +17,26 @@ public final class LanesCommand extends AgentCommand {
             description = "Close the lanes of SENDER and of SENDER/anything. Their saved mail is still handled.")
     private @Nullable String close;
 
+    @Option(
+            names = "--forget",
+            paramLabel = "SENDER",
+            description =
+                    "Forget the closed lanes of SENDER and of SENDER/anything. A repeat of their mail then acts again.")
+    private @Nullable String forget;
+
     record Listing(String agent, List<OpenLane> lanes) {}
 
     @Override
     protected void run(ClientNode client) {
-        if (close != null) {
+        if (close != null && forget != null) {
+            throw new IllegalArgumentException("give --close or --forget, not both");
+        } else if (forget != null) {
+            client.forgetClosedLanes(agent, forget).join();
+            done(
+                    "forgotten",
+                    "Forgot the closed lanes of " + forget + " to " + agent + ". The audit trail records this.");
+            return;
+        } else if (close != null) {
             client.closeLanes(agent, close).join();
             done("closed", "Closed the lanes of " + close + " to " + agent + ". The audit trail records this.");
             return;

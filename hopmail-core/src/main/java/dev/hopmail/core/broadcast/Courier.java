@@ -10,6 +10,7 @@ import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
 import dev.hopmail.api.Undeliverable;
 import dev.hopmail.core.broadcast.Coordinator.Progress;
+import dev.hopmail.core.mail.Recall;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,6 +112,11 @@ public final class Courier implements Agent {
     public void onUndeliverable(Turn turn, Undeliverable mail) {
         String coordinator = turn.get(ERRAND).orElseThrow().coordinator();
         if (mail.receiver().equals(coordinator)) {
+            Progress report = mail.payload().as(Progress.class);
+            if (mail.reason().equals(Recall.REASON) && !report.equals(Progress.NONE)) {
+                // The counts would be wrong without it.
+                turn.send(coordinator, report);
+            }
             turn.retire();
         } else {
             turn.send(coordinator, new Progress(0, 1));

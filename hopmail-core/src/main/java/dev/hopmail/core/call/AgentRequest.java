@@ -140,7 +140,10 @@ public sealed interface AgentRequest extends Request {
         FORGET_SOURCES,
         /** As FORGET_SOURCES, but only records that are later than all so far are then new. */
         @Since(7)
-        RESTART_SOURCES
+        RESTART_SOURCES,
+        /** The closed lanes of the sender that is its argument, and of every name under that one. */
+        @Since(7)
+        FORGET_LANES
     }
 
     /**

@@ -58,7 +58,7 @@ public sealed interface ServerRequest extends Request {
     /**
      * Asks for the first agents in name order after {@code after}.
      *
-     * @param namesOnly describes none, and leaves out those that no mail is meant for: Hopmail's own, and any that have ended
+     * @param namesOnly describes none, and leaves out Hopmail's own, for which no mail is meant
      */
     record ListAgents(String after, int limit, AgentFilter filter, AgentInfo.@Nullable Phase phase, boolean namesOnly) {
         /** Empty filters match anything. */

@@ -24,6 +24,7 @@ import java.util.regex.Pattern;
  * Coordinator}. Nothing is sent before that, and only one attempt can do it. On the client's thread only.
  */
 final class Broadcaster {
+    private static final String PREFIX = "broadcast/";
     private static final Pattern ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:-]{0,99}");
     /** Even in characters of three bytes, and in Base64, so much fits in a message. */
     private static final int COURIER_CHARS = 512 << 10;
@@ -63,22 +64,55 @@ final class Broadcaster {
             throw new IllegalArgumentException("a broadcast's id must be 1 to 100 ASCII letters, digits, dots, colons,"
                     + " dashes or underscores, starting with a letter or digit");
         }
-        return "broadcast/" + id;
+        return PREFIX + id;
+    }
+
+    static boolean isCoordinator(String agent) {
+        return agent.startsWith(PREFIX)
+                && ID.matcher(agent.substring(PREFIX.length())).matches();
     }
 
     CompletableFuture<Broadcast> send() {
         return Futures.failsWith(client.locate(coordinator), Problem.UNKNOWN_AGENT)
                 .exceptionallyCompose(thrown -> CompletableFuture.failedFuture(explained(id, thrown)))
                 .thenCompose(isNew -> isNew ? assignAndCommit() : CompletableFuture.completedFuture(null))
-                .thenCompose(_ -> read(client, id))
+                .thenCompose(_ -> onceSaved(read(client, id)))
                 .thenCompose(state -> {
                     if (!planOf(id, state).digest().equals(digest)) {
                         throw new HopmailException(
                                 Problem.CONFLICT,
                                 "the broadcast " + id + " was made with another filter or message; use a new id");
                     }
-                    return progress(client, id, planOf(id, state));
+                    return onceSaved(progress(client, id, planOf(id, state)));
                 });
+    }
+
+    /** A refused read must not pass for a refusal of the broadcast. */
+    private <T> CompletableFuture<T> onceSaved(CompletableFuture<T> read) {
+        return read.exceptionally(thrown -> {
+            HopmailException failure = Calls.cause(thrown);
+            throw failure.problem() == Problem.TOO_OLD
+                    ? failure
+                    : new HopmailException(
+                            Problem.TIMEOUT,
+                            "a broadcast " + id + " is saved, but its progress cannot be read: "
+                                    + failure.getMessage());
+        });
+    }
+
+    /** Only if nobody matches, since agents may outlive their type's code. */
+    private CompletableFuture<Void> requireType() {
+        if (receivers > 0 || filter.type().isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return client.confirmedTopology().thenAccept(topology -> {
+            List<String> types = topology.map().agentTypes();
+            if (!types.contains(filter.type())) {
+                throw new HopmailException(
+                        Problem.UNKNOWN_TYPE,
+                        "no agent type is named " + filter.type() + "; the deployed types are " + types);
+            }
+        });
     }
 
     private CompletableFuture<Void> assignAndCommit() {
@@ -92,6 +126,7 @@ final class Broadcaster {
                         var _ = Futures.forEach(couriers, client::retire);
                     }
                 })
+                .thenCompose(_ -> requireType())
                 .thenCompose(_ -> commit());
     }
 

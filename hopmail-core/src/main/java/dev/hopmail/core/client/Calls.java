@@ -24,11 +24,13 @@ import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.core.route.Hints;
 import dev.hopmail.core.route.Place;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -73,6 +75,7 @@ final class Calls {
     private boolean refreshing;
     private boolean ticking;
     private boolean linksFull;
+    private final Set<Runnable> sleepers = new LinkedHashSet<>();
     private boolean closed;
 
     Calls(Env env, ClientPool pool, List<String> seeds, @Nullable Identity onBehalfOf, long timeoutNanos) {
@@ -650,8 +653,20 @@ final class Calls {
                 "the cluster has been restored since this lane was opened, and may lack its last messages");
     }
 
+    /** Runs that after a pause, or at the closing, since the client's thread stops then. */
+    void sleep(long nanos, Runnable wake) {
+        sleepers.add(wake);
+        env.schedule(nanos, () -> {
+            if (sleepers.remove(wake) && !closed) {
+                wake.run();
+            }
+        });
+    }
+
     void close() {
         closed = true;
+        // Their next calls fail at once.
+        List.copyOf(sleepers).forEach(Runnable::run);
         lines.closeAll();
         List.copyOf(pending.values())
                 .forEach(call -> fail(call, Problem.TIMEOUT, "the client was closed before the answer came"));

@@ -214,15 +214,22 @@ public final class ClientNode implements Node, Client {
 
     /** {@code argument} may refuse, on the node's thread. */
     private CompletableFuture<Answer> order(String agent, AgentRequest.Verb verb, Supplier<String> argument) {
-        return submit(() ->
-                newOrder(agent, verb, argument.get(), env.random().nextLong()).give());
+        return submit(() -> BroadcastStop.after(
+                this,
+                agent,
+                verb,
+                newOrder(agent, verb, argument.get(), env.random().nextLong()).give()));
     }
 
     /** Gives an order that is judged only at that count. It fails with {@link Precondition.Failed} at any other. */
     public CompletableFuture<Answer> order(String agent, AgentRequest.Verb verb, String argument, Precondition given) {
         return inEra(
                 given.era(),
-                () -> newOrder(agent, verb, argument, given.token()).giveAfter(given.after()));
+                () -> BroadcastStop.after(
+                        this,
+                        agent,
+                        verb,
+                        newOrder(agent, verb, argument, given.token()).giveAfter(given.after())));
     }
 
     /** The same for the roster. */
@@ -568,6 +575,11 @@ public final class ClientNode implements Node, Client {
     @Override
     public CompletableFuture<Void> closeLanes(String agent, String sender) {
         return done(order(agent, AgentRequest.Verb.CLOSE_LANES, () -> Limits.checkName("a sender's", sender)));
+    }
+
+    /** Makes room for new names. The closed lanes of that sender, and of those under it, start from 1 again. */
+    public CompletableFuture<Void> forgetClosedLanes(String agent, String sender) {
+        return done(order(agent, AgentRequest.Verb.FORGET_LANES, () -> Limits.checkName("a sender's", sender)));
     }
 
     @Override

@@ -158,7 +158,7 @@ final class FeedRead {
             // All of them while it waits, or a home that never runs dry would hide a match at another.
             ask(waits ? parts : unfinished);
         } else if (waits) {
-            env.schedule(Math.min(pauseNanos, left), () -> ask(parts));
+            calls.sleep(Math.min(pauseNanos, left), () -> ask(parts));
             pauseNanos = Math.min(2 * pauseNanos, Math.max(LONGEST_PAUSE_NANOS, PAUSE_PER_HOME_NANOS * parts.size()));
         } else {
             finish(!unfinished.isEmpty());

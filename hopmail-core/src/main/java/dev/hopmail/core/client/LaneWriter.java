@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,9 @@ final class LaneWriter {
     // Within the lane's window, so that no repeat and no reply is too old.
     private static final int WINDOW = Limits.LANE_WINDOW;
     private static final int WINDOW_BYTES = 8 << 20;
+    /** The caller of an ask that fails with one of these does not send it again. */
+    private static final Set<Problem> MEAN_SAVED =
+            Set.of(Problem.CONFLICT, Problem.REJECTED, Problem.SKIPPED, Problem.TOO_OLD);
 
     /** One message. {@code reply} is present if the caller waits for one. */
     static final class Item {
@@ -73,13 +77,22 @@ final class LaneWriter {
         }
 
         /** Ends it with that status, unless it has a receipt already. */
-        void end(Receipt.Status end, HopmailException failure) {
+        void end(Receipt.Status end, HopmailException cause) {
+            HopmailException failure = end == Receipt.Status.REFUSED ? refusal(cause) : cause;
             give(new Receipt(end, number, failure.problem(), String.valueOf(failure.getMessage())));
             if (awaitsReply) {
                 stopAwaitingReply();
                 Objects.requireNonNull(reply)
                         .completeExceptionally(status == Receipt.Status.REFUSED ? failure : unanswered(failure));
             }
+        }
+
+        /** Has no code that means saved, though the failure of another message or call may have one. */
+        private static HopmailException refusal(HopmailException cause) {
+            return MEAN_SAVED.contains(cause.problem())
+                    ? new HopmailException(
+                            Problem.OUT_OF_ORDER, "not saved, since a call ahead of it failed: " + cause.getMessage())
+                    : cause;
         }
 
         /** Has no code that a refusal uses, or the caller would send the message again. */
@@ -91,10 +104,7 @@ final class LaneWriter {
             if (failure.problem() == Problem.REJECTED) {
                 return failure;
             }
-            Problem problem = switch (failure.problem()) {
-                case CONFLICT, SKIPPED, TOO_OLD -> failure.problem();
-                default -> Problem.TIMEOUT;
-            };
+            Problem problem = MEAN_SAVED.contains(failure.problem()) ? failure.problem() : Problem.TIMEOUT;
             return new HopmailException(problem, "the message is saved, but no reply came: " + failure.getMessage());
         }
     }

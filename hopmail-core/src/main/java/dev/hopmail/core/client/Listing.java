@@ -127,15 +127,18 @@ final class Listing {
         List<Integer> groups = Stream.concat(topology.depots().stream(), topology.homes().stream())
                 .toList();
         return Futures.forEach(groups, this::readParcels)
-                .thenCompose(_ -> topology.depots().containsAll(targets) && knowsRegion(topology)
+                .thenCompose(_ -> topology.depots().containsAll(targets) && knowsRegion(topology) && knowsHost(topology)
                         ? CompletableFuture.completedFuture(null)
                         : client.confirmedTopology().thenCompose(current -> beginAgain(topology, current)));
     }
 
-    /** The roster's map has every depot and region that exists, so one that is no newer lacks none. */
+    /** The roster's map has every depot, host and region that exists, so one that is no newer lacks none. */
     private CompletableFuture<Void> beginAgain(Topology old, Topology current) {
         if (current.map().version() > old.map().version()) {
             return begin(current);
+        } else if (!knowsHost(current)) {
+            throw new HopmailException(
+                    Problem.UNKNOWN_HOST, "no host is named " + query.filter().host());
         } else if (!knowsRegion(current)) {
             throw new HopmailException(
                     Problem.INVALID,
@@ -143,6 +146,11 @@ final class Listing {
                             + Names.summary(regions(current).distinct().sorted().toList()));
         }
         return CompletableFuture.completedFuture(null);
+    }
+
+    private boolean knowsHost(Topology topology) {
+        String host = query.filter().host();
+        return host.isEmpty() || topology.host(host) != null || topology.removedHost(host);
     }
 
     private boolean knowsRegion(Topology topology) {

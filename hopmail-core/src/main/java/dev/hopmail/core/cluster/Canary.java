@@ -13,6 +13,8 @@ import dev.hopmail.core.node.Levels;
  */
 public record Canary(long id, long version, int share) {
     public static final int LEVEL = 6;
+    /** From this level on depots commit its harm. Below it an election could hide some, so none may run. */
+    public static final int HARM_LEVEL = 7;
 
     /** A larger share only adds agents. Hosts and depots must agree, so the function is part of the level. */
     public boolean includes(String agent) {
@@ -23,8 +25,8 @@ public record Canary(long id, long version, int share) {
 
     /** Throws unless a cluster at that level can have one. */
     public static void requireLevel(int level) {
-        if (level < LEVEL) {
-            throw new HopmailException(Problem.CONFLICT, Levels.notYet("a canary deploy", LEVEL, level));
+        if (level < HARM_LEVEL) {
+            throw new HopmailException(Problem.CONFLICT, Levels.notYet("a canary deploy", HARM_LEVEL, level));
         }
     }
 }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 final class CodeChoice {
     private final Code code;
     private final Runnable onDropped;
-    private @Nullable Canary told;
+    private volatile @Nullable Canary told;
     private volatile @Nullable Canary trying;
 
     /** {@code onDropped} hears that no agent is to run a candidate any more. */
@@ -46,5 +46,13 @@ final class CodeChoice {
     /** The id of the canary that a failure here counts against, or 0. Its mail may harm agents that do not run it. */
     long blamed() {
         return told == null ? 0 : told.id();
+    }
+
+    /** The same for a rejection, which counts only if the share has either end. From any thread. */
+    long blamed(String receiver, String sender) {
+        Canary canary = told;
+        return canary != null && (canary.includes(receiver) || (!sender.startsWith("@") && canary.includes(sender)))
+                ? canary.id()
+                : 0;
     }
 }

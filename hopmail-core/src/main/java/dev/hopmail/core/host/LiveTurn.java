@@ -13,6 +13,7 @@ import dev.hopmail.api.StateKey;
 import dev.hopmail.api.StateMap;
 import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
+import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.mail.Causes;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Spawn;
@@ -440,6 +441,10 @@ final class LiveTurn implements Turn {
                 whole.length,
                 handCause()));
         rejected = true;
+        long canary = workshop.choice().blamed(self(), letter.sender());
+        if (canary != 0 && workshop.level().getAsInt() >= Canary.HARM_LEVEL) {
+            record(new Action.BlameCanary(canary));
+        }
     }
 
     @Override

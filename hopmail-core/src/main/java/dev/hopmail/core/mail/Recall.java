@@ -8,4 +8,7 @@ package dev.hopmail.core.mail;
  * @param through the last number that it covers
  * @param discard drops the mail, which otherwise returns to its sender as undeliverable
  */
-public record Recall(String receiver, long through, boolean discard) {}
+public record Recall(String receiver, long through, boolean discard) {
+    /** What its sender is told of each letter. */
+    public static final String REASON = "an operator recalled it";
+}

@@ -41,6 +41,10 @@ final class CanaryChanges {
         if (bundle.version() == state.map().bundle()) {
             throw conflict(order.jar().name() + " is the active version already");
         }
+        if (order.compared() != 0 && order.compared() != state.map().bundle()) {
+            throw conflict(order.jar().name() + " was compared with version " + order.compared() + ", but version "
+                    + state.map().bundle() + " is active now; deploy it again");
+        }
         Bundle active = state.shelf.bundle(state.map().bundle());
         List<String> types = active == null ? List.of() : active.agentTypes();
         if (!Set.copyOf(types).equals(Set.copyOf(bundle.agentTypes()))) {
@@ -83,7 +87,8 @@ final class CanaryChanges {
             finish(canary, State.PROMOTED, "it passed every step", 0);
         } else {
             int share = shares.get(shares.indexOf(canary.share()) + 1);
-            change(canary.then(State.RUNNING, share, ""), 0);
+            decision.records.add(
+                    new RosterRecord.CanaryChanged(canary.then(State.RUNNING, share, ""), 0, verdict.rejections()));
             decision.audit(
                     "canary", "version " + canary.version(), "on " + share + "% of the agents, after " + verdict.why());
         }

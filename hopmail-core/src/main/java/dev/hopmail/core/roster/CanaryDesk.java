@@ -34,9 +34,13 @@ final class CanaryDesk {
             judge = null;
             return Optional.empty();
         }
+        if (state.releases.level < Canary.HARM_LEVEL) {
+            return Optional.of(new CanaryJudge.Verdict(
+                    step, false, "an upgrade has begun; try it again once that is finalised", 0));
+        }
         if (judge == null || !judge.step().equals(step)) {
             judge = new CanaryJudge(
-                    context, step, Objects.requireNonNull(state.canary()).plan());
+                    context, step, Objects.requireNonNull(state.canary()).plan(), state.judgedRejections());
         }
         return Optional.ofNullable(judge.tick());
     }

@@ -5,11 +5,13 @@ import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.roster.RosterFrame.CanaryHealth;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +28,8 @@ final class CanaryJudge {
 
     private static final long OVERDUE_NANOS = 60_000_000_000L;
 
-    record Verdict(Canary step, boolean healthy, String why) {}
+    /** {@code rejections} is the total since the canary began, as far as it has been heard of. */
+    record Verdict(Canary step, boolean healthy, String why, long rejections) {}
 
     private record Leader(int depot, long term) {}
 
@@ -35,7 +38,10 @@ final class CanaryJudge {
     private final CanaryPlan plan;
     private final long soakNanos;
     private final long beganNanos;
-    private final Map<Leader, CanaryHealth> counts = new LinkedHashMap<>();
+    private final long judgedRejections;
+    private final Map<Leader, Long> turns = new LinkedHashMap<>();
+    /** By depot, the answer with the most harm. Its counts only rise, so that is its latest. */
+    private final Map<Integer, CanaryHealth> worst = new TreeMap<>();
     /** Of this round, by depot. */
     private final Map<Integer, CanaryHealth> answers = new TreeMap<>();
 
@@ -46,10 +52,11 @@ final class CanaryJudge {
     private int cleanRounds;
     private String doubt = "";
 
-    CanaryJudge(GroupContext<RosterRecord> context, Canary step, CanaryPlan plan) {
+    CanaryJudge(GroupContext<RosterRecord> context, Canary step, CanaryPlan plan, long judgedRejections) {
         this.context = context;
         this.step = step;
         this.plan = plan;
+        this.judgedRejections = judgedRejections;
         this.soakNanos = TimeUnit.SECONDS.toNanos(plan.soakSeconds());
         this.beganNanos = context.env().nanos();
         this.roundNanos = beganNanos;
@@ -63,11 +70,12 @@ final class CanaryJudge {
 
     void heard(int depot, CanaryHealth answer) {
         if (answer.canary().equals(step) && answer.round() == round) {
-            answers.merge(depot, answer, (first, second) -> first.paused() > second.paused() ? first : second);
-            counts.merge(
-                    new Leader(depot, answer.term()),
+            answers.put(depot, answer);
+            turns.merge(new Leader(depot, answer.term()), answer.turns(), Math::max);
+            worst.merge(
+                    depot,
                     answer,
-                    (first, second) -> first.turns() > second.turns() ? first : second);
+                    BinaryOperator.maxBy(Comparator.comparingLong(each -> each.rejected() + each.paused())));
         }
     }
 
@@ -81,13 +89,13 @@ final class CanaryJudge {
         askedNanos = now;
         String harm = harm();
         if (!harm.isEmpty()) {
-            return new Verdict(step, false, harm);
+            return new Verdict(step, false, harm, rejections());
         }
         List<Integer> silent = silent();
         if (silent.isEmpty() || now - roundNanos > ROUND_NANOS) {
             endRound(silent, now);
             if (cleanRounds >= CLEAN_ROUNDS && soakedNanos >= soakNanos && turns() >= plan.turns()) {
-                return new Verdict(step, true, turns() + " turns on " + step.share() + "%");
+                return new Verdict(step, true, turns() + " turns on " + step.share() + "%", rejections());
             }
         }
         silent().forEach(depot -> context.tellMembers(depot, new RosterFrame.AskHealth(step, round)));
@@ -114,16 +122,15 @@ final class CanaryJudge {
 
     /** Why it must be withdrawn, or empty. */
     private String harm() {
-        int paused = answers.values().stream().mapToInt(CanaryHealth::paused).sum();
+        int paused = worst.values().stream().mapToInt(CanaryHealth::paused).sum();
         if (paused > plan.maxPaused()) {
             return (paused == 1 ? "an agent was paused. " : paused + " agents were paused. ")
-                    + example(answers.values(), CanaryHealth::pause);
+                    + example(worst.values(), CanaryHealth::pause);
         }
-        long rejected =
-                counts.values().stream().mapToLong(CanaryHealth::rejected).sum();
+        long rejected = rejections() - judgedRejections;
         if (100 * rejected > plan.maxRejectedPercent() * Math.max(turns(), plan.turns())) {
             return (rejected == 1 ? "a message was rejected. " : rejected + " messages were rejected. ")
-                    + example(counts.values(), CanaryHealth::rejection);
+                    + example(worst.values(), CanaryHealth::rejection);
         }
         return "";
     }
@@ -137,7 +144,11 @@ final class CanaryJudge {
     }
 
     private long turns() {
-        return counts.values().stream().mapToLong(CanaryHealth::turns).sum();
+        return turns.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    private long rejections() {
+        return worst.values().stream().mapToLong(CanaryHealth::rejected).sum();
     }
 
     /** What the step has, of what it needs. */

@@ -65,10 +65,11 @@ public sealed interface RosterFrame extends Frame {
     record AskHealth(Canary canary, long round) implements RosterFrame, Control {}
 
     /**
-     * What one leader of a depot has seen of that step. Each text is an example, or empty.
+     * A depot's evidence on that step. Each text is an example, or empty.
      *
      * @param turns those of the candidate that have committed in that term
-     * @param paused its agents that a failure has paused since the canary began
+     * @param rejected messages, since the canary began
+     * @param paused agents that a failure has paused there since then
      * @param failing an agent of the share that may yet be paused
      */
     @Tag(227)

@@ -83,10 +83,21 @@ public sealed interface RosterRecord {
     @Tag(7)
     record Activated(long version) implements RosterRecord {}
 
-    /** A canary has begun, widened or ended. An alert tells of that until {@code alertMicros}. */
+    /**
+     * A canary has begun, widened or ended. An alert tells of that until {@code alertMicros}.
+     *
+     * @param judgedRejections the total on which its earlier steps passed
+     */
     @Tag(61)
     @Since(Canary.LEVEL)
-    record CanaryChanged(CanaryStatus status, long alertMicros) implements RosterRecord {}
+    record CanaryChanged(
+            CanaryStatus status,
+            long alertMicros,
+            @Since(Canary.HARM_LEVEL) long judgedRejections) implements RosterRecord {
+        CanaryChanged(CanaryStatus status, long alertMicros) {
+            this(status, alertMicros, 0);
+        }
+    }
 
     @Tag(8)
     record Audited(AuditEntry entry) implements RosterRecord {}

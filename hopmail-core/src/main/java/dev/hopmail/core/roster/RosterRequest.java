@@ -210,10 +210,15 @@ public sealed interface RosterRequest extends Request {
         }
     }
 
-    /** Has a growing share of the agents run an uploaded jar. Answered with {@link RosterAnswer.Bundles}. */
+    /**
+     * Has a growing share of the agents run an uploaded jar. Answered with {@link RosterAnswer.Bundles}.
+     *
+     * @param compared the version whose classes the caller has compared with the jar's, or 0 if it does not say
+     */
     @Tag(182)
     @Since(Canary.LEVEL)
-    record StartCanary(Deploy jar, CanaryPlan plan) implements Change {}
+    record StartCanary(
+            Deploy jar, CanaryPlan plan, @Since(7) long compared) implements Change {}
 
     /** Promotes or withdraws that canary, unless it has ended the other way. Answered with {@link RosterAnswer.Bundles}. */
     @Tag(183)

@@ -75,6 +75,10 @@ final class RosterState {
         return lastCanary == null ? null : lastCanary.status();
     }
 
+    long judgedRejections() {
+        return lastCanary == null ? 0 : lastCanary.judgedRejections();
+    }
+
     long canaryAlertMicros() {
         return lastCanary == null ? 0 : lastCanary.alertMicros();
     }

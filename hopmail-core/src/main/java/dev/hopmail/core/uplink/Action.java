@@ -2,6 +2,7 @@ package dev.hopmail.core.uplink;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
+import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.mail.Spawn;
@@ -185,6 +186,11 @@ public sealed interface Action {
             }
         }
     }
+
+    /** Follows a {@link Reject} of a message to or from that canary's share. A depot's members may have other maps than the host. */
+    @Tag(31)
+    @Since(Canary.HARM_LEVEL)
+    record BlameCanary(long id) implements Action {}
 
     @Tag(10)
     record Retire() implements Action {}

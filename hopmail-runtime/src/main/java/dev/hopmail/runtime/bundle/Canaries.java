@@ -45,13 +45,14 @@ public final class Canaries {
         if (unchecked.contains("")) {
             throw new IllegalArgumentException("--unchecked needs the name of a class or a package");
         }
+        long active = bundles.list().active();
         // The roster has a stricter rule for a canary's types, which no flag lifts.
         RosterRequest.Deploy uploaded = bundles.upload(jar, name, true, () -> {
             Canary.requireLevel(((RosterAnswer.Upgrade) operator.ask(new RosterRequest.ReadUpgrade())).level());
-            requireSameShapes(jar, name, unchecked);
+            requireSameShapes(active, jar, name, unchecked);
         });
         RosterAnswer.Bundles stored =
-                (RosterAnswer.Bundles) operator.ask(new RosterRequest.StartCanary(uploaded, checked));
+                (RosterAnswer.Bundles) operator.ask(new RosterRequest.StartCanary(uploaded, checked, active));
         CanaryStatus canary = latestIn(stored);
         if (stored.bundles().stream()
                 .noneMatch(bundle ->
@@ -61,8 +62,7 @@ public final class Canaries {
         return canary;
     }
 
-    private void requireSameShapes(Path jar, String name, List<String> unchecked) {
-        long active = bundles.list().active();
+    private void requireSameShapes(long active, Path jar, String name, List<String> unchecked) {
         if (active == 0) {
             throw new HopmailException(
                     Problem.CONFLICT, "a canary needs an active version to go back to; deploy the first one plainly");

@@ -46,9 +46,7 @@ public final class Retries {
             List<AgentInfo> agents, @Nullable String next) {}
 
     public static Candidates find(ClientNode client, Filter filter, String after) {
-        if (!filter.host().isEmpty()) {
-            new Operator(client).requireHost(filter.host());
-        }
+
         List<AgentInfo> paused = Operator.await(client.agents(new ServerRequest.ListAgents(
                 after, PAGE, filter.prefix(), filter.type(), filter.host(), AgentInfo.Phase.PAUSED)));
         return new Candidates(

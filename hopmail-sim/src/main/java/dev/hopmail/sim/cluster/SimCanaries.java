@@ -36,7 +36,7 @@ public record SimCanaries(SimCluster cluster, ClientNode client) {
                 stored.bundles().isEmpty() ? 1 : stored.bundles().getLast().version() + 1;
         cluster.defineBundle(version, types);
         CanaryStatus begun = canaryIn(ask(new RosterRequest.StartCanary(
-                new RosterRequest.Deploy(sha256, jar.length, name, List.of(), false), plan)));
+                new RosterRequest.Deploy(sha256, jar.length, name, List.of(), false), plan, stored.active())));
         Invariant.check(begun.version() == version, "versions count on, unless there has been a restore");
         return begun;
     }

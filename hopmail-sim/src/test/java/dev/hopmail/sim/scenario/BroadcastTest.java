@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.hopmail.client.AgentFilter;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Broadcast;
+import dev.hopmail.client.Problem;
 import dev.hopmail.core.broadcast.Coordinator;
 import dev.hopmail.core.broadcast.Courier;
 import dev.hopmail.core.call.AgentRequest;
@@ -16,12 +17,15 @@ import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Races that {@code BroadcastSimulation} meets seldom or never. */
 class BroadcastTest {
@@ -53,10 +57,14 @@ class BroadcastTest {
         return rig.await(rig.client.broadcastStatus("storm"));
     }
 
-    private void dieBeforeTheCommit() {
-        Runnable mend = rig.drop(frame -> frame instanceof CallFrame.Call call
+    private static boolean commits(Frame frame) {
+        return frame instanceof CallFrame.Call call
                 && call.request() instanceof AgentRequest.Create create
-                && create.type().equals(Coordinator.TYPE));
+                && create.type().equals(Coordinator.TYPE);
+    }
+
+    private void dieBeforeTheCommit() {
+        Runnable mend = rig.drop(BroadcastTest::commits);
         SimMachine machine = rig.cluster.addClientMachine();
         var _ = rig.cluster.connect(machine, Duration.ofSeconds(30)).broadcast("storm", FEEDER, "brace");
         rig.runSeconds(1);
@@ -93,6 +101,91 @@ class BroadcastTest {
         rig.until(() -> couriers().isEmpty());
 
         assertThat(rig.diary("a")).containsExactly("join");
+    }
+
+    @Test
+    void oneThatIsStoppedBeforeItHasSentAnythingReachesNobody() {
+        createTagged(List.of("a"), "host-1");
+        Runnable wake = rig.network.hold(HostFrame.Turned.class::isInstance);
+        var _ = rig.newClient().broadcast("storm", FEEDER, "brace");
+        rig.runSeconds(0.5);
+        rig.await(rig.client.retire("broadcast/storm"));
+        wake.run();
+        rig.until(() -> couriers().isEmpty());
+
+        assertThat(rig.diary("a")).containsExactly("join");
+    }
+
+    @Test
+    void aRepeatedStopFindsACourierThatHasOutlivedItsCoordinator() {
+        createTagged(List.of("a"), "host-1");
+        Runnable commit = rig.drop(BroadcastTest::commits);
+        var made = rig.newClient().broadcast("storm", FEEDER, "brace");
+        rig.runSeconds(0.5);
+        String courier = couriers().getFirst();
+        rig.await(rig.client.pause(courier));
+        commit.run();
+        rig.await(made);
+        Runnable list = rig.drop(
+                frame -> frame instanceof CallFrame.Call call && call.request() instanceof ServerRequest.ListResidents);
+        assertThatThrownBy(() -> rig.await(rig.client.retire("broadcast/storm")))
+                .hasMessageContaining("may go on");
+        list.run();
+        assertThatThrownBy(() -> rig.await(rig.client.retire("broadcast/storm")))
+                .hasMessageContaining("has retired");
+        rig.await(rig.client.resume(courier));
+        rig.until(() -> couriers().isEmpty());
+
+        assertThat(rig.diary("a")).containsExactly("join");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void recalledMailIsNotCountedAsReached(boolean discard) {
+        List<String> names = List.of("a", "b", "c");
+        names.forEach(name -> createTagged(List.of(name), "host-" + (1 + 2 * names.indexOf(name))));
+        // The courier's report waits too, so the recall covers it.
+        Runnable mend = rig.drop(frame ->
+                Rig.carries(frame, Body.Mail.class) && !((Envelope) frame).to().startsWith("broadcast/storm/"));
+        rig.await(rig.client.broadcast("storm", FEEDER, "brace"));
+        rig.runSeconds(1);
+        rig.await(rig.client.recall(couriers().getFirst(), null, discard));
+        mend.run();
+        Broadcast done = awaitDone();
+
+        assertThat(names).filteredOn(name -> rig.handled(name) == 2).hasSize(1);
+        assertThat(done).isEqualTo(new Broadcast("storm", 3, 3, 2, true, List.of()));
+    }
+
+    @Test
+    void aMistypedHostOrTypeIsRefusedAndLeavesTheIdFree() {
+        createTagged(List.of("a"), "host-1");
+
+        assertThatThrownBy(() -> rig.await(rig.client.broadcast("storm", FEEDER.onHost("hots-1"), "brace")))
+                .hasMessageContaining("no host is named hots-1");
+        assertThatThrownBy(() -> rig.await(rig.client.broadcast("storm", FEEDER.ofType("Dairist"), "brace")))
+                .hasMessageContaining("no agent type is named Dairist");
+        AgentFilter nobody = FEEDER.ofType(Rig.TYPE).onHost("host-2");
+        assertThat(rig.await(rig.client.broadcast("calm", nobody, "rest")).receivers())
+                .isZero();
+        assertThat(rig.await(rig.client.broadcast("storm", FEEDER.onHost("host-1"), "brace"))
+                        .receivers())
+                .isOne();
+    }
+
+    @Test
+    void oneThatIsSavedIsNotRefusedWhenItsProgressCannotBeRead() {
+        createTagged(List.of("a"), "host-1");
+        Runnable wake = rig.network.hold(HostFrame.Turned.class::isInstance);
+        var made = rig.newClient().broadcast("storm", FEEDER, "brace");
+        rig.runSeconds(0.5);
+        rig.await(rig.client.pause("broadcast/storm"));
+        wake.run();
+
+        Throwable failure = rig.await(made.handle((_, thrown) -> thrown));
+        assertThat(failure).rootCause().hasFieldOrPropertyWithValue("problem", Problem.TIMEOUT);
+        rig.await(rig.client.resume("broadcast/storm"));
+        assertThat(rig.awaitDiary("a", 2)).containsExactly("join", "brace");
     }
 
     @Test

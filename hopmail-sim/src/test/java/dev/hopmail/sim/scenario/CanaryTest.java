@@ -14,6 +14,7 @@ import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.parcel.ParcelFrame;
+import dev.hopmail.core.roster.Bundle;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterFrame;
 import dev.hopmail.core.roster.RosterRequest;
@@ -138,6 +139,68 @@ class CanaryTest {
     }
 
     @Test
+    void aRejectionOutlastsItsDepotsLeader() {
+        start(BRIEF);
+        Runnable hear = rig.drop(RosterFrame.CanaryHealth.class::isInstance);
+        rig.send(FIRST, "reject");
+        rig.runSeconds(0.2);
+        rig.leaderOf(rig.depotOf("host-1")).machine().kill();
+        rig.runSeconds(5);
+        hear.run();
+
+        assertWithdrawnFor(FIRST, "not understood");
+    }
+
+    @Test
+    void aRejectionAfterAStepsLastAnswerCountsInTheNextStep() {
+        start(BRIEF);
+        rig.runSeconds(3);
+        // The depot of FIRST has answered the round that this holds open.
+        Runnable hear = rig.drop(frame -> frame instanceof RosterFrame.CanaryHealth health && health.turns() > 0);
+        giveTurns(3);
+        rig.runSeconds(1.5);
+        rig.send(FIRST, "reject");
+        rig.runSeconds(0.2);
+        hear.run();
+        rig.until(() -> !canaries.latest().running());
+
+        assertThat(canaries.latest().share()).isEqualTo(60);
+        assertThat(canaries.latest().detail()).contains("a message was rejected");
+    }
+
+    @Test
+    void rejectionsThatOneStepToleratedDoNotCountInTheNext() {
+        start(BRIEF.turns(10).tolerating(0, 20));
+        rig.runSeconds(2);
+        rig.send(FIRST, "reject");
+        rig.send(FIRST, "reject");
+        giveTurns(8);
+        rig.until(() -> canaries.latest().share() == 60);
+        rig.leaderOf(ClusterMap.ROSTER).machine().kill();
+        rig.runSeconds(5);
+        rig.send(FIRST, "reject");
+        giveTurns(9);
+        rig.until(() -> !canaries.latest().running());
+
+        assertThat(canaries.latest().state()).isEqualTo(State.PROMOTED);
+    }
+
+    @Test
+    void noOrderHidesAPauseAndAnAgentCountsOnce() {
+        start(BRIEF.tolerating(1, 0));
+        rig.send(FIRST, "throw");
+        rig.until(() -> paused(FIRST));
+        rig.move(FIRST, "host-3");
+        assertThatThrownBy(() -> rig.await(rig.client.retry(FIRST))).hasMessageContaining("paused again");
+        rig.runSeconds(3);
+        assertThat(canaries.latest().running()).isTrue();
+
+        rig.await(rig.client.pause(FIRST));
+        rig.send(SECOND, "throw");
+        assertWithdrawnFor("2 agents were paused");
+    }
+
+    @Test
     void aCandidateThatKillsHostsIsWithdrawn() {
         canaries.start(BRIEF, Map.of(Rig.TYPE, host -> (_, _) -> {
             host.machine().kill();
@@ -244,6 +307,23 @@ class CanaryTest {
         start(BRIEF);
         assertThatThrownBy(() -> canaries.end(id, true)).hasMessageContaining("no canary with the id");
         assertThat(desk.current().map().bundle()).isZero();
+    }
+
+    @Test
+    void oneThatWasComparedWithAVersionThatIsNoLongerActiveIsRefused() {
+        RosterDesk desk = new RosterDesk(rig);
+        desk.deploy(7);
+        rig.until(() -> desk.current().map().bundle() == 1);
+        desk.deploy(8);
+        rig.until(() -> desk.current().map().bundle() == 2);
+        byte[] jar = {9};
+        var candidate = new RosterRequest.Deploy(Bundle.digestOf(List.of(jar)), 1, "app.jar", List.of(), false);
+        desk.ask(new RosterRequest.PutPiece(candidate.sha256(), 1, 0, jar));
+
+        assertThatThrownBy(() -> desk.ask(new RosterRequest.StartCanary(candidate, BRIEF, 1)))
+                .hasMessageContaining("version 2 is active now");
+        desk.ask(new RosterRequest.StartCanary(candidate, BRIEF, 2));
+        assertThat(canaries.latest().running()).isTrue();
     }
 
     @Test

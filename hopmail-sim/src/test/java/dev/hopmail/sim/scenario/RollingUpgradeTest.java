@@ -3,6 +3,7 @@ package dev.hopmail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hopmail.client.CanaryPlan;
 import dev.hopmail.client.FeedInfo;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
@@ -23,6 +24,7 @@ import dev.hopmail.core.restore.Remains;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.core.roster.StagingRequest;
+import dev.hopmail.sim.cluster.SimCanaries;
 import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.sim.cluster.SimServer;
@@ -30,6 +32,7 @@ import dev.hopmail.sim.fault.RollingUpgrade;
 import dev.hopmail.sim.world.SimMachine;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A cluster that was founded on the previous release. */
@@ -269,5 +272,16 @@ class RollingUpgradeTest {
         restore(backUp());
 
         assertRejects(rig.client, Problem.REJECTED);
+    }
+
+    @Test
+    void aCanaryWaitsForTheLevelThatCommitsItsHarm() {
+        upgradeAllBut();
+        SimCanaries canaries = new SimCanaries(rig.cluster, rig.client);
+        assertThatThrownBy(() -> canaries.start(CanaryPlan.of(50), Map.of())).hasMessageContaining("a canary deploy");
+
+        finalise();
+
+        assertThat(canaries.start(CanaryPlan.of(50), Map.of()).running()).isTrue();
     }
 }

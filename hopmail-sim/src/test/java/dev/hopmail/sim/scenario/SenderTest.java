@@ -1,6 +1,7 @@
 package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
@@ -14,6 +15,7 @@ import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.group.GroupFrame;
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.SimProcess;
@@ -154,16 +156,36 @@ class SenderTest {
     }
 
     @Test
-    void aClientsOldestClosedLaneIsForgottenPastTheLimit() {
+    void aNewLaneIsRefusedBeforeAClosedOneIsForgotten() {
         ClientNode client = rig.client;
-        for (String sender : Rig.numbered("ops/", Limits.OUTSIDE_LANES + 1)) {
+        for (String sender : Rig.numbered("ops/", Limits.OUTSIDE_LANES)) {
             Lane lane = rig.await(client.openLane(sender, "a"));
             rig.await(client.post(lane, 1, Payload.of("once"), null));
             rig.await(client.closeLane(lane));
         }
+        rig.move("a", "host-5");
 
-        assertThat(rig.await(client.openLane("ops/0", "a")).last()).isZero();
-        assertThat(rig.await(client.openLane("ops/1", "a")).last()).isEqualTo(1);
+        assertThatThrownBy(() -> rig.await(client.openLane("ops/new", "a"))).hasMessageContaining("closed lanes");
+        Lane oldest = rig.await(client.openLane("ops/0", "a"));
+        assertThat(oldest.last()).isEqualTo(1);
+        rig.await(client.closeLane(oldest));
+        ClientNode other = rig.cluster.connect(
+                rig.cluster.addClientMachine(), Duration.ofSeconds(30), new Identity(Identity.Role.SEND, "other"));
+        assertThat(rig.await(other.openLane("other/new", "a")).last()).isZero();
+
+        assertThatThrownBy(() -> rig.await(other.forgetClosedLanes("a", "ops"))).hasMessageContaining("needs ADMIN");
+        rig.await(client.forgetClosedLanes("a", "ops/7"));
+        assertThat(rig.await(client.openLane("ops/new", "a")).last()).isZero();
+        assertThat(rig.await(client.openLane("ops/70", "a")).last()).isEqualTo(1);
+    }
+
+    @Test
+    void sendersThatCloseWithNothingInDoubtUseUpNoLanes() {
+        for (String name : Rig.numbered("ops/", Limits.OUTSIDE_LANES + 10)) {
+            Sender sender = rig.client.sender(name);
+            assertThat(rig.await(sender.send("a", "once")).acknowledged()).isTrue();
+            rig.await(sender.close());
+        }
     }
 
     @Test

@@ -180,7 +180,7 @@ public final class DepotLeader implements DepotEvents {
         shipper = new Shipper(context, state.outbound, id -> context.proposeLazily(new DepotRecord.Landed(id)));
         reports = new Reports(context, state);
         deploys = new Deploys(context, uplinks);
-        canaries = new CanaryWatch(context, state.outbound, uplinks);
+        canaries = new CanaryWatch(context, state, uplinks);
         departures = new Departures(context, hosts, deploys, reports, shipper, mapCheck, this::wake);
         workReports = new WorkReports(context, hosts);
         joiningHosts = new JoiningHosts(context, uplinks, hosts);
@@ -791,7 +791,6 @@ public final class DepotLeader implements DepotEvents {
     @Override
     public void rejected(Resident agent, String sender, String reason) {
         rejections.add(agent.name, sender, reason);
-        canaries.rejected(agent, sender, reason);
     }
 
     @Override

@@ -59,7 +59,9 @@ public record AgentImage(
         @Since(4) @Nullable Ring ring,
         // Format 4 stored it, and nothing reads it.
         @Since(4) boolean firstWaits,
-        @Since(5) @Nullable HopCauses hopCauses)
+        @Since(5) @Nullable HopCauses hopCauses,
+        @Since(7) List<OrderEnd> orderEnds,
+        @Since(7) long pausedUnder)
         implements Cargo {
 
     static AgentImage of(Newborn newborn, long micros) {
@@ -106,7 +108,9 @@ public record AgentImage(
                 false,
                 null,
                 false,
-                null);
+                null,
+                List.of(),
+                0);
     }
 
     /** Without all that {@link AgentParts} writes apart. */
@@ -147,7 +151,9 @@ public record AgentImage(
                 retryOvertaken,
                 ring,
                 firstWaits,
-                hopCauses);
+                hopCauses,
+                orderEnds,
+                pausedUnder);
     }
 
     @Override

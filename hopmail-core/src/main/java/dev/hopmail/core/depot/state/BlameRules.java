@@ -20,6 +20,7 @@ final class BlameRules {
                     ? agent.health.afterHostLossCountingAnyInput()
                     : agent.health.afterHostLoss();
             agent.health = after.suspecting(suspicion);
+            rules.state.harm.countIfPaused(rules, agent);
         }
     }
 
@@ -40,6 +41,7 @@ final class BlameRules {
         Resident agent = rules.state.agent(pardon.agent());
         if (agent != null && agent.health.isPaused() && agent.health.canary() == pardon.canary()) {
             rules.state.edit(agent);
+            OrderEnd.settle(agent, rules.depot());
             agent.health = agent.health.resumed();
             rules.reattach(agent);
             rules.state.recount(agent);

@@ -4,6 +4,7 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.Failure;
 import dev.hopmail.client.Problem;
+import dev.hopmail.core.broadcast.Courier;
 import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
@@ -80,6 +81,12 @@ public final class ClientRules {
                         agent.name + " has its limit of " + Limits.OUTSIDE_LANES
                                 + " outside senders; close unused lanes, which an admin can do with: hopmail lanes");
             }
+            if (!rules.follows(OldRule.CLOSED_LANES_EVICTED) && agent.lacksRoomForLane(owner(caller), open.sender())) {
+                return new ServerAnswer.Refused(
+                        Problem.OVERLOADED,
+                        agent.name + " keeps the numbers of " + Limits.OUTSIDE_LANES + " closed lanes of " + caller
+                                + "; use their names again, or have an admin run: hopmail lanes AGENT --forget SENDER");
+            }
             lane = agent.addLane(open.sender());
         }
         agent.epochs = rules.restores.nextEpoch(agent);
@@ -87,14 +94,18 @@ public final class ClientRules {
         return new AgentAnswer.Opened(lane.epoch(), lane.last());
     }
 
-    private static Answer close(Resident agent, AgentRequest.Close close, String caller) {
+    private Answer close(Resident agent, AgentRequest.Close close, String caller) {
         OutsideLane lane = agent.outside.get(close.sender());
         if (lane == null || lane.epoch() != close.epoch()) {
             return DONE;
         }
         if (close.keepsNumber()) {
             agent.closeLaneKeepingNumber(close.sender());
-            agent.limitClosedLanes(new Identity(Identity.Role.SEND, caller));
+            List<String> evictable =
+                    rules.follows(OldRule.CLOSED_LANES_EVICTED) ? agent.closedLanesOf(owner(caller)) : List.of();
+            if (evictable.size() > Limits.OUTSIDE_LANES) {
+                agent.forgetClosedLane(evictable.getFirst());
+            }
         } else {
             agent.closeLane(close.sender());
         }
@@ -102,8 +113,11 @@ public final class ClientRules {
     }
 
     private static List<String> sendersUnder(Resident agent, String name) {
-        Identity owner = new Identity(Identity.Role.SEND, name);
-        return agent.outside.keySet().stream().filter(owner::owns).toList();
+        return agent.outside.keySet().stream().filter(owner(name)::owns).toList();
+    }
+
+    private static Identity owner(String name) {
+        return new Identity(Identity.Role.SEND, name);
     }
 
     private Answer post(Resident agent, AgentRequest.Post post) {
@@ -171,6 +185,7 @@ public final class ClientRules {
                 return DONE;
             }
             String detail = detail(agent, command);
+            OrderEnd.settle(agent, rules.depot());
             String obstacle = obey(agent, command, operator);
             if (obstacle != null) {
                 if (!rules.follows(OldRule.REFUSALS_FORGOTTEN)) {
@@ -180,6 +195,8 @@ public final class ClientRules {
                 return new ServerAnswer.Refused(Problem.CONFLICT, obstacle);
             }
             agent.noteOrder(command.token());
+            OrderEnd.begin(rules, agent, command);
+            OrderEnd.settle(agent, rules.depot());
             String action = command.verb().name().toLowerCase(Locale.ROOT).replace('_', '-');
             rules.state.audit(new AuditEntry(rules.micros, operator, action, agent.name, detail));
             rules.endIfDrained(agent);
@@ -315,6 +332,13 @@ public final class ClientRules {
                 }
                 senders.forEach(agent::closeLaneKeepingNumber);
             }
+            case FORGET_LANES -> {
+                List<String> senders = agent.closedLanesOf(owner(command.argument()));
+                if (senders.isEmpty()) {
+                    return agent.name + " has no closed lane of " + command.argument();
+                }
+                senders.forEach(agent::forgetClosedLane);
+            }
             case FORGET_SOURCES, RESTART_SOURCES -> {
                 return SourceRules.forget(
                         agent, command.argument(), command.verb() == AgentRequest.Verb.FORGET_SOURCES);
@@ -327,7 +351,9 @@ public final class ClientRules {
                     return "no mail waits in the outbox of " + agent.name
                             + (receiver.isEmpty() ? "" : " for " + receiver);
                 }
-                boolean discard = command.verb() == AgentRequest.Verb.DISCARD;
+                // A courier drops what comes back, and must hear of it to keep its broadcast's counts.
+                boolean discard = command.verb() == AgentRequest.Verb.DISCARD
+                        && (!agent.type.equals(Courier.TYPE) || rules.follows(OldRule.COURIERS_MAIL_DISCARDED));
                 if (!rules.follows(OldRule.RECALLS_UNGUARDED)
                         && agent.outbox().awaitsRecall(receiver, order -> order.discard() != discard)) {
                     return "an earlier recall is still " + (discard ? "returning" : "dropping")

@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.state;
 
 import dev.hopmail.client.Location;
 import dev.hopmail.core.call.AuditEntry;
+import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.log.LogPosition;
@@ -83,6 +84,11 @@ public sealed interface DepotItem {
 
     @Tag(4)
     record Shipping(Parcel parcel) implements DepotItem {}
+
+    /** What a canary has done in this depot. Each text is the latest example, or empty. */
+    @Tag(80)
+    @Since(Canary.HARM_LEVEL)
+    record Harm(long canary, long rejected, String rejection, int paused, String pause) implements DepotItem {}
 
     @Tag(70)
     record CededHosts(Map<String, Long> mapVersions) implements DepotItem {}

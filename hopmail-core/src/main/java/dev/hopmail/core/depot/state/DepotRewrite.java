@@ -66,6 +66,8 @@ public final class DepotRewrite {
         for (Resident agent : state.agents()) {
             rules.detach(agent);
             agent.chain = 0;
+            // A canary of the new era may get the same id.
+            agent.pausedUnder = 0;
             // Nothing has timed its commands while the backup lay on a shelf.
             agent.effects.retime(SteadyTime.NONE, SteadyTime.NONE);
             fenceLanes(agent, leastEpoch);

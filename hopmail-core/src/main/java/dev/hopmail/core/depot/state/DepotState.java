@@ -46,6 +46,7 @@ public final class DepotState {
     public final Map<Integer, LogPosition> retirements = new TreeMap<>();
 
     public final Totals totals;
+    public final CanaryHarm harm = new CanaryHarm();
     /** By host, the newest version of the map by which this depot has let it go to another. */
     public final Map<String, Long> cededHosts = new TreeMap<>();
 
@@ -264,6 +265,7 @@ public final class DepotState {
         pointers.clear();
         heard.clear();
         retirements.clear();
+        harm.clear();
         restore = null;
     }
 
@@ -308,6 +310,7 @@ public final class DepotState {
         fixed.add(new DepotItem.Heard(new TreeMap<>(heard)));
         fixed.add(new DepotItem.CededHosts(new TreeMap<>(cededHosts)));
         fixed.add(new DepotItem.Retirements(new TreeMap<>(retirements)));
+        fixed.addAll(harm.all());
         if (restore != null) {
             fixed.add(restore);
         }
@@ -390,6 +393,7 @@ public final class DepotState {
             case DepotItem.ShippingMail mail -> outbound.restore(mail.id(), mail.piece(), totals.mail);
             case DepotItem.Heard kept -> heard.putAll(kept.positions());
             case DepotItem.Retirements kept -> retirements.putAll(kept.positions());
+            case DepotItem.Harm kept -> harm.put(kept);
             case DepotItem.Restore last -> restore = last;
             case DepotItem.Pointer pointer -> pointers.put(pointer.agent(), pointer);
             case DepotItem.Shipping shipping -> outbound.restore(refrozen(shipping.parcel()));

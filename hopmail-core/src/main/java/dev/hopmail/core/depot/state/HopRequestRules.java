@@ -11,6 +11,7 @@ final class HopRequestRules {
 
     /** Makes that the host that it waits to go to. */
     static void want(Rules rules, Resident agent, String host) {
+        OrderEnd.settle(agent, rules.depot());
         if (!rules.follows(OldRule.NO_GOAL) && agent.wantedHost.isEmpty()) {
             agent.effectsBeforeHop = agent.effects.recorded();
         }

@@ -52,7 +52,9 @@ final class HopRules {
         Stranded.refuse(rules, agent, agent.effects.recorded());
         rules.events.unseating(agent);
         String from = agent.host;
+        OrderEnd.settle(agent, depot);
         beginIncarnation(agent, depart);
+        OrderEnd.settle(agent, depart.depot());
         if (depart.depot() == depot) {
             state.recount(agent);
             rules.events.departed(agent, from, depart, null);

@@ -31,10 +31,7 @@ final class RecallRules {
     static void takeBack(Rules rules, Resident sender, String receiver, Entry.Letter letter, Recall order) {
         if (!order.discard()) {
             MailRules.giveBack(
-                    rules,
-                    sender,
-                    new Undeliverable(receiver, letter.payload(), "an operator recalled it"),
-                    letter.cause());
+                    rules, sender, new Undeliverable(receiver, letter.payload(), Recall.REASON), letter.cause());
         }
     }
 }

@@ -95,6 +95,10 @@ public final class Resident extends AgentHeader {
     private int bareFootprint;
     /** The tokens of operators' latest orders. */
     public List<Long> orders;
+    /** Of the moves and retries among them. */
+    List<OrderEnd> orderEnds;
+    /** The id of the last canary that has been charged with pausing it, or 0. */
+    long pausedUnder;
     /** How many it has obeyed, refused or found done already. */
     public long ordersJudged;
     /** The timer that its last retry was to run was first cancelled or set again by other mail. */
@@ -155,6 +159,8 @@ public final class Resident extends AgentHeader {
         arrivedAs = trail.lastIncarnation();
         bareFootprint = Footprint.AGENT + 3 * name(new Name()).length() + trail.bytes();
         orders = image.orders();
+        orderEnds = List.copyOf(image.orderEnds());
+        pausedUnder = image.pausedUnder();
         ordersJudged = image.ordersJudged();
         retryOvertaken = image.retryOvertaken();
         skipped = image.skipped().isEmpty() ? List.of() : image.skipped();
@@ -239,7 +245,9 @@ public final class Resident extends AgentHeader {
                 retryOvertaken,
                 ring,
                 /* firstWaits= */ false,
-                hopCauses);
+                hopCauses,
+                orderEnds,
+                pausedUnder);
     }
 
     /** Roughly its encoded size, without its outbox. It is among a parcel's bytes, so its formula is part of the format. */
@@ -329,16 +337,21 @@ public final class Resident extends AgentHeader {
         }
     }
 
-    /** Forgets the oldest of a client's closed lanes if it has too many, so that one-time names cannot fill the agent. */
-    void limitClosedLanes(Identity client) {
-        if (closedLanes.size() > Limits.OUTSIDE_LANES) {
-            List<String> own =
-                    closedLanes.keySet().stream().filter(client::owns).toList();
-            if (own.size() > Limits.OUTSIDE_LANES) {
-                closedLanes.remove(own.getFirst());
-                keptBytes -= Footprint.NAME;
-            }
-        }
+    /** Oldest first. */
+    List<String> closedLanesOf(Identity client) {
+        return closedLanes.keySet().stream().filter(client::owns).toList();
+    }
+
+    /** Whether that would be a new name of a client that has closed too many. One-time names must not fill the agent. */
+    boolean lacksRoomForLane(Identity client, String sender) {
+        return closedLanes.size() >= Limits.OUTSIDE_LANES
+                && !closedLanes.containsKey(sender)
+                && closedLanesOf(client).size() >= Limits.OUTSIDE_LANES;
+    }
+
+    void forgetClosedLane(String sender) {
+        closedLanes.remove(sender);
+        keptBytes -= Footprint.NAME;
     }
 
     private void putLane(String sender, OutsideLane lane) {

@@ -34,6 +34,10 @@ public final class Rules {
         restores = new RestoreRules(this);
     }
 
+    int depot() {
+        return context.group();
+    }
+
     /** It has been created on its host, or an operator has moved it there. */
     void placed(Resident agent) {
         if (context.elected()) {
@@ -112,6 +116,7 @@ public final class Rules {
                 && agent.mailbox().size() == 0
                 && agent.outbox().isEmpty()
                 && agent.effects.size() == 0) {
+            OrderEnd.settle(agent, depot());
             detach(agent);
             events.unseating(agent);
             agent.ended = true;

@@ -4,52 +4,50 @@ import dev.hopmail.core.broadcast.SystemAgents;
 import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.state.AgentImage;
+import dev.hopmail.core.depot.state.DepotItem;
 import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Health;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
-import dev.hopmail.core.parcel.Outbound;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.roster.RosterFrame;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A depot's evidence on a canary. A failure is part of its agent's health, so it outlasts this leader. Turns and rejections are
- * counted afresh, and together. Once a canary has ended, the agents that were paused under it are resumed.
+ * A depot's evidence on a canary. Its harm is committed, and its turns are counted afresh by each leader in each step.
+ * Once a canary has ended, the agents that were paused under it are resumed.
  */
 public final class CanaryWatch {
     private static final int PARDON_TICKS = 25;
     private static final int PARDONS_AT_ONCE = 1_000;
-    private static final int EXAMPLE_CHARS = 500;
+
     /** Longer than a round of the roster's questions, in which the agent's next depot may have answered already. */
     private static final long LEAVER_NANOS = 7_000_000_000L;
 
     private final GroupContext<DepotRecord> context;
-    private final Outbound outbound;
+    private final DepotState state;
     private final Uplinks uplinks;
     /** All whose health names a canary, and some whose health did. */
     private final Set<Resident> marked = new LinkedHashSet<>();
 
     private @Nullable Canary step;
     private long turns;
-    private long rejected;
-    private String lastRejection = "";
-    /** An agent that failed under a canary and has just left, or empty. No round is clean meanwhile. */
+
+    /** An agent that has just left while it was failing, or empty. No round is clean meanwhile. */
     private String leaver = "";
 
     private long leftNanos;
     private long ticks;
     private boolean pardoning;
 
-    public CanaryWatch(GroupContext<DepotRecord> context, Outbound outbound, Uplinks uplinks) {
+    public CanaryWatch(GroupContext<DepotRecord> context, DepotState state, Uplinks uplinks) {
         this.context = context;
-        this.outbound = outbound;
+        this.state = state;
         this.uplinks = uplinks;
     }
 
@@ -74,47 +72,39 @@ public final class CanaryWatch {
         }
     }
 
-    public void rejected(Resident agent, String sender, String reason) {
-        if (step != null && (step.includes(agent.name) || (!sender.startsWith("@") && step.includes(sender)))) {
-            rejected++;
-            lastRejection = clip(agent.name + " rejected one from " + sender + ": " + reason);
-        }
-    }
-
     /** A deposed leader would not know of the latest failures. */
     public void asked(RosterFrame.AskHealth question) {
         context.confirm(() -> {
-            if (question.canary().equals(step)) {
+            // Below that level nothing is counted, and silence keeps an older roster from widening the step.
+            if (question.canary().equals(step) && context.env().levels().current() >= Canary.HARM_LEVEL) {
                 context.tellMembers(ClusterMap.ROSTER, report(question.canary(), question.round()));
             }
         });
     }
 
     private RosterFrame.CanaryHealth report(Canary canary, long round) {
-        Map<String, Health> blamed = new LinkedHashMap<>();
-        for (Parcel parcel : outbound.parcels()) {
-            if (parcel.cargo() instanceof AgentImage agent && agent.health().canary() == canary.id()) {
-                blamed.put(agent.name(), agent.health());
-            }
-        }
-        for (Resident agent : marked) {
-            if (agent.session != null && !agent.ended && agent.health.canary() == canary.id()) {
-                blamed.put(agent.name, agent.health);
-            }
-        }
-        int paused = 0;
-        String pause = "";
         noteLeavers();
-        String failing = leaver;
-        for (Map.Entry<String, Health> agent : blamed.entrySet()) {
-            if (!agent.getValue().isPaused()) {
-                failing = canary.includes(agent.getKey()) ? agent.getKey() : failing;
-            } else if (paused++ == 0) {
-                pause = clip(agent.getKey() + ": " + agent.getValue().reason());
-            }
-        }
+        String failing = marked.stream()
+                .filter(agent -> !agent.ended && isFailing(agent.name, agent.health))
+                .map(agent -> agent.name)
+                .findFirst()
+                .orElse(leaver);
+        DepotItem.Harm harm = state.harm.of(canary.id());
         return new RosterFrame.CanaryHealth(
-                canary, round, context.term(), turns, rejected, lastRejection, paused, pause, failing);
+                canary,
+                round,
+                context.term(),
+                turns,
+                harm.rejected(),
+                harm.rejection(),
+                harm.paused(),
+                harm.pause(),
+                failing);
+    }
+
+    /** Whether it is of the share, and may yet be paused. */
+    private boolean isFailing(String name, Health health) {
+        return step != null && health.canary() == step.id() && !health.isPaused() && step.includes(name);
     }
 
     private void noteLeavers() {
@@ -126,7 +116,7 @@ public final class CanaryWatch {
                 noteLeaver(agent.name, agent.health);
             }
         }
-        for (Parcel parcel : outbound.parcels()) {
+        for (Parcel parcel : state.outbound.parcels()) {
             if (parcel.cargo() instanceof AgentImage agent) {
                 noteLeaver(agent.name(), agent.health());
             }
@@ -134,14 +124,10 @@ public final class CanaryWatch {
     }
 
     private void noteLeaver(String name, Health health) {
-        if (step != null && health.canary() == step.id() && (health.isPaused() || step.includes(name))) {
+        if (isFailing(name, health)) {
             leaver = name;
             leftNanos = context.env().nanos();
         }
-    }
-
-    private static String clip(String text) {
-        return text.substring(0, Math.min(text.length(), EXAMPLE_CHARS));
     }
 
     public void tick() {
@@ -149,8 +135,6 @@ public final class CanaryWatch {
         if (!Objects.equals(step, map.canary())) {
             step = map.canary();
             turns = 0;
-            rejected = 0;
-            lastRejection = "";
         }
         if (++ticks % PARDON_TICKS == 0 && (step != null || !marked.isEmpty())) {
             noteLeavers();

@@ -2,7 +2,9 @@ package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
+import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.depot.state.Totals;
+import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
@@ -64,6 +66,10 @@ public final class HostFrameGuard {
             if (level < Action.Reject.LEVEL
                     && turn.actions().list().stream().anyMatch(Action.Reject.class::isInstance)) {
                 Action.Reject.requireLevel(level);
+            }
+            if (level < Canary.HARM_LEVEL
+                    && turn.actions().list().stream().anyMatch(Action.BlameCanary.class::isInstance)) {
+                throw new IllegalArgumentException(Levels.notYet("a canary's blame", Canary.HARM_LEVEL, level));
             }
             return turn;
         } catch (IllegalArgumentException breach) {

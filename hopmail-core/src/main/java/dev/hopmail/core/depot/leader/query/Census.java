@@ -142,7 +142,7 @@ public final class Census {
     }
 
     private static void addAlerts(Resident agent, List<DepotStatus.Alert> alerts) {
-        if (agent.health.isPaused()) {
+        if (agent.health.isPaused() && !agent.ended) {
             alerts.add(new DepotStatus.Alert("paused", agent.name, agent.health.reason()));
         }
         HoldAlerts.addForAgent(agent, alerts);

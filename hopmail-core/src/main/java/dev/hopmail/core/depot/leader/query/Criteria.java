@@ -40,11 +40,12 @@ final class Criteria {
     }
 
     boolean matches(Resident agent) {
-        return hasTags(agent)
+        return !agent.ended
+                && hasTags(agent)
                 && (filter.type().isEmpty() || filter.type().equals(agent.type))
                 && (filter.host().isEmpty() || filter.host().equals(agent.host))
                 && (query.phase() == null || query.phase() == listedAs(agent))
-                && !(query.namesOnly() && (agent.ended || SystemAgents.has(agent.type)))
+                && !(query.namesOnly() && SystemAgents.has(agent.type))
                 && (filter.region().isEmpty() || isInRegion(agent.host));
     }
 
@@ -79,8 +80,6 @@ final class Criteria {
 
     Answer answerFor(Resident agent, int depot) {
         return ifSure(
-                !agent.ended && matches(agent)
-                        ? new AgentAnswer.Info(Census.describe(agent, depot, false))
-                        : new ServerAnswer.Done());
+                matches(agent) ? new AgentAnswer.Info(Census.describe(agent, depot, false)) : new ServerAnswer.Done());
     }
 }

@@ -19,6 +19,7 @@ import dev.hopmail.core.depot.leader.mail.Recalls;
 import dev.hopmail.core.depot.leader.mail.Router;
 import dev.hopmail.core.depot.state.ClientRules;
 import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.OrderEnd;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.depot.state.SourceRules;
 import dev.hopmail.core.group.GroupContext;
@@ -280,10 +281,10 @@ public final class Inquiries implements Reviewer {
             case AgentRequest.ReadFailure read -> Diagnoses.failure(agent, read.id());
             case AgentRequest.Command order ->
                 switch (order.verb()) {
-                    case RETRY -> retried(agent);
+                    case RETRY -> retried(agent, OrderEnd.of(agent, order, context.group()));
                     case RECALL, DISCARD ->
                         agent.outbox().awaitsRecall(order.argument()) ? null : new ServerAnswer.Done();
-                    default -> moved(agent, order.argument());
+                    default -> moved(agent, OrderEnd.of(agent, order, context.group()));
                 };
             case AgentRequest.Open _, AgentRequest.Numbered _, AgentRequest.Close _, AgentRequest.Ingest _ ->
                 throw new IllegalStateException("these never wait: " + waiter.query());
@@ -351,25 +352,30 @@ public final class Inquiries implements Reviewer {
                 Problem.CONFLICT, "saved mail waits for " + agent.name + " to be resumed: " + agent.health.reason());
     }
 
-    private static @Nullable Answer retried(Resident agent) {
-        if (agent.health.isPaused()) {
-            return new ServerAnswer.Refused(
-                    Problem.CONFLICT, agent.name + " is paused again: " + agent.health.reason());
-        }
-        if (agent.retryOvertaken) {
-            return new AgentAnswer.Overtaken();
-        }
-        return agent.health.awaited() == null ? new ServerAnswer.Done() : null;
+    private static @Nullable Answer retried(Resident agent, OrderEnd end) {
+        return switch (end.status()) {
+            case WAITS -> null;
+            case DONE -> new ServerAnswer.Done();
+            case OVERTAKEN -> new AgentAnswer.Overtaken();
+            case FAILED ->
+                new ServerAnswer.Refused(
+                        Problem.CONFLICT,
+                        agent.name
+                                + (agent.health.isPaused()
+                                        ? " is paused again: " + agent.health.reason()
+                                        : " was paused again, and has been resumed since"));
+        };
     }
 
-    private @Nullable Answer moved(Resident agent, String host) {
-        if (agent.wantedHost.equals(host)) {
+    private static @Nullable Answer moved(Resident agent, OrderEnd end) {
+        if (end.status() == OrderEnd.Status.WAITS) {
             return null;
         }
-        return agent.host.equals(host)
-                ? new AgentAnswer.Located(Census.location(agent, context.group()))
+        return end.reached() != null
+                ? new AgentAnswer.Located(end.reached())
                 : new ServerAnswer.Refused(
                         Problem.CONFLICT,
-                        agent.name + " is on " + agent.host + ": the move to " + host + " failed, or it has hopped on");
+                        agent.name + " is on " + agent.host + ": the move to " + end.host()
+                                + " failed, or it has hopped on");
     }
 }

@@ -85,6 +85,14 @@ public enum OldRule {
     /** A source's mark was as {@link Format6Marks} has it, and any record that it lacked counted as a restart. */
     MARKS_WITHOUT_HOLES(5, 6),
 
+    /** A client's oldest closed lane was forgotten to make room for another. */
+    CLOSED_LANES_EVICTED(1, 6),
+    /** A broadcast's mail could be dropped without its courier's knowledge. */
+    COURIERS_MAIL_DISCARDED(1, 6),
+    /** It was not kept how a move or a retry had ended. */
+    ORDER_ENDS_FORGOTTEN(1, 6),
+    /** A depot kept no count of the agents that a canary had paused. */
+    CANARY_HARM_UNCOUNTED(1, 6),
     /** A lane remembered a digest of a message's spelling, which the depot made. */
     DIGESTS_OF_SPELLING(1, 4);
 
