@@ -76,7 +76,8 @@ public final class HostCommand implements Callable<Integer> {
             settings.putAll(file.connectors());
         }
         ClusterFolder folder = process.folder.folder();
-        if (!connectors.isEmpty() && folder.exists() && folder.map().drill()) {
+        boolean drill = folder.exists() && folder.map().drill();
+        if (drill && !connectors.isEmpty()) {
             throw new IllegalArgumentException(
                     "this host is a drill's, and --connector may lead to real devices. List stand-ins in the drill's machines file");
         }
@@ -85,6 +86,9 @@ public final class HostCommand implements Callable<Integer> {
         Map<String, Connector> devices = Connectors.open(settings);
         HostProfile profile = HostProfile.of(labels, devices.values());
         Network network = process.network(Identity.Role.HOST);
+        if (drill) {
+            network.eras().joinDrill();
+        }
         try (HostLock lock = HostLock.take(folder.data(process.name))) {
             return serve(network, servers, devices, profile, lock, tuning);
         }

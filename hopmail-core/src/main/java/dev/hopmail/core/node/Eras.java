@@ -34,6 +34,7 @@ public final class Eras {
     // Above its own only in a server.
     private volatile Era highest = Era.NONE;
     private volatile boolean aside;
+    private volatile boolean drill;
     private long highestShown;
     private Predicate<String> fellows = _ -> true;
 
@@ -68,6 +69,18 @@ public final class Eras {
     /** Makes an admin's links reach servers of every era, and keeps it out of all of them. Before it dials. */
     public void standAside() {
         aside = true;
+    }
+
+    /**
+     * For a drill's server or host, before its first link. A drill shares its authority with the cluster in use, and may
+     * share names and addresses too, so only their greetings keep its era from ending that one's.
+     */
+    public void joinDrill() {
+        drill = true;
+    }
+
+    public boolean inDrill() {
+        return drill;
     }
 
     public boolean standsAside() {

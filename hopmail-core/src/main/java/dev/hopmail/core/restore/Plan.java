@@ -43,6 +43,7 @@ public final class Plan {
     private final Losses losses;
     private final ClusterMap map;
     private final List<String> owed;
+    private final List<String> strays;
     private final Rewrite rewrite;
 
     /** Replays every group. Throws a {@link HopmailException} if the data or the servers will not do. */
@@ -62,6 +63,10 @@ public final class Plan {
         requireNewNames(contents, site.map());
         ClusterMap wanted = order.layout().apply(site.map());
         map = place(contents, wanted);
+        strays = Stream.concat(
+                        Strays.leftBehind(contents, site.map()).stream(),
+                        Strays.among(site.silent(), site.map()).stream())
+                .toList();
         owed = site.silent().stream()
                 .filter(server -> wanted.groups().stream()
                         .anyMatch(group -> group.members().contains(server)))
@@ -127,7 +132,6 @@ public final class Plan {
 
     /** Throws unless the operator has ruled out that the old era goes on. */
     void requireOneCluster() {
-        List<String> strays = Strays.among(site.silent(), site.map());
         if (!order.switchedOff().containsAll(strays)) {
             throw refusal("the old cluster could go on serving on " + Names.summary(strays)
                     + ", which this restore cannot stop, and each agent would then act twice. Switch off every server of it that"

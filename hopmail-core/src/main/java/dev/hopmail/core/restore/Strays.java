@@ -3,6 +3,7 @@ package dev.hopmail.core.restore;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Quorums;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -20,5 +21,16 @@ final class Strays {
                 .flatMap(group -> silent.stream().filter(group::runsOn))
                 .distinct()
                 .toList();
+    }
+
+    /** The data's servers, if new ones take over from them. New servers know only their cluster file, and no old one dials them. */
+    static List<String> leftBehind(ClusterMap contents, ClusterMap site) {
+        boolean takesOver = site.version() <= 1
+                && !site.trial()
+                && !site.drill()
+                && Collections.disjoint(contents.servers(), site.servers());
+        return takesOver
+                ? contents.servers().stream().map(ClusterMap.Server::name).toList()
+                : List.of();
     }
 }

@@ -24,6 +24,11 @@ public final class Greeting {
 
     private Greeting() {}
 
+    /** The cluster as that process's greetings name it. */
+    static String clusterOf(Network network) {
+        return network.eras().inDrill() ? network.cluster() + " (a drill)" : network.cluster();
+    }
+
     /** Each behind its length. */
     static <T> ByteBuffer encode(Codec<T> codec, T greeting, @Nullable Standing standing) {
         List<byte[]> parts = standing == null

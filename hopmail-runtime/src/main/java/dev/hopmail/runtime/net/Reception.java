@@ -75,8 +75,8 @@ final class Reception implements TlsConnection.Owner {
                     "the server speaks protocol version " + Frame.VERSION + ", not " + hello.version()
                             + ": run release " + network.levels().release().name() + " at both ends",
                     false);
-        } else if (!hello.cluster().equals(network.cluster())) {
-            refuse("the server belongs to another cluster, " + network.cluster(), false);
+        } else if (!belongs(peer, hello, standing)) {
+            refuse("the server belongs to another cluster, " + Greeting.clusterOf(network), false);
         } else {
             String refusal = network.levels().admit(peer, standing.release(), standing.level());
             if (refusal.isEmpty()) {
@@ -89,6 +89,14 @@ final class Reception implements TlsConnection.Owner {
                 refuse(refusal, false);
             }
         }
+    }
+
+    /** Clients do not know whether they have come to a drill, nor does a join token, which has no era. */
+    private boolean belongs(Identity peer, Greeting.Hello hello, Greeting.Standing theirs) {
+        boolean visitor = peer.may(Identity.Role.READ)
+                || (peer.role() != Identity.Role.SERVER && theirs.era().none());
+        return hello.cluster().equals(Greeting.clusterOf(network))
+                || (visitor && hello.cluster().equals(network.cluster()));
     }
 
     private void admit(Greeting.Hello hello, Greeting.Standing theirs, Identity peer) {

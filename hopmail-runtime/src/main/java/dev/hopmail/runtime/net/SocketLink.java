@@ -276,7 +276,8 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
         } else {
             peer = proved;
             conduit = network.hook().connected(connection, peer.name(), this);
-            Greeting.Hello hello = new Greeting.Hello(Frame.VERSION, network.cluster(), peerGroup, loop.group());
+            Greeting.Hello hello =
+                    new Greeting.Hello(Frame.VERSION, Greeting.clusterOf(network), peerGroup, loop.group());
             transmit(Greeting.encode(
                     Greeting.HELLO,
                     hello,

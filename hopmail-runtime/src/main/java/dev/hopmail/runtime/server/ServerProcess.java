@@ -82,6 +82,9 @@ public final class ServerProcess implements AutoCloseable {
     /** Returns once it listens. It owns the network from then on, whose credentials give the server its name. */
     public static ServerProcess start(Network network, Settings settings) throws IOException {
         ServerProcess server = new ServerProcess(network, settings);
+        if (settings.seed().drill()) {
+            network.eras().joinDrill();
+        }
         network.eras().onOutranked(_ -> server.followSoon());
         try {
             server.open();

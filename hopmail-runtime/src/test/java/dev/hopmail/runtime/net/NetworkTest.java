@@ -249,6 +249,27 @@ final class NetworkTest {
     }
 
     @Test
+    void aDrillsEraReachesNoServerOrHostOfTheClusterInUse() throws Exception {
+        Era inUse = new Era(100, false);
+        Network drill = networks.open(Role.SERVER, "server-3");
+        drill.eras().joinDrill();
+        drill.eras().enter(new Era(200, true));
+        String lab = "127.0.0.1:" + drill.listen("127.0.0.1:0");
+        Probe drilling = new Probe(drill.loop("drill"), false);
+
+        for (Role role : List.of(Role.SERVER, Role.HOST)) {
+            Network live = networks.open(role, role == Role.SERVER ? "server-4" : "host-4");
+            live.eras().enter(inUse);
+            Probe dialler = new Probe(live.loop("live"), false);
+            dialler.expectEnd(dialler.dial("server-3", lab, 7));
+            if (role == Role.SERVER) {
+                drilling.expectEnd(drilling.dial("server-4", "127.0.0.1:" + live.listen("127.0.0.1:0"), 7));
+            }
+            assertThat(live.eras().highest()).isEqualTo(inUse);
+        }
+    }
+
+    @Test
     void revokingEndsLiveLinksAndRefusesNewOnes() throws Exception {
         Link link = openLink();
         server.revoke(Set.of(new Identity(Role.HOST, "host-0")));

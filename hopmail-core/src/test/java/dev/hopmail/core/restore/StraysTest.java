@@ -1,0 +1,32 @@
+package dev.hopmail.core.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class StraysTest {
+    private static ClusterMap onServersFrom(int first) {
+        List<ClusterMap.Server> servers = IntStream.range(first, first + 3)
+                .mapToObj(n -> new ClusterMap.Server("server-" + n, "m" + n + ":7400", "north", "m" + n))
+                .toList();
+        return new ClusterMap("grid", 1, servers, List.of(), List.of(), List.of(), 0);
+    }
+
+    @Test
+    void newServersThatTakeOverLeaveAllTheOldOnesBehind() {
+        assertThat(Strays.leftBehind(onServersFrom(0), onServersFrom(3)))
+                .containsExactly("server-0", "server-1", "server-2");
+    }
+
+    @Test
+    void aDrillDoesNotNorTheSameClusterHoweverManyServersItHasReplaced() {
+        assertThat(List.of(
+                        onServersFrom(3).asDrill(true),
+                        onServersFrom(1),
+                        onServersFrom(3).numbered(20)))
+                .allMatch(site -> Strays.leftBehind(onServersFrom(0), site).isEmpty());
+    }
+}

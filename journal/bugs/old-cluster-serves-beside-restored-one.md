@@ -1,0 +1,14 @@
+# An old cluster served beside the restored one
+
+**Found by** reading the manual of 0.5.0, and shown by a model tester.
+
+**How it showed.** The old servers were frozen, and so seemed lost. After a restore onto new machines they woke, acknowledged mail and worked a breaker.
+
+**Cause.** A restore took silent servers for dead.
+
+**Fix.** It is refused if silent servers are a majority of some group, or if new servers take over, until `--switched-off` names those servers. No fix can do without that word, since a server that is off and one that is frozen give the same silence. The era is also announced to the running servers that the restore leaves out.
+A majority that is cut off in the one round trip between the last survey and the announcement still serves until it hears. The command then names those servers. A synced promise to stop would close that gap, but a restore that is killed would then leave the cluster stopped. It was not built.
+
+**Tests.** `StrayServersTest`, `StraysTest`, and the fault script of this name.
+
+**Cost.** One more flag for such a restore.
