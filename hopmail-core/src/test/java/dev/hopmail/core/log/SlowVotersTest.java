@@ -87,4 +87,20 @@ class SlowVotersTest {
         group.run(9_000);
         assertThat(leader.log.status().waitingFor()).isEmpty();
     }
+
+    @Test
+    void aLeaderStepsDownOnlyForAnHeirThatCanWin() {
+        TestGroup group = TestGroup.running(1, 3);
+        TestMember leader = group.leader();
+        group.member(2).powerCut();
+        group.run(1_000);
+
+        leader.propose();
+        assertThat(leader.log.stepDownFor(List.of("s1"))).isFalse();
+
+        group.run(100);
+        assertThat(leader.log.stepDownFor(List.of("s1"))).isTrue();
+        group.commit();
+        assertThat(group.leader()).isEqualTo(group.member(1));
+    }
 }
