@@ -4,6 +4,7 @@ import dev.hopmail.core.log.LogFrame.Challenge;
 import dev.hopmail.core.log.LogFrame.Succeeds;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -24,8 +25,8 @@ final class Lineage {
     }
 
     /** This boot has been verified without a roll, so rolls still name those before it. */
-    void resumed(long lastBoot) {
-        predecessors.add(lastBoot);
+    void resumed(List<Long> lastBoots) {
+        predecessors.addAll(lastBoots);
         predecessors.addAll(replica.log.bootsOf(replica.self));
     }
 

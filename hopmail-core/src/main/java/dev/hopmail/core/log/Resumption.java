@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * hold, so enough of them are asked to look for one.
  */
 final class Resumption {
+    private static final int MOST_EARLIER_BOOTS = 64;
+
     private final Replica replica;
     private final LocalLog log;
     private final Set<String> witnesses = new HashSet<>();
@@ -24,6 +26,7 @@ final class Resumption {
     private final List<String> former;
     private final boolean rolledBack;
     private @Nullable RestartEvidence left;
+    private List<Long> resumedFrom = List.of();
     private Ballot durableBallot;
     private long nextAskAt;
 
@@ -75,17 +78,24 @@ final class Resumption {
         return log.allRollsAfter(evidence.index(), evidence.term(), roll -> {
             long named = roll.bootOf(member);
             return roll.voters().equals(asked.voters())
-                    && (named == 0 || named == evidence.boot() || named == asked.boot());
+                    && (named == 0
+                            || named == evidence.boot()
+                            || named == asked.boot()
+                            || evidence.earlier().contains(named));
         });
     }
 
     void tick() {
         if (request != null && !replica.verified && replica.now() >= nextAskAt) {
             nextAskAt = replica.now() + replica.tuning.heartbeatMillis();
+            ResumeRequest sent = replica.env.levels().current() >= 7
+                    ? request
+                    : new ResumeRequest(
+                            request.term(), request.boot(), request.evidence().after(List.of()), request.voters());
             Stream.concat(request.voters().stream(), former.stream())
                     .distinct()
                     .filter(voter -> !voter.equals(replica.self))
-                    .forEach(voter -> replica.network.send(voter, request));
+                    .forEach(voter -> replica.network.send(voter, sent));
         }
     }
 
@@ -106,7 +116,11 @@ final class Resumption {
         // A change of voters may have come to nothing, and the former voters gone on alone.
         if (!replica.verified && heardEnoughOf(request.voters()) && heardEnoughOf(former)) {
             replica.verified = true;
-            replica.lineage.resumed(request.evidence().boot());
+            RestartEvidence evidence = request.evidence();
+            resumedFrom = Stream.concat(
+                            evidence.earlier().stream().limit(MOST_EARLIER_BOOTS), Stream.of(evidence.boot()))
+                    .toList();
+            replica.lineage.resumed(resumedFrom);
         }
     }
 
@@ -124,6 +138,7 @@ final class Resumption {
     /** Its evidence is of a boot that has been superseded. */
     void abandon() {
         request = null;
+        resumedFrom = List.of();
     }
 
     void voted(Ballot durable) {
@@ -135,7 +150,12 @@ final class Resumption {
     void leaveEvidence() {
         if (replica.verified) {
             long index = Math.max(log.synced(), log.snapshot().index());
-            RestartEvidence evidence = new RestartEvidence(replica.boot, durableBallot, index, log.termAt(index));
+            RestartEvidence evidence = new RestartEvidence(
+                    replica.boot,
+                    durableBallot,
+                    index,
+                    log.termAt(index),
+                    replica.standing.vouched() ? List.of() : resumedFrom);
             if (!evidence.equals(left)) {
                 left = evidence;
                 replica.storage.leaveEvidence(evidence);

@@ -130,4 +130,30 @@ class ResumptionTest {
         group.member(3).kill();
         restartsUnverified(moved, leftBehind);
     }
+
+    @Test
+    void aProcessThatIsRestartedAgainBeforeItHasCaughtUpResumesAgain() {
+        TestGroup three = TestGroup.running(1, 3);
+        TestMember laggard = three.member(2);
+        laggard.kill();
+        three.member(1).kill();
+        three.member(1).start();
+        three.run(2_000);
+        three.commit();
+        three.member(1).kill();
+        three.run(3_000);
+
+        for (int start = 0; start < 3; start++) {
+            laggard.start();
+            three.await("its resumption", () -> laggard.log.status().verified());
+            laggard.act(log ->
+                    log.receive("s0", new LogFrame.Heartbeat(three.member(0).log.term(), 0)));
+            three.await(
+                    "its evidence",
+                    () -> laggard.disk.evidence().boot() == laggard.log.status().boot());
+            laggard.kill();
+        }
+        laggard.start();
+        three.commit();
+    }
 }

@@ -19,6 +19,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.UserPrincipal;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -48,7 +50,8 @@ final class EvidenceFiles {
         boolean differsOnlyInIndex(RestartEvidence other) {
             return other.boot() == written.boot()
                     && other.term() == written.term()
-                    && other.ballot().equals(written.ballot());
+                    && other.ballot().equals(written.ballot())
+                    && other.earlier().equals(written.earlier());
         }
     }
 
@@ -120,11 +123,38 @@ final class EvidenceFiles {
             ByteBuffer in = ByteBuffer.wrap(Files.readAllBytes(fileIn(folder, group)));
             return in.remaining() == BYTES
                     ? new RestartEvidence(
-                            in.getLong(), new Ballot(in.getLong(), in.getLong()), in.getLong(), in.getLong())
+                            in.getLong(),
+                            new Ballot(in.getLong(), in.getLong()),
+                            in.getLong(),
+                            in.getLong(),
+                            earlier(folder, group, in.getLong(0)))
                     : null;
         } catch (IOException none) {
             return null;
         }
+    }
+
+    /** The list's first number is the boot that it is about, since a kill can come between the two files. */
+    private static List<Long> earlier(Path folder, int group, long boot) throws IOException {
+        Path file = bootsIn(folder, group);
+        List<Long> boots = new ArrayList<>();
+        for (ByteBuffer in = ByteBuffer.wrap(Files.exists(file) ? Files.readAllBytes(file) : new byte[0]);
+                in.remaining() >= Long.BYTES; ) {
+            boots.add(in.getLong());
+        }
+        return boots.indexOf(boot) == 0 ? boots.subList(1, boots.size()) : List.of();
+    }
+
+    private static void writeEarlier(Path folder, int group, RestartEvidence evidence) throws IOException {
+        ByteBuffer out = ByteBuffer.allocate((1 + evidence.earlier().size()) * Long.BYTES)
+                .putLong(evidence.boot());
+        evidence.earlier().forEach(out::putLong);
+        Files.write(bootsIn(folder, group), out.array());
+    }
+
+    /** A file of their own, since release 0.5.0 takes no evidence of another length. */
+    private static Path bootsIn(Path folder, int group) {
+        return folder.resolve(group + "-boots");
     }
 
     /** One store, or else one write within a page. A kill can tear neither. */
@@ -146,6 +176,7 @@ final class EvidenceFiles {
                 .putLong(evidence.term());
         try (FileChannel file = FileChannel.open(
                 fileIn(folder, group), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            writeEarlier(folder, group, evidence);
             file.write(out.flip(), 0);
             open.put(group, new Open(file.map(FileChannel.MapMode.READ_WRITE, 0, BYTES, Arena.ofAuto()), evidence));
         } catch (IOException e) {

@@ -746,4 +746,17 @@ class FileStorageTest {
     private String owner() {
         return "the server of " + folder;
     }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void evidenceKeepsTheBootsThatItTookOver() throws IOException {
+        RestartEvidence evidence = new RestartEvidence(5, new Ballot(1, 77), 2, 1, List.of(1L, 3L));
+        try (FileStorage files = open()) {
+            Storage storage = new TestLog(files, 1).storage;
+            for (RestartEvidence left : List.of(evidence, evidence.after(List.of()))) {
+                storage.leaveEvidence(left);
+                assertThat(storage.evidence()).isEqualTo(left);
+            }
+        }
+    }
 }
