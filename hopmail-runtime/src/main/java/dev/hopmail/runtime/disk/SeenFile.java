@@ -7,12 +7,17 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,15 +29,19 @@ import org.slf4j.LoggerFactory;
  * era | index | term | boot | seal (8 bytes each) | CRC32C of the group's number and those (4 bytes)
  * </pre>
  *
- * <p>It is never synced. An older landmark is as true as the last, and a slot lies within a sector, so no power cut tears it.
+ * <p>It is synced within two seconds of a write, which spares small disks. An older landmark is as true as the last, and a slot lies within a sector, so no power cut tears it.
  */
 public final class SeenFile {
     private static final Logger LOG = LoggerFactory.getLogger(SeenFile.class);
     private static final int SLOT_BYTES = 64;
     private static final int FIELD_BYTES = 5 * Long.BYTES;
 
+    private static final Executor SOON =
+            CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS, Thread::startVirtualThread);
+
     private final Path file;
     private final Map<Integer, Seen.Kept> unwritten = new ConcurrentHashMap<>();
+    private final AtomicBoolean syncDue = new AtomicBoolean();
     private boolean warned;
 
     private SeenFile(Path file) {
@@ -82,6 +91,20 @@ public final class SeenFile {
         slot.putInt(checksum(group, slot)).clear();
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             channel.write(slot, (long) group * SLOT_BYTES);
+            if (syncDue.compareAndSet(false, true)) {
+                SOON.execute(this::sync);
+            }
+        } catch (IOException e) {
+            warn(e);
+        }
+    }
+
+    private void sync() {
+        syncDue.set(false);
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            channel.force(false);
+        } catch (NoSuchFileException e) {
+            // A restore has set it aside with its era.
         } catch (IOException e) {
             warn(e);
         }

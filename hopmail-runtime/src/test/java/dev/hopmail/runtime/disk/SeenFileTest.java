@@ -8,6 +8,9 @@ import dev.hopmail.core.log.Seen;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import jdk.jfr.consumer.RecordingStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,5 +66,21 @@ class SeenFileTest {
         seen.replace(2, 0, FIRST);
 
         assertThat(seen.of(2)).isEqualTo(FIRST);
+    }
+
+    @Test
+    void whatIsSavedIsSynced() throws InterruptedException {
+        CountDownLatch synced = new CountDownLatch(1);
+        try (RecordingStream events = new RecordingStream()) {
+            events.enable("jdk.FileForce").withoutThreshold();
+            events.onEvent("jdk.FileForce", sync -> {
+                if (folder.resolve("seen").toString().equals(sync.getString("path"))) {
+                    synced.countDown();
+                }
+            });
+            events.startAsync();
+            save();
+            assertThat(synced.await(50, TimeUnit.SECONDS)).isTrue();
+        }
     }
 }
