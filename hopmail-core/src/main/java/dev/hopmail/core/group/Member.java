@@ -71,6 +71,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final Freeze freeze;
     private final Seen seen;
     private final Witnesses witnesses;
+    private final Strangers strangers;
     private final CrossCheck crossCheck;
     private final BackupDesk backups;
     private Topology topology;
@@ -112,6 +113,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         this.freeze = new Freeze(env, log, this::closed);
         this.backups = new BackupDesk(this, log, state, cut, freeze);
         this.witnesses = new Witnesses(this, service, log);
+        this.strangers = new Strangers(env, log);
         this.crossCheck = new CrossCheck(this, leaders, log);
         this.longSteps = new LongSteps(env::nanos, this::beatNow);
         this.tenure = new Tenure(this, service, log, peers, standbyLinks);
@@ -212,6 +214,9 @@ public final class Member<R> implements Node, GroupContext<R> {
             return;
         }
         Identity.Role role = link.peer().role();
+        if (frame instanceof Testimony testimony && strangers.turnsAway(link, testimony)) {
+            return;
+        }
         if (frame instanceof Testimony testimony && !witnesses.hear(link, testimony)) {
             serve(false);
         }
@@ -401,7 +406,7 @@ public final class Member<R> implements Node, GroupContext<R> {
                 log.status(),
                 counters(),
                 service.agents(),
-                depot,
+                depot == null ? null : depot.with(strangers.alerts()),
                 service.rosterStatus(),
                 tenure.passedOver(),
                 leading ? crossCheck.overdue() : List.of());

@@ -73,6 +73,7 @@ final class DepotLinks {
     private int servedBy;
 
     private long boot;
+    private long era;
     private long lastHeldMicros;
     private int nextSeed;
     private int seedBeats;
@@ -156,8 +157,14 @@ final class DepotLinks {
         } else if (frame instanceof DepotFrame.Time time) {
             clock.heard(link.peer().name(), time);
         } else if (frame instanceof GroupFrame.Remember later) {
-            seen.replace(link.peerGroup(), later.judgedSeal(), later.landmark());
+            seen.replace(era(), link.peerGroup(), later.judgedSeal(), later.landmark());
         }
+    }
+
+    /** The first that it finds its process in. The next has a host of its own, and other logs. */
+    private long era() {
+        era = era == 0 ? env.eras().own().number() : era;
+        return era;
     }
 
     /** The depot whose welcome that is, or 0 if it does not count. */
@@ -294,7 +301,7 @@ final class DepotLinks {
                 clock.check(),
                 asked == 0 && wantsTime ? env.nanos() : asked,
                 codePending ? (env.nanos() - codeWantedNanos) / 1_000_000_000 : 0,
-                seen.of(line.depot),
+                seen.of(era(), line.depot),
                 line.restBeats > 0);
     }
 

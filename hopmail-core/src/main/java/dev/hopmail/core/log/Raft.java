@@ -193,6 +193,14 @@ public final class Raft implements ReplicatedLog {
     }
 
     @Override
+    public boolean owns(Landmark landmark) {
+        LocalLog log = replica().log;
+        History history = log.roll().history();
+        return history.relationTo(landmark, log.end()) == History.Relation.CONTAINS
+                || (!history.key().isEmpty() && new Seals(history.key()).genuine(landmark));
+    }
+
+    @Override
     public void halt(String reason) {
         asLeader().halt(reason);
     }

@@ -94,6 +94,9 @@ public interface ReplicatedLog {
     /** Whether a leader of this group issued that landmark. */
     boolean sealed(Landmark landmark);
 
+    /** Whether that landmark may be of this log. One that was begun afresh has another key, and an empty one has none. */
+    boolean owns(Landmark landmark);
+
     /** Tells this log from one that was begun afresh in its place. Only while leading. */
     long founding();
 

@@ -28,20 +28,28 @@ public final class Seen {
         return new Seen(saved, saved::put);
     }
 
-    /** Voids what it has of other eras. A host need not say, since a new era's groups do not accept the old one's seals. */
+    /** Voids what it has of other eras. */
     public synchronized void enter(long current) {
         era = current;
     }
 
     public synchronized Landmark of(int group) {
+        return of(era, group);
+    }
+
+    public synchronized Landmark of(long inEra, int group) {
         Kept kept = byGroup.get(group);
-        return kept != null && kept.era() == era ? kept.landmark() : Landmark.NONE;
+        return kept != null && kept.era() == inEra ? kept.landmark() : Landmark.NONE;
+    }
+
+    public synchronized void replace(int group, long judgedSeal, Landmark newer) {
+        replace(era, group, judgedSeal, newer);
     }
 
     /** Gives up only the very landmark that the leader has judged, or a group that went back could talk its witness out of one. */
-    public synchronized void replace(int group, long judgedSeal, Landmark newer) {
-        if (of(group).seal() == judgedSeal) {
-            Kept kept = new Kept(era, newer);
+    public synchronized void replace(long inEra, int group, long judgedSeal, Landmark newer) {
+        if (of(inEra, group).seal() == judgedSeal) {
+            Kept kept = new Kept(inEra, newer);
             byGroup.put(group, kept);
             save.accept(group, kept);
         }

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
+import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.group.Member;
@@ -254,6 +257,24 @@ class WitnessTest {
         servers.forEach(server -> server.folder().put(depot, new MemoryStorage(1)));
         startServers();
         expectHaltBy("server-");
+    }
+
+    @Test
+    void hostsOfAClusterWhoseServersWereAllEmptiedKeepTheirLandmarksAndRunNothing() {
+        saveFirstMail();
+        rig.runSeconds(2);
+        Seen.Kept kept = rig.cluster.host("host-1").seen().get(depot);
+        rebootOn(servers.stream().map(server -> server.folder().empty()).toList());
+
+        for (int round = 0; round < 2; round++) {
+            rig.runSeconds(15);
+            var status = (ServerAnswer.MemberStatus) rig.await(rig.newClient()
+                    .callMember(rig.leaderOf(depot).machine().name(), depot, new ServerRequest.GetStatus()));
+            assertThat(rig.cluster.host("host-1").seen().get(depot)).isEqualTo(kept);
+            assertThat(status.depot().hosts()).noneMatch(DepotStatus.HostStatus::up);
+            assertThat(status.depot().alerts()).anyMatch(alert -> alert.kind().equals("begun-anew"));
+            restartHosts();
+        }
     }
 
     @Test

@@ -1,0 +1,56 @@
+package dev.hopmail.core.group;
+
+import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.log.ReplicatedLog;
+import dev.hopmail.core.log.Testimony;
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Link;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The hosts that remember another log of this depot in this era, as when every server's disk has been emptied. Such a host is
+ * not heard, so it runs nothing and keeps its landmark. It halts nobody else, since a stolen one could say the same.
+ */
+final class Strangers {
+    /** Earlier releases show the landmarks of past eras too. */
+    private static final int LEVEL_OF_HOSTS_THAT_TELL_ERAS = 7;
+
+    private static final long MEMORY_NANOS = 10_000_000_000L;
+
+    private final Env env;
+    private final ReplicatedLog log;
+    private final Map<String, Long> heardAt = new TreeMap<>();
+
+    Strangers(Env env, ReplicatedLog log) {
+        this.env = env;
+        this.log = log;
+    }
+
+    boolean turnsAway(Link link, Testimony testimony) {
+        boolean stranger = link.peer().role() == Identity.Role.HOST
+                && link.peerRelease().newest() >= LEVEL_OF_HOSTS_THAT_TELL_ERAS
+                && !log.owns(testimony.seen());
+        // A member that is being refilled knows no host's landmark.
+        if (stranger && log.elected()) {
+            heardAt.put(link.peer().name(), env.nanos());
+        }
+        return stranger;
+    }
+
+    /** One for them all. */
+    List<DepotStatus.Alert> alerts() {
+        heardAt.values().removeIf(at -> env.nanos() - at > MEMORY_NANOS);
+        return heardAt.keySet().stream()
+                .limit(1)
+                .map(host -> new DepotStatus.Alert(
+                        "begun-anew",
+                        host,
+                        "it remembers data that its depot's servers have lost altogether. Such hosts (" + heardAt.size()
+                                + ") run nothing until hopmail restore: see \"When a group halts\" in"
+                                + " docs/operating/troubleshooting.md"))
+                .toList();
+    }
+}
