@@ -371,12 +371,12 @@ class WitnessTest {
         long seal = liar.seen().get(depot).landmark().seal();
         liar.machine().kill();
         Landmark never = new Landmark(new LogPosition(1_000_000, 1_000_000), 1, seal);
-        liar.seen().put(depot, new Seen.Kept(0, never));
+        liar.seen().put(depot, new Seen.Kept(liar.era().number(), never));
         rig.cluster.restart(liar.machine());
         cutPower();
 
         expectService();
-        assertThat(liar.seen().get(depot).landmark()).isNotEqualTo(never);
+        assertThat(liar.seen().get(depot).landmark()).isEqualTo(never);
     }
 
     @Test
