@@ -156,4 +156,17 @@ class LostFounderTest {
         rig.cluster.restart(added.machine());
         assertItServesHosts();
     }
+
+    @KnownIssue
+    void aServerThatIsLostWhenOnlyOneOtherHasTheFirstEntryHoldsUpNoQuery() {
+        String missed = group().members().getLast();
+        rig.network.tap((from, to, frame, _) -> !(frame instanceof LogFrame.Append
+                && from.equals(added.machine())
+                && to.name().equals(missed)));
+        loseItAsItsFirstEntryArrives();
+
+        var audit = rig.newClient().audit();
+        rig.runSeconds(20);
+        ExpectedFailure.rightBehaviour(() -> assertThat(audit).isCompleted());
+    }
 }

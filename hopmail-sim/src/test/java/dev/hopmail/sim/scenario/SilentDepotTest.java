@@ -96,4 +96,22 @@ class SilentDepotTest {
         start(others);
         create("first", "host-1");
     }
+
+    @KnownIssue
+    void aHomeThatWentBackToBeforeItMetADepotCreatesNoNameTwice() {
+        start(others);
+        Images images = new Images(cluster, home);
+        List<String> witnesses =
+                cluster.founding().members(cluster.founding().host("host-1").depot());
+        servers.stream().filter(server -> witnesses.contains(server.name())).forEach(SimMachine::cutPower);
+        List<SimMachine> late =
+                servers.stream().filter(server -> !others.contains(server)).toList();
+        start(late);
+        create("twice", "host-2");
+        late.forEach(SimMachine::cutPower);
+        images.putBack();
+        start(others);
+
+        ExpectedFailure.rightBehaviour(() -> assertThatThrownBy(() -> create("twice", "host-1")));
+    }
 }

@@ -390,4 +390,27 @@ class WitnessTest {
 
         expectService();
     }
+
+    @KnownIssue
+    void aResumedServerAndALaggardDoNotServeWithoutWhatWasAcknowledged() {
+        resumeFromASnapshot();
+        rig.cluster.hosts().forEach(host -> host.machine().kill());
+        rig.runSeconds(10);
+
+        ExpectedFailure.rightBehaviour(
+                () -> assertThat(rig.cluster.leader(depot)).isEmpty());
+    }
+
+    @KnownIssue
+    void aWitnessThatMissedManyElectionsIsStillJudged() {
+        putImagesBack(0);
+        rig.cluster.hosts().forEach(host -> host.machine().kill());
+        for (int i = 0; i < 130; i++) {
+            cutPower();
+        }
+        rig.cluster.hosts().forEach(host -> rig.cluster.restart(host.machine()));
+        rig.runSeconds(10);
+
+        ExpectedFailure.rightBehaviour(() -> assertThat(halt(depot)).isNotEmpty());
+    }
 }
