@@ -8,6 +8,8 @@ import dev.hopmail.core.node.Release;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.MethodModel;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
@@ -49,7 +51,11 @@ record ApiUse(int level, String name) {
     private static ApiUse newestIn(byte[] classFile) {
         ApiUse newest = NONE;
         try {
-            for (PoolEntry entry : ClassFile.of().parse(classFile).constantPool()) {
+            ClassModel model = ClassFile.of().parse(classFile);
+            for (MethodModel method : model.methods()) {
+                newest = newest.orNewer(overriddenBy(method));
+            }
+            for (PoolEntry entry : model.constantPool()) {
                 if (entry instanceof ClassEntry type) {
                     newest = newest.orNewer(of(type, "", Optional::of));
                 } else if (entry instanceof MemberRefEntry member) {
@@ -62,6 +68,20 @@ record ApiUse(int level, String name) {
             return NONE;
         }
         return newest;
+    }
+
+    /** An older host would never call a new handler. */
+    private static ApiUse overriddenBy(MethodModel method) {
+        return Stream.of(Agent.class.getMethods())
+                .filter(handler -> handler.isAnnotationPresent(NeedsLevel.class)
+                        && method.methodName().equalsString(handler.getName())
+                        && method.methodType()
+                                .equalsString(methodType(handler.getReturnType(), handler.getParameterTypes())
+                                        .descriptorString()))
+                .map(handler ->
+                        new ApiUse(handler.getAnnotation(NeedsLevel.class).value(), "Agent." + handler.getName()))
+                .findFirst()
+                .orElse(NONE);
     }
 
     private static ApiUse of(ClassEntry type, String member, Function<Class<?>, Optional<AnnotatedElement>> finder) {

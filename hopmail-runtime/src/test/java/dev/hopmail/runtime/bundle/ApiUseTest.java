@@ -35,6 +35,14 @@ class ApiUseTest {
         }
     }
 
+    static final class Hooked implements Agent {
+        @Override
+        public void onMessage(Turn turn, Message message) {}
+
+        @Override
+        public void onFailure(Turn turn, Message message, Exception error) {}
+    }
+
     private ApiUse useOf(Class<?> type, String replyAs) throws IOException {
         Path classes = Files.createDirectories(folder.resolve("classes"));
         try (InputStream in = type.getResourceAsStream("ApiUseTest$" + type.getSimpleName() + ".class")) {
@@ -49,6 +57,7 @@ class ApiUseTest {
     void aJarNeedsOnlyTheLevelOfWhatItNames() throws IOException {
         assertThat(useOf(Plain.class, "reply").level()).isZero();
         assertThat(useOf(Rejecting.class, "reply")).isEqualTo(new ApiUse(6, "Turn.reject"));
+        assertThat(useOf(Hooked.class, "reply")).isEqualTo(new ApiUse(6, "Agent.onFailure"));
     }
 
     @Test
