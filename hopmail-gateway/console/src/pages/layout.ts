@@ -52,10 +52,11 @@ function choosingQuorum(regions: string[]) {
   const [kind, region] = [choice(["spread", "near"]), choice(["", ...regions])];
   return {
     question:
-      "A near quorum keeps each depot's majority in its own region. It commits sooner, but stalls while that region is lost.",
+      "A near quorum keeps each depot's majority in its own region. It commits sooner, but stalls while that region is lost. If the region's disks are lost, so is mail that was acknowledged there.",
     fields: [field("Quorum", kind), field("Region", region)],
     perform: async () => {
-      await order("/v1/quorum", { kind: kind.value, ...(region.value && { regions: [region.value] }) });
+      const regions = region.value && { regions: [region.value] };
+      await order("/v1/quorum", { kind: kind.value, acceptLoss: true, ...regions });
       return `Groups are moving to ${kind.value} quorums`;
     },
   };

@@ -576,6 +576,10 @@ class ApiTest {
         admin.order("/v1/group-size", "{'size':3}").expect(202);
         admin.order("/v1/group-size", "{'size':7}").expect(400);
         assertThat(admin.order("/v1/quorum", "{'kind':'near'}").expect(400).at("/detail"))
+                .contains("loses acknowledged mail", "acceptLoss");
+        assertThat(admin.order("/v1/quorum", "{'kind':'near','acceptLoss':true}")
+                        .expect(400)
+                        .at("/detail"))
                 .contains("one machine");
     }
 

@@ -37,4 +37,19 @@ public record Quorums(int size, List<String> near) {
         }
         return word.equals("near");
     }
+
+    /**
+     * The same for a cluster whose data matters. It refuses a near quorum until its risk is accepted.
+     *
+     * @param how the operator accepts it
+     */
+    public static boolean choosesNear(String word, boolean accepted, String how) {
+        boolean near = isNear(word);
+        if (near && !accepted) {
+            throw new IllegalArgumentException(
+                    "a near quorum acknowledges mail that only one region has, so the loss of that"
+                            + " region's disks loses acknowledged mail. To accept that, add " + how);
+        }
+        return near;
+    }
 }

@@ -108,8 +108,9 @@ final class ClusterRoutes {
     }
 
     private static void setQuorum(Call call) {
-        Fields body = call.body("kind", "regions");
-        boolean near = Quorums.isNear(body.text("kind"));
+        Fields body = call.body("kind", "regions", "acceptLoss");
+        boolean near = Quorums.choosesNear(
+                body.text("kind"), body.has("acceptLoss") && body.bool("acceptLoss"), "\"acceptLoss\": true");
         List<String> regions = body.has("regions") ? body.texts("regions") : List.of();
         body.require(body.has("regions") != regions.isEmpty(), "regions", "left out, or a list of at least one region");
         call.operator(near, regions).ask(new RosterRequest.SetNear(regions, near));
