@@ -13,6 +13,8 @@ import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.parcel.Shipper;
 import dev.hopmail.core.roster.MapCheck;
+import dev.hopmail.core.route.Body;
+import dev.hopmail.core.route.Ticket;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -41,12 +43,17 @@ final class Births {
     }
 
     /**
-     * Creates the receiver of a source's records, and calls {@code taken} once anyone has. It gets no first message, which
-     * would have no position.
+     * Creates the receiver of a source's records. They go in its parcel, and so are ahead of anyone else's mail.
+     *
+     * @param taken runs if they must be sent after it instead, as when another has taken the name
      */
-    void createFor(AgentRequest.Ingest ingest, String caller, String agent, Runnable taken, Consumer<Answer> refused) {
-        Newborn wish = new Newborn(agent, ingest.createAs(), "", "@" + caller, null, List.of());
-        Runnable attempt = () -> create(wish, context.env().random().nextLong(), _ -> taken.run(), refusal -> {
+    void createFor(AgentRequest.Ingest ingest, Ticket ticket, String agent, Runnable taken, Consumer<Answer> refused) {
+        String caller = ticket.caller();
+        boolean carries = context.env().levels().current() >= Newborn.RECORDS_LEVEL;
+        Newborn bare = new Newborn(agent, ingest.createAs(), "", "@" + caller, null, List.of());
+        Newborn wish = carries ? bare.withRecords(new Body.Query(ticket, ingest)) : bare;
+        Consumer<HomeItem.Name> created = carries ? _ -> {} : _ -> taken.run();
+        Runnable attempt = () -> create(wish, context.env().random().nextLong(), created, refusal -> {
             if (names.isTaken(agent)) {
                 taken.run();
             } else {
@@ -134,7 +141,8 @@ final class Births {
                     wish.first(),
                     wish.letters(),
                     0,
-                    context.env().micros());
+                    context.env().micros(),
+                    wish.records());
             context.propose(new HomeRecord.Create(newborn, host.depot(), token));
         }
         context.afterCommit(() -> create(wish, token, created, refused));

@@ -33,6 +33,7 @@ import dev.hopmail.core.route.LastLane;
 import dev.hopmail.core.route.Place;
 import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.route.Ticket;
+import dev.hopmail.core.source.SourceMark;
 import java.util.List;
 import java.util.function.LongSupplier;
 
@@ -152,16 +153,28 @@ final class HomeLeader {
             barUnborn(envelope, bar);
         } else if (envelope.body() instanceof Body.Query(Ticket ticket, AgentRequest.Ingest ingest)
                 && !ingest.createAs().isEmpty()) {
-            births.createFor(
-                    ingest,
-                    ticket.caller(),
-                    envelope.to(),
-                    () -> route(envelope),
-                    refusal -> desk.answer(ticket, refusal, Place.UNKNOWN));
+            createFor(envelope, ticket, ingest);
         } else if (envelope.body() instanceof Body.Query query) {
             ifStillUnborn(
                     envelope,
                     () -> desk.refuse(query.ticket(), Problem.UNKNOWN_AGENT, "no agent is named " + envelope.to()));
+        }
+    }
+
+    private void createFor(Envelope envelope, Ticket ticket, AgentRequest.Ingest ingest) {
+        if (ingest.after() > SourceMark.NONE) {
+            // A new agent would not save these, and so would begin with other mail.
+            ifStillUnborn(
+                    envelope,
+                    () -> desk.refuse(
+                            ticket, Problem.OUT_OF_ORDER, "position " + ingest.after() + " must be saved first"));
+        } else {
+            births.createFor(
+                    ingest,
+                    ticket,
+                    envelope.to(),
+                    () -> route(envelope),
+                    refusal -> desk.answer(ticket, refusal, Place.UNKNOWN));
         }
     }
 

@@ -4,13 +4,21 @@ import static dev.hopmail.sim.scenario.WaitsEndTest.limitMemory;
 import static dev.hopmail.sim.scenario.WaitsEndTest.padded;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.api.Limits;
+import dev.hopmail.api.Payload;
 import dev.hopmail.api.StateKey;
+import dev.hopmail.client.Problem;
+import dev.hopmail.client.Receipt;
+import dev.hopmail.client.Source;
+import dev.hopmail.core.route.Body;
+import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.uplink.DepotFrame;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
-/** Nothing passes a creation's message that waits for memory, though its agent has had other turns. */
+/** Nothing passes a creation's message, even if it waits for memory while its agent has other turns. */
 class FirstMessageTest {
     private final Rig rig = new Rig();
 
@@ -73,5 +81,64 @@ class FirstMessageTest {
         rig.await(rig.client.sender("ops/other").send("newborn", "other"));
 
         assertThat(rig.awaitDiary("newborn", 3)).containsExactly("timer a", "timer b", "other");
+    }
+
+    private Source creatingSource() {
+        return rig.client.source("ops/log", rig.await(rig.client.era())).creating(Rig.TYPE);
+    }
+
+    @Test
+    void mailThatWaitedForTheNameDoesNotPassASourcesRecord() {
+        List<String> names = Rig.numbered("f", 20);
+        rig.create("neighbour", "host-1");
+        rig.on("tell", (turn, _) -> names.forEach(name -> turn.send(name, "other")));
+        rig.send("neighbour", "tell");
+        rig.runSeconds(1);
+
+        for (String name : names) {
+            assertThat(rig.await(creatingSource().send(name, 1, "first")).status())
+                    .isEqualTo(Receipt.Status.SAVED);
+        }
+        rig.runSeconds(5);
+
+        assertThat(names).extracting(rig::diary).containsOnly(List.of("first", "other"));
+    }
+
+    @Test
+    void aRecordThatMustFollowAnotherCreatesNothing() {
+        Source plain = rig.client.source("ops/log", rig.await(rig.client.era()));
+        assertThat(rig.await(plain.send("f", 1, "first")).problem()).isEqualTo(Problem.UNKNOWN_AGENT);
+
+        assertThat(rig.await(creatingSource().send("f", 2, "second")).problem()).isEqualTo(Problem.OUT_OF_ORDER);
+        assertThat(rig.copies()).isZero();
+    }
+
+    @Test
+    void theLargestRecordFitsInItsAgentsParcel() {
+        Payload largest = new Payload("", new byte[Limits.MESSAGE_BYTES]);
+
+        assertThat(rig.await(creatingSource().send("f", 1, largest)).status()).isEqualTo(Receipt.Status.SAVED);
+    }
+
+    @KnownIssue
+    void aStrangersMailDoesNotPassOneThatIsBehindItsCreatorsEarlierMail() {
+        rig.create("creator", "host-3");
+        rig.on("write", (turn, _) -> turn.send("newborn", "early"));
+        rig.on("create", (turn, _) -> turn.create("newborn", Rig.TYPE, "host-1", "first"));
+        rig.send("creator", "write");
+        rig.runSeconds(1);
+        Runnable deliver = rig.drop(frame -> frame instanceof Envelope envelope
+                && envelope.to().equals("newborn")
+                && envelope.body() instanceof Body.Mail mail
+                && mail.spawn() == null
+                && envelope.seek() != 0);
+        rig.send("creator", "create");
+        rig.runSeconds(3);
+        var _ = rig.sender.send("newborn", "other");
+        rig.runSeconds(1);
+        deliver.run();
+        List<String> diary = rig.awaitDiary("newborn", 2);
+
+        ExpectedFailure.rightBehaviour(() -> assertThat(diary).startsWith("early", "first"));
     }
 }

@@ -120,7 +120,11 @@ class TrueAnswersTest {
                 .newNode(Link.SUPERVISOR);
         // As a real client's does, its thread stops once the closing has run.
         ClientNode client = new ClientNode(
-                thread, rig.cluster.founding().map().seeds(), Duration.ofSeconds(30), null, () -> thread.execute(machine::kill));
+                thread,
+                rig.cluster.founding().map().seeds(),
+                Duration.ofSeconds(30),
+                null,
+                () -> thread.execute(machine::kill));
         thread.run(client);
         CompletableFuture<FeedPage> read =
                 client.feed(FeedQuery.of("emits").waiting(Duration.ofSeconds(20)), FeedPage.END);

@@ -28,7 +28,7 @@ public final class DepotMachine {
         effects = new EffectRules(rules);
         mail = new MailRules(rules, new ClientRules(rules, effects));
         turns = new TurnRules(rules, context);
-        hops = new HopRules(rules, context.group());
+        hops = new HopRules(rules, mail, context.group());
     }
 
     /** Applies all the records of an entry, and keeps no reference to them. */

@@ -1,10 +1,13 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.group.SteadyTime;
 import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.parcel.Cargo;
 import dev.hopmail.core.parcel.Newborn;
+import dev.hopmail.core.route.Body;
+import dev.hopmail.core.route.Ticket;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -41,7 +44,13 @@ public final class DepotRewrite {
 
     /** Takes a parcel that was on its way here. */
     public void land(Cargo cargo) {
-        state.add(cargo instanceof Newborn newborn ? AgentImage.of(newborn, rules.micros) : (AgentImage) cargo);
+        Resident agent =
+                state.add(cargo instanceof Newborn newborn ? AgentImage.of(newborn, rules.micros) : (AgentImage) cargo);
+        if (cargo instanceof Newborn newborn
+                && newborn.records() instanceof Body.Query(Ticket ticket, AgentRequest.Ingest ingest)) {
+            var _ = SourceRules.ingest(rules, agent, ingest, ticket.caller());
+            state.recount(agent);
+        }
     }
 
     /** Copies the backlog of an agent that has landed without it, from the state of its source. */

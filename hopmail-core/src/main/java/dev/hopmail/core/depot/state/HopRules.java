@@ -13,6 +13,7 @@ import dev.hopmail.core.parcel.Cargo;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.parcel.ParcelFrame;
+import dev.hopmail.core.route.Envelope;
 import java.util.Objects;
 
 /**
@@ -22,9 +23,11 @@ import java.util.Objects;
 final class HopRules {
     private final Rules rules;
     private final DepotState state;
+    private final MailRules mail;
     private final int depot;
 
-    HopRules(Rules rules, int depot) {
+    HopRules(Rules rules, MailRules mail, int depot) {
+        this.mail = mail;
         this.rules = rules;
         this.state = rules.state;
         this.depot = depot;
@@ -194,6 +197,9 @@ final class HopRules {
         rules.events.landed(agent);
         seat(agent);
         rules.restores.landed(agent);
+        if (cargo instanceof Newborn newborn && newborn.records() != null) {
+            mail.accept(Envelope.of(agent.name, 0, newborn.records()));
+        }
         return agent;
     }
 
