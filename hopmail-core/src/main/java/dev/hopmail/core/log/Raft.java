@@ -182,9 +182,7 @@ public final class Raft implements ReplicatedLog {
 
     @Override
     public long founding() {
-        return new Seals(replica().log.roll().history().key())
-                .seal(LogPosition.START, 0)
-                .seal();
+        return replica().log.roll().history().founding();
     }
 
     @Override
