@@ -112,6 +112,8 @@ public interface Turn {
      *
      * <p>From the next turn on, a local effect or read that names no host is for this one, and acts there or nowhere. That
      * holds for every kind of turn, and if the hop fails. Such a turn runs after the hop.
+     *
+     * <p>A hop to the present host causes an arrival too. If that arrival asks for the same again, the hop fails.
      */
     void hop(String host);
 

@@ -113,6 +113,20 @@ class CommandDefaultsTest {
     }
 
     @Test
+    void anAgentThatAdoptsEachHostOnArrivalComesToRest() {
+        grid.on("arrival", turn -> {
+            turn.hop(turn.host());
+            turn.effect(Effect.of(UNIT, "lamp", "reset").at(turn.host()));
+        });
+        grid.run(turn -> turn.hop("host-3"));
+        grid.runSeconds(5);
+        command(UNIT, "after");
+        grid.runSeconds(1);
+
+        assertThat(grid.operated).containsExactly("reset@host-3", "reset@host-3", "after@host-3");
+    }
+
+    @Test
     void anAdoptionAfterAFailedHopOperatesNothingAtTheLastStop() {
         String refuge = displace();
         grid.run(turn -> turn.hop("nowhere"));

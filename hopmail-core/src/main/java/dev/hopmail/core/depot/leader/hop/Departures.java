@@ -22,6 +22,7 @@ import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.parcel.Shipper;
 import dev.hopmail.core.roster.MapCheck;
 import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.Input;
 import dev.hopmail.core.uplink.TurnBytes;
 import java.util.HashSet;
 import java.util.List;
@@ -100,10 +101,26 @@ public final class Departures implements Reviewer {
     }
 
     private @Nullable Reason decide(Resident agent) {
-        if (!agent.wantedHost.isEmpty()) {
+        if (wouldArriveForEver(agent)) {
+            fail(agent, agent.host, "the agent is there already");
+            return null;
+        } else if (!agent.wantedHost.isEmpty()) {
             return decide(agent, agent.wantedHost);
         }
         return concerns(agent) ? returnToStay(agent) : null;
+    }
+
+    /** Whether it asks for its own host in the very arrival that the same request caused. */
+    private static boolean wouldArriveForEver(Resident agent) {
+        if (!agent.wantedHost.equals(agent.host)
+                || agent.hopRequest == null
+                || agent.hopRequest.askedBy() != Input.Kind.ARRIVAL) {
+            return false;
+        }
+        List<AgentInfo.Hop> trail = agent.trail();
+        return agent.lastCause() == Arrival.Cause.HOPPED
+                && trail.size() > 1
+                && trail.get(trail.size() - 2).host().equals(agent.host);
     }
 
     /** Even to a host that is down or draining, to be parked there. If that host has been removed, it stays here. */
@@ -136,6 +153,7 @@ public final class Departures implements Reviewer {
         Action.Hop hop = (Action.Hop) actions.getLast();
         delayOf(agent).asked(turn.kind());
         if (!AgentSession.of(agent).leaving
+                && !hop.host().equals(agent.host)
                 && !EffectDispatcher.hasManyDevices(agent)
                 && actions.stream()
                         .noneMatch(action -> action instanceof Action.Act act
