@@ -1,5 +1,6 @@
 package dev.hopmail.core.call;
 
+import dev.hopmail.core.codec.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -12,6 +13,7 @@ import java.util.stream.Stream;
  * @param legs how many messages landed here after 0, 1, 2, … legs between depots and homes
  * @param latency a compressed HdrHistogram of microseconds from a message's sending to its turn's commit
  * @param flows hops away from this district's hosts, by the region that they went to
+ * @param heldCommands at most one of each kind for a host
  */
 public record DepotStatus(
         List<HostStatus> hosts,
@@ -26,7 +28,17 @@ public record DepotStatus(
         List<Long> legs,
         byte[] latency,
         Map<String, Long> flows,
-        List<Alert> alerts) {
+        List<Alert> alerts,
+        @Since(HeldCommand.LEVEL) List<HeldCommand> heldCommands) {
+    /**
+     * A command that some process of that host was given, and has not answered for. The host may be of any district.
+     *
+     * @param unknown the attempt has been given up, and no other follows
+     */
+    public record HeldCommand(String host, String agent, boolean unknown) {
+        public static final int LEVEL = 7;
+    }
+
     /**
      * One host of the district.
      *
@@ -59,6 +71,7 @@ public record DepotStatus(
                 legs,
                 latency,
                 flows,
-                all);
+                all,
+                heldCommands);
     }
 }

@@ -108,6 +108,19 @@ public final class SyntheticFleet {
         Map<String, Long> flows =
                 REGIONS.stream().collect(Collectors.toMap(region -> region, _ -> (long) (66 * seconds)));
         return new DepotStatus(
-                hosts, 100, 200, BacklogStatus.none(0), 0, 0, 40_000, 3, 0, List.of(5L, 9L), latency, flows, List.of());
+                hosts,
+                100,
+                200,
+                BacklogStatus.none(0),
+                0,
+                0,
+                40_000,
+                3,
+                0,
+                List.of(5L, 9L),
+                latency,
+                flows,
+                List.of(),
+                List.of());
     }
 }

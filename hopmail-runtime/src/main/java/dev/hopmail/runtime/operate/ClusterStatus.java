@@ -123,7 +123,8 @@ public record ClusterStatus(
      * One host.
      *
      * @param known false while its depot has no leader, when neither {@code up} nor {@code agents} says anything
-     * @param drainKnown its depot knows that it is draining, by a leader that a majority of the members has just confirmed
+     * @param drainKnown its depot knows that it is draining, by a leader that a majority of the members has just confirmed,
+     *     and no depot doubts that its commands have ended
      * @param parked agents that wait for it to be back in service, which {@code agents} leaves out
      * @param movingFrom the depot whose district it is leaving, or 0
      */
@@ -155,6 +156,7 @@ public record ClusterStatus(
         List<Group> groups = new ArrayList<>();
         List<BacklogStatus> backlogs = new ArrayList<>();
         Map<Seat, DepotStatus.HostStatus> seen = new HashMap<>();
+        DrainDoubts doubts = new DrainDoubts();
         Set<Integer> confirmed = new HashSet<>();
         Map<String, DepotStatus.Alert> membersOut = new TreeMap<>();
         List<DepotStatus.Alert> alerts = new ArrayList<>();
@@ -195,6 +197,9 @@ public record ClusterStatus(
                 alerts.addAll(leader.roster().alerts());
             }
             DepotStatus depot = leader == null ? null : leader.depot();
+            if (group.kind() == ClusterMap.Kind.DEPOT) {
+                doubts.add(group, depot);
+            }
             if (depot != null) {
                 depot.hosts().forEach(host -> seen.put(new Seat(host.name(), group.id()), host));
                 alerts.addAll(depot.alerts());
@@ -206,8 +211,11 @@ public record ClusterStatus(
         alerts.addAll(membersOut.values());
         backlogs.sort(MOST_URGENT_FIRST);
         List<Host> hosts = map.hosts().stream()
-                .map(host -> host(host, seen, confirmed.contains(host.depot())))
+                .map(host -> host(host, seen, confirmed.contains(host.depot()), doubts))
                 .toList();
+        hosts.stream()
+                .filter(host -> host.draining() && host.known())
+                .forEach(host -> doubts.about(host.name(), host.up()).ifPresent(alerts::add));
         Set<String> up = new HashSet<>(idleServersUp);
         accounts.forEach(account -> up.add(account.server()));
         List<Server> servers = map.servers().stream()
@@ -268,19 +276,25 @@ public record ClusterStatus(
 
     private record Seat(String host, int depot) {}
 
-    private static Host host(ClusterMap.Host host, Map<Seat, DepotStatus.HostStatus> accounts, boolean confirmed) {
+    private static Host host(
+            ClusterMap.Host host, Map<Seat, DepotStatus.HostStatus> accounts, boolean confirmed, DrainDoubts doubts) {
         DepotStatus.HostStatus seen = accounts.get(new Seat(host.name(), host.depot()));
         List<DepotStatus.HostStatus> both = Stream.of(seen, accounts.get(new Seat(host.name(), host.movingFrom())))
                 .filter(Objects::nonNull)
                 .toList();
+        boolean up = both.stream().anyMatch(DepotStatus.HostStatus::up);
         return new Host(
                 host.name(),
                 host.region(),
                 host.depot(),
                 seen != null,
-                both.stream().anyMatch(DepotStatus.HostStatus::up),
+                up,
                 host.draining(),
-                confirmed && seen != null && seen.draining() && host.move() == null,
+                confirmed
+                        && seen != null
+                        && seen.draining()
+                        && host.move() == null
+                        && doubts.about(host.name(), up).isEmpty(),
                 both.stream().mapToInt(DepotStatus.HostStatus::agents).sum(),
                 both.stream().mapToInt(DepotStatus.HostStatus::parked).sum(),
                 host.movingFrom());

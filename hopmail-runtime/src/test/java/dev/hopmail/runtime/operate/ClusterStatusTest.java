@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClusterStatusTest {
     private static final List<String> SERVERS = List.of("a", "b", "c");
@@ -26,9 +28,26 @@ class ClusterStatusTest {
             0);
 
     private static MemberStatus leader(boolean knowsOfDrain, String... unheard) {
-        List<DepotStatus.HostStatus> hosts = List.of(new DepotStatus.HostStatus("host", true, knowsOfDrain, 0, 0, 0));
+        return leader(new DepotStatus.HostStatus("host", true, knowsOfDrain, 0, 0, 0), List.of(), unheard);
+    }
+
+    private static MemberStatus leader(
+            DepotStatus.HostStatus host, List<DepotStatus.HeldCommand> held, String... unheard) {
         DepotStatus depot = new DepotStatus(
-                hosts, 0, 0, BacklogStatus.none(0), 0, 0, 0, 0, 0, List.of(), new byte[0], Map.of(), List.of());
+                List.of(host),
+                0,
+                0,
+                BacklogStatus.none(0),
+                0,
+                0,
+                0,
+                0,
+                0,
+                List.of(),
+                new byte[0],
+                Map.of(),
+                List.of(),
+                held);
         return new MemberStatus(1, "a", true, log(1, "a", "", unheard), Map.of(), 0, depot);
     }
 
@@ -81,6 +100,19 @@ class ClusterStatusTest {
             assertThat(alert.kind()).isEqualTo("group-degraded");
             assertThat(alert.detail()).startsWith("c is out").contains(why);
         });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false, false", "false, true, false", "true, true, false", "true, false, true"})
+    void aHostThatMayStillSendACommandIsNotSafe(boolean up, boolean unknown, boolean safe) {
+        MemberStatus leader = leader(
+                new DepotStatus.HostStatus("host", up, true, 0, 0, 0),
+                List.of(new DepotStatus.HeldCommand("host", "crew", unknown)));
+
+        assertThat(safe(leader, follower("b"), follower("c"))).isEqualTo(safe);
+        assertThat(status(leader, follower("b"), follower("c")).alerts())
+                .extracting(DepotStatus.Alert::kind)
+                .isEqualTo(safe ? List.of() : List.of("drain-waits"));
     }
 
     @Test

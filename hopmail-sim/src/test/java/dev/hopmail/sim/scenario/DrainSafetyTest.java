@@ -84,6 +84,30 @@ class DrainSafetyTest {
         assertThat(grid.statuses()).containsExactly(CONFIRMED, CONFIRMED);
     }
 
+    private boolean mayStillSend() {
+        return grid.cluster.founding().depots().stream()
+                .flatMap(id -> grid.cluster.leader(id).orElseThrow().depotStatus().heldCommands().stream())
+                .anyMatch(command -> command.host().equals("host-1"));
+    }
+
+    @Test
+    void someDepotNamesAFrozenHostUntilItHasAnsweredForItsCommand() {
+        // So that the agent is taken to another district.
+        grid.kill("host-2");
+        startTwoSlowCommands();
+        grid.cluster.host("host-1").machine().process().pause(20 * World.SECOND);
+        drain(true);
+
+        for (int i = 0; i < 1_900; i++) {
+            grid.runSeconds(0.01);
+            assertThat(mayStillSend()).isTrue();
+        }
+        assertThat(grid.inspect().location().depot()).isNotEqualTo(depot);
+        grid.runSeconds(10);
+
+        assertThat(mayStillSend()).isFalse();
+    }
+
     @Test
     void aNewLeaderReleasesNothingOfAParkedAgent() {
         grid.failure = AttemptException.turnedAway("HTTP 429");

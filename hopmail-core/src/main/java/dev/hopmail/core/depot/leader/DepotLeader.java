@@ -47,6 +47,7 @@ import dev.hopmail.core.depot.leader.query.AgentScan;
 import dev.hopmail.core.depot.leader.query.AlertEvents;
 import dev.hopmail.core.depot.leader.query.Census;
 import dev.hopmail.core.depot.leader.query.Distributions;
+import dev.hopmail.core.depot.leader.query.HeldCommands;
 import dev.hopmail.core.depot.leader.query.Inquiries;
 import dev.hopmail.core.depot.leader.query.Notices;
 import dev.hopmail.core.depot.leader.query.Page;
@@ -142,6 +143,7 @@ public final class DepotLeader implements DepotEvents {
 
     private final AgentScan rounds;
     private final Survey survey;
+    private final HeldCommands heldCommands;
     private final RevokedLanes revokedLanes;
     private final AlertEvents alertEvents;
     private final Notices notices;
@@ -190,6 +192,7 @@ public final class DepotLeader implements DepotEvents {
         effects = new EffectDispatcher(context, departures::goBack, openAttempts, uplinks, this::wake);
         recalls = new Recalls(context, router, this::wake);
         inquiries = new Inquiries(context, router, desk, departures, memory, copies, mapCheck, recalls);
+        heldCommands = new HeldCommands(context.env(), state.outbound);
         survey = new Survey(context, state);
         rush = new Rush(state.agents().size());
         sweeper = new Sweeper(context, state, mailroom, reports::retired, survey::see);
@@ -627,7 +630,8 @@ public final class DepotLeader implements DepotEvents {
         outboxes.addAlerts(heldBack);
         rejections.addAlerts(heldBack);
         ReachAlerts.add(context, heldBack);
-        return Census.status(context, state, hosts, distributions, rescue.returnsDue(), ofAgents, heldBack);
+        return Census.status(
+                context, state, hosts, distributions, rescue.returnsDue(), heldCommands, ofAgents, heldBack);
     }
 
     public void status(Consumer<@Nullable DepotStatus> answer) {
@@ -739,6 +743,7 @@ public final class DepotLeader implements DepotEvents {
 
     private void ship(Resident agent, Parcel parcel, Observer.@Nullable Hop hop) {
         shipper.ship(parcel, hop);
+        heldCommands.shipped(parcel);
         router.learn(agent.name, new Place(parcel.id().group(), agent.incarnation));
         buried(agent);
     }

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -113,6 +114,7 @@ public final class Census {
     public static final class Alerts {
         private final Map<String, List<DepotStatus.Alert>> alerts = new TreeMap<>();
         private final List<DepotStatus.Alert> found = new ArrayList<>();
+        private final Set<DepotStatus.HeldCommand> held = HeldCommands.newSet();
         private final Survey survey;
 
         public Alerts(Survey survey) {
@@ -124,6 +126,7 @@ public final class Census {
                 return;
             }
             survey.see(agent);
+            HeldCommands.of(agent.name, agent.effects.headStream()).forEach(held::add);
             addAlerts(agent, found);
             for (DepotStatus.Alert alert : found) {
                 List<DepotStatus.Alert> ofKind = alerts.computeIfAbsent(alert.kind(), _ -> new ArrayList<>());
@@ -170,6 +173,7 @@ public final class Census {
             HostSessions hosts,
             Distributions distributions,
             long returnsDue,
+            HeldCommands held,
             Alerts ofAgents,
             List<DepotStatus.Alert> heldBack) {
         List<DepotStatus.Alert> alerts = new ArrayList<>(heldBack);
@@ -244,6 +248,7 @@ public final class Census {
                 distributions.legs(),
                 distributions.latency(),
                 distributions.flows(),
-                alerts);
+                alerts,
+                held.with(ofAgents.held));
     }
 }

@@ -1,0 +1,43 @@
+package dev.hopmail.runtime.operate;
+
+import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.cluster.ClusterMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Why an empty host is not safe yet: one of its processes may be frozen just before it writes a command. */
+final class DrainDoubts {
+    private final Map<String, DepotStatus.HeldCommand> held = new HashMap<>();
+    private @Nullable String silentDepot;
+
+    /** {@code status} is null if the depot has no leader that answers. */
+    void add(ClusterMap.Group depot, @Nullable DepotStatus status) {
+        if (status == null) {
+            silentDepot = depot.label();
+            return;
+        }
+        for (DepotStatus.HeldCommand command : status.heldCommands()) {
+            held.merge(command.host(), command, (first, second) -> first.unknown() ? first : second);
+        }
+    }
+
+    /** The attempts of a host that is up keep their agents there until they have been given up. */
+    Optional<DepotStatus.Alert> about(String host, boolean up) {
+        DepotStatus.HeldCommand command = held.get(host);
+        if (command != null && (command.unknown() || !up)) {
+            return alert(
+                    host,
+                    "it may still send a command of " + command.agent() + ". Wait for it to answer, or make sure that"
+                            + " it is off and resolve that command; see: hopmail inspect " + command.agent());
+        }
+        return up || silentDepot == null
+                ? Optional.empty()
+                : alert(host, "it is down, and " + silentDepot + " cannot say whether it still has a command");
+    }
+
+    private static Optional<DepotStatus.Alert> alert(String host, String why) {
+        return Optional.of(new DepotStatus.Alert("drain-waits", host, why));
+    }
+}
