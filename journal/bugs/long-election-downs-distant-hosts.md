@@ -10,4 +10,7 @@
 
 **Test.** `QuietHostTest.distantHostsThatTheOldLeaderAnsweredThroughALongElectionAreNotGivenUp`.
 
-**Cost.** After a long election, a host that fell silent with the leader is found up to 0.3 s later. One with a round trip of over 0.8 s can still be given up wrongly.
+**Cost.** After a long election, a host that fell silent with the leader is found up to 0.3 s later.
+
+**A second fix.** A host with a round trip of over 0.8 s could still be given up. One that measures 0.7 s to a follower now sends it every beat, so that a new leader knows its true silence.
+That costs such a host ten more frames a second. The test is `QuietHostTest.aHostWithARoundTripOfASecondOutlastsALongElection`.

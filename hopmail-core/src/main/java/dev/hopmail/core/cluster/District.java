@@ -12,4 +12,10 @@ public record District(
         long bundle,
         List<String> revokedServers,
         boolean draining,
-        @Since(Canary.LEVEL) @Nullable Canary canary) {}
+        @Since(Canary.LEVEL) @Nullable Canary canary,
+        @Since(Former.LEVEL) @Nullable Former former) {
+    /** The depot that the host is moving from, which serves it for as long as the move waits. */
+    public record Former(int depot, List<ClusterMap.Server> members) {
+        public static final int LEVEL = 7;
+    }
+}

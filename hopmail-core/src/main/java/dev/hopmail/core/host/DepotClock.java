@@ -88,6 +88,12 @@ final class DepotClock {
         return Math.clamp(own, base + lead.leastMicros - TOLERANCE_MICROS, base + lead.mostMicros + TOLERANCE_MICROS);
     }
 
+    /** That of the member's last answer, or 0. */
+    long roundTripMicros(String member) {
+        Lead lead = leads.get(member);
+        return lead == null ? 0 : lead.mostMicros - lead.leastMicros;
+    }
+
     /** What is added to the host's own clock. */
     long correctionMicros() {
         long own = env.micros();

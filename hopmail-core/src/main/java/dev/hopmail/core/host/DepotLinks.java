@@ -29,6 +29,8 @@ import org.slf4j.LoggerFactory;
  */
 final class DepotLinks {
     private static final int SILENT_BEATS = 7;
+    // From further away, the answer to a new leader's welcome could come too late to end a rest's silence.
+    private static final long DISTANT_MICROS = 700_000;
     private static final long REDIAL_NANOS = 50_000_000;
     private static final long MAX_REDIAL_NANOS = 800_000_000;
     private static final Logger LOG = LoggerFactory.getLogger(DepotLinks.class);
@@ -69,7 +71,7 @@ final class DepotLinks {
     private @Nullable District district;
     private @Nullable Link seed;
     private @Nullable Link uplink;
-    /** The depot that last welcomed it, or 0 after its farewell. */
+    /** The depot that last welcomed it or that it has turned back to, or 0 after its farewell. */
     private int servedBy;
 
     private long boot;
@@ -78,6 +80,8 @@ final class DepotLinks {
     private int nextSeed;
     private int seedBeats;
     private int lonelyBeats;
+    private int unservedBeats;
+    private boolean borrowsClocks;
     private long codeRequests;
     private boolean codePending;
     private long codeWantedNanos;
@@ -190,6 +194,11 @@ final class DepotLinks {
     void uplinkIs(Link link) {
         uplink = link;
         servedBy = depotAt(link);
+        if (borrowsClocks && district != null && servedBy == district.depot()) {
+            borrowsClocks = false;
+            clock.carryOver();
+            clock.setMembers(district.members());
+        }
         dropUnwanted();
     }
 
@@ -272,9 +281,34 @@ final class DepotLinks {
         List<ClusterMap.Server> members = district.members();
         clock.setMembers(members);
         dropUnwanted();
+        addLines(district.depot(), members);
+    }
+
+    /** A host whose move waits goes back to its old depot, if it has restarted or that depot's farewell came to nothing. */
+    private void turnBackIfUnserved() {
+        District.Former former = district == null || !hasCode || servedBy != 0 ? null : district.former();
+        unservedBeats = former == null ? 0 : unservedBeats + 1;
+        if (former != null && unservedBeats > SILENT_BEATS) {
+            servedBy = former.depot();
+            addLines(former.depot(), former.members());
+        }
+    }
+
+    /** A host whose move waits may reach none of its new depot's members. */
+    private void borrowClocksIfUnchecked() {
+        if (!clock.settled() && lines.stream().anyMatch(this::isParting)) {
+            borrowsClocks = true;
+            clock.setMembers(lines.stream()
+                    .filter(this::isParting)
+                    .map(line -> line.server)
+                    .toList());
+        }
+    }
+
+    private void addLines(int depot, List<ClusterMap.Server> members) {
         for (ClusterMap.Server server : members) {
-            if (lines.stream().noneMatch(line -> line.server.equals(server) && isWanted(line))) {
-                lines.add(new Line(server, district.depot()));
+            if (lines.stream().noneMatch(line -> line.server.equals(server) && line.depot == depot)) {
+                lines.add(new Line(server, depot));
                 dial(lines.getLast());
             }
         }
@@ -356,11 +390,14 @@ final class DepotLinks {
     /** Called at each {@link HostFrame.Beat#INTERVAL_NANOS}. On a {@code busy} uplink the beat waits to share a turn's packet. */
     void beat(long timersHeldMicros, boolean busy) {
         lastHeldMicros = timersHeldMicros;
+        turnBackIfUnserved();
+        borrowClocksIfUnchecked();
         boolean wantsTime = clock.wantsTime();
         Line leader = answeringLeader();
         for (Line line : lines) {
             boolean rests = leader != null && line != leader && line.depot == leader.depot;
-            if (line.link == null || (rests && !wantsTime && line.silentBeats == 0 && line.restBeats-- > 0)) {
+            boolean spared = rests && !wantsTime && clock.roundTripMicros(line.server.name()) < DISTANT_MICROS;
+            if (line.link == null || (spared && line.silentBeats == 0 && line.restBeats-- > 0)) {
                 continue;
             }
             line.restBeats = rests ? HostFrame.Beat.RESTING_BEATS - 1 : 0;

@@ -299,7 +299,7 @@ public final class ServerSupervisor implements Node {
     }
 
     private Answer districtOf(String host) {
-        District district = topology.districtOf(host);
+        District district = topology.districtOf(host, env.levels().current());
         return district != null
                 ? new ServerAnswer.YourDistrict(district)
                 : new ServerAnswer.Refused(

@@ -67,7 +67,8 @@ class DepotLinksTest {
 
     private void activate(long version, long bundle) {
         links.heard(
-                null, new DepotFrame.Redistricted(new District(version, 1, List.of(), bundle, List.of(), false, null)));
+                null,
+                new DepotFrame.Redistricted(new District(version, 1, List.of(), bundle, List.of(), false, null, null)));
     }
 
     private final class SlowCode implements Code {

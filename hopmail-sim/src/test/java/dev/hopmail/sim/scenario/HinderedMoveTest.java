@@ -83,6 +83,59 @@ class HinderedMoveTest {
         assertAnswers("a");
     }
 
+    @ParameterizedTest
+    @CsvSource({"election", "host returns", "host stays down"})
+    void aMoveThatWaitsForRoomStrandsNoAgent(String fault) {
+        if (fault.equals("host returns")) {
+            rig.on("arrival", (turn, _) -> turn.stay());
+        }
+        createLaden("a", HOST);
+        leaveLittleDisk();
+        rig.runSeconds(3);
+        order();
+        rig.runSeconds(3);
+
+        SimMachine struck = fault.equals("election") ? rig.leaderOf(oldDepot).machine() : rig.machine(HOST);
+        struck.kill();
+        rig.runSeconds(5);
+        if (!fault.equals("host stays down")) {
+            rig.cluster.restart(struck);
+        }
+        rig.runSeconds(10);
+
+        assertAnswers("a");
+    }
+
+    @Test
+    void aHostThatRestartsWhileItsMoveWaitsGoesOnWithItsOldDepot() {
+        Rig wide = new Rig(9, 3, 1, Tuning.DEFAULT);
+        wide.on("arrival", (turn, _) -> turn.stay());
+        wide.create("a", "host-1");
+        SimMachine host = wide.machine("host-1");
+        int target = wide.depotOf("host-3");
+        wide.network.partition(
+                List.of(host),
+                wide.cluster.machines().stream()
+                        .filter(machine ->
+                                wide.cluster.founding().members(target).contains(machine.name()))
+                        .toList(),
+                true);
+        wide.await(wide.client.call(ClusterMap.ROSTER, new RosterRequest.MoveHosts(List.of("host-1"), target)));
+        wide.until(() -> wide.alerts().contains("move-waits host-1"));
+        wide.await(wide.sender.ask("a", "before"));
+
+        host.kill();
+        wide.cluster.restart(host);
+        var answer = wide.sender.ask("a", "after");
+        wide.runSeconds(25);
+
+        boolean served = answer.isDone();
+        int old = wide.depotOf("host-1");
+        wide.await(wide.client.call(ClusterMap.ROSTER, new RosterRequest.MoveHosts(List.of("host-1"), old)));
+        assertThat(wide.awaitDiary("a", 2)).as("once it is moved back").containsExactly("before", "after");
+        assertThat(served).isTrue();
+    }
+
     @Test
     void anAutomaticMoveIsCalledOffIfTheDiskFillsOnceTheHostHasGone() {
         createLaden("a", HOST);

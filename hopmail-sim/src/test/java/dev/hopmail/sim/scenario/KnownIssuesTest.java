@@ -5,12 +5,8 @@ import static dev.hopmail.sim.scenario.WaitsEndTest.padded;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.StateKey;
-import dev.hopmail.core.call.Counter;
-import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Tuning;
-import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.sim.cluster.SimServer;
-import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.List;
@@ -90,58 +86,6 @@ class KnownIssuesTest {
                 .filter(server -> server.members().containsKey(rig.depotOf(host))
                         && others.stream().noneMatch(other -> server.members().containsKey(rig.depotOf(other))))
                 .toList();
-    }
-
-    @KnownIssue
-    void aHostThatRestartsWhileItsMoveWaitsGoesOnWithItsOldDepot() {
-        Rig rig = new Rig(9, 3, 1, Tuning.DEFAULT);
-        rig.on("arrival", (turn, _) -> turn.stay());
-        rig.create("a", "host-1");
-        SimMachine host = rig.machine("host-1");
-        int target = rig.depotOf("host-3");
-        rig.network.partition(
-                List.of(host),
-                onlyIn(rig, "host-3", List.of()).stream()
-                        .map(SimServer::machine)
-                        .toList(),
-                true);
-        rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.MoveHosts(List.of("host-1"), target)));
-        rig.until(() -> rig.alerts().contains("move-waits host-1"));
-        rig.await(rig.sender.ask("a", "before"));
-
-        host.kill();
-        rig.cluster.restart(host);
-        var answer = rig.sender.ask("a", "after");
-        rig.runSeconds(25);
-
-        boolean served = answer.isDone();
-        int old = rig.depotOf("host-1");
-        rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.MoveHosts(List.of("host-1"), old)));
-        assertThat(rig.awaitDiary("a", 2)).as("once it is moved back").containsExactly("before", "after");
-        rightBehaviour(() -> assertThat(served).isTrue());
-    }
-
-    @KnownIssue
-    void aHostWithARoundTripOfASecondOutlastsALongElection() {
-        Rig rig = new Rig(4, 4, 9, 9, Tuning.DEFAULT);
-        List.of("host-1", "host-2", "host-3")
-                .forEach(host -> rig.network.lengthen(rig.machine(host), 500 * World.MILLI));
-        rig.runSeconds(30);
-        long before = rig.count(Counter.HOSTS_FAILED);
-        assertThat(before).isZero();
-        SimServer old = rig.leaderOf(rig.depotOf("host-1"));
-        List<SimMachine> others = rig.cluster.servers().stream()
-                .filter(server -> !server.equals(old))
-                .map(SimServer::machine)
-                .toList();
-
-        rig.network.partition(List.of(old.machine()), others, true);
-        Runnable heal = rig.network.partition(others.subList(0, 1), others.subList(1, 3), true);
-        rig.runSeconds(1.2);
-        heal.run();
-        rig.runSeconds(10);
-
-        rightBehaviour(() -> assertThat(rig.count(Counter.HOSTS_FAILED)).isZero());
     }
 
     @KnownIssue

@@ -135,4 +135,27 @@ class QuietHostTest {
     private long term() {
         return rig.leaderOf(depot).members().get(depot).member().term();
     }
+
+    @Test
+    void aHostWithARoundTripOfASecondOutlastsALongElection() {
+        Rig four = new Rig(4, 4, 9, 9, Tuning.DEFAULT);
+        List.of("host-1", "host-2", "host-3")
+                .forEach(host -> four.network.lengthen(four.machine(host), 500 * World.MILLI));
+        four.runSeconds(30);
+        long before = four.count(Counter.HOSTS_FAILED);
+        assertThat(before).isZero();
+        SimServer old = four.leaderOf(four.depotOf("host-1"));
+        List<SimMachine> others = four.cluster.servers().stream()
+                .filter(server -> !server.equals(old))
+                .map(SimServer::machine)
+                .toList();
+
+        four.network.partition(List.of(old.machine()), others, true);
+        Runnable heal = four.network.partition(others.subList(0, 1), others.subList(1, 3), true);
+        four.runSeconds(1.2);
+        heal.run();
+        four.runSeconds(10);
+
+        assertThat(four.count(Counter.HOSTS_FAILED)).isZero();
+    }
 }

@@ -1,6 +1,7 @@
 package dev.hopmail.core.depot.leader.hop;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.leader.host.Uplinks;
@@ -29,6 +30,9 @@ public final class LeavingHosts {
     private static final int AGENTS_AT_ONCE = 256;
     private static final String QUEUED = "the agents of other hosts go first";
     private static final int HANG_UP_TICKS = 300;
+    // About four seconds of them.
+    private static final int CUT_OFF_CLAIMS = 20;
+    private static final int RESTART_TICKS = 30_000;
     /** A grant says no more than this, however much memory there is. */
     private static final long AMPLE_BYTES = 1 << 30;
 
@@ -47,6 +51,9 @@ public final class LeavingHosts {
         DistrictFrame.@Nullable Claim claim;
         String waitsFor = "";
         long dismissedAt;
+
+        /** How often its new depot has said that it does not hear the host, while this one did. */
+        long unheardClaims;
         /** The number of the last parcel that can hold one of its agents, once they have all left. */
         @Nullable
         Long lastParcel;
@@ -97,6 +104,7 @@ public final class LeavingHosts {
         HostSession session = hosts.session(host.name());
         Leaver leaver = leaver(session, host);
         leaver.claim = claim;
+        leaver.unheardClaims = claim.heard() ? 0 : leaver.unheardClaims + (isHeard(session) ? 1 : 0);
         advance(session, host, leaver);
         if (leaver.stage == Stage.CEDED) {
             tellCeded(host, leaver);
@@ -149,7 +157,8 @@ public final class LeavingHosts {
 
     private void advance(HostSession session, ClusterMap.Host host, Leaver leaver) {
         if (leaver.stage == Stage.SERVED) {
-            leaver.waitsFor = obstacle(session, host, leaver.claim);
+            leaver.waitsFor = obstacle(session, host, leaver);
+            session.keptBack = leaver.claim != null && !leaver.waitsFor.isEmpty() && !mayCall(host);
             if (leaver.waitsFor.isEmpty()) {
                 hosts.dismiss(session);
                 leaver.dismissedAt = ticks;
@@ -176,16 +185,17 @@ public final class LeavingHosts {
     }
 
     /** Why the host is better off here for now, or empty. */
-    private String obstacle(HostSession session, ClusterMap.Host host, DistrictFrame.@Nullable Claim claim) {
+    private String obstacle(HostSession session, ClusterMap.Host host, Leaver leaver) {
+        DistrictFrame.Claim claim = leaver.claim;
         if (host.movingFrom() != context.group()) {
             return "";
         } else if (claim == null) {
             return "its new depot has not asked for it";
-        } else if (!claim.heard() && hosts.isYetToLeave(session, host) && mayCall(host)) {
-            return "it has no link to its new depot's leader";
-        } else if (!session.inSession() || !isHeard(session)) {
+        } else if (!hosts.isYetToLeave(session, host) || !(mayCall(host) || canTurnBack())) {
             return "";
-        } else if (standingStill(host.depot()) >= AGENTS_AT_ONCE) {
+        } else if (!claim.heard() && (mayCall(host) || mayBeRestarting(host, leaver))) {
+            return "it has no link to its new depot's leader";
+        } else if (session.inSession() && isHeard(session) && standingStill(host.depot()) >= AGENTS_AT_ONCE) {
             return QUEUED;
         }
         return shortage(session.agents, host.depot());
@@ -193,8 +203,22 @@ public final class LeavingHosts {
 
     /** Whether this member hears the host, or it has not had time to dial again. */
     private boolean mayCall(ClusterMap.Host host) {
+        return silentTicks(host) < JoiningHosts.DIAL_TICKS;
+    }
+
+    /** Whether a host that starts during its move is told of this depot. */
+    private boolean canTurnBack() {
+        return context.env().levels().current() >= District.Former.LEVEL;
+    }
+
+    /** Whether it could not reach its new depot while it ran, and so would have none if it were given up now. */
+    private boolean mayBeRestarting(ClusterMap.Host host, Leaver leaver) {
+        return leaver.unheardClaims > CUT_OFF_CLAIMS && silentTicks(host) < RESTART_TICKS;
+    }
+
+    private long silentTicks(ClusterMap.Host host) {
         Uplinks.Uplink uplink = uplinks.of(host.name());
-        return (uplink == null ? uplinks.ticks() : uplink.silentTicks) < JoiningHosts.DIAL_TICKS;
+        return uplink == null ? uplinks.ticks() : uplink.silentTicks;
     }
 
     private static boolean isHeard(HostSession session) {

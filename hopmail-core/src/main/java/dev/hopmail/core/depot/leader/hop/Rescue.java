@@ -179,7 +179,8 @@ public final class Rescue {
                 session.unknownAt = ticks;
             }
             noteDrain(session);
-            boolean foreign = (host != null && host.depot() != context.group()) || hosts.cededByNewerMap(session);
+            boolean foreign = (host != null && host.depot() != context.group() && !session.keptBack)
+                    || hosts.cededByNewerMap(session);
             if (foreign || joining.awaits(session)) {
                 session.down = false;
                 session.missing = !foreign && joining.overdue(session);

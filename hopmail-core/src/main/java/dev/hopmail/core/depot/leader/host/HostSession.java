@@ -30,6 +30,9 @@ public final class HostSession {
     public long cededAt;
     /** The map's version when this leader last sent it a farewell. */
     long dismissedAt;
+    /** Its move to another district waits although it is not heard, so this depot must rescue its agents. */
+    public boolean keptBack;
+
     /** Whether its offer on that link has been answered, so that agents, mail and effects may be sent. */
     public boolean ready;
     /** Whether this leader has ever answered an offer of it. Until then none of its agents is loaded. */

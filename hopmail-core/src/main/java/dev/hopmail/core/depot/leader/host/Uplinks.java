@@ -214,7 +214,8 @@ public final class Uplinks {
     }
 
     private void sendDistrict(Link link) {
-        District district = context.topology().districtOf(link.peer().name());
+        District district = context.topology()
+                .districtOf(link.peer().name(), context.env().levels().current());
         if (district != null) {
             link.send(new DepotFrame.Redistricted(district));
         }
