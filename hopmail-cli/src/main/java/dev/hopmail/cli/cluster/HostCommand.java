@@ -119,7 +119,7 @@ public final class HostCommand implements Callable<Integer> {
             strays.heard(district);
         });
         drain.undoEarlier();
-        drain.onShutdown(drainTimeout, host::blameForExit);
+        drain.onShutdown(drainTimeout, host::blameForExit, host::close);
         var _ = code.firstRunaway()
                 .thenAccept(agent -> drain.restart(
                         "a handler of " + agent + " ignores its interrupt and keeps a thread", drainTimeout));

@@ -27,12 +27,14 @@ public final class ShutdownDrain {
     private static final Duration ASK_TIMEOUT = Duration.ofSeconds(5);
 
     private static final long BLAME_SECONDS = 5;
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
 
     private final Network network;
     private final List<String> seeds;
     private final IntSupplier agents;
     private final BooleanSupplier performing;
     private Runnable cancelUndo = () -> {};
+    private volatile Runnable stopHost = () -> {};
     private boolean stopping;
 
     public ShutdownDrain(Network network, List<String> seeds, IntSupplier agents, BooleanSupplier performing) {
@@ -93,8 +95,10 @@ public final class ShutdownDrain {
      * Drains when a signal stops the process, unless the timeout is zero.
      *
      * @param blame has the agent whose handler runs on that thread paused, and says whether there was one
+     * @param stop ends the host and its connectors, after the drain
      */
-    public void onShutdown(Duration timeout, Function<Thread, CompletableFuture<Boolean>> blame) {
+    public void onShutdown(Duration timeout, Function<Thread, CompletableFuture<Boolean>> blame, Runnable stop) {
+        stopHost = stop;
         Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(timeout, blame), "drain"));
     }
 
@@ -103,6 +107,7 @@ public final class ShutdownDrain {
             if (timeout.isPositive()) {
                 drain(timeout);
             }
+            stopHost();
             return;
         }
         List<CompletableFuture<Boolean>> reports = Thread.getAllStackTraces().entrySet().stream()
@@ -114,6 +119,15 @@ public final class ShutdownDrain {
         // counts a sudden end against it.
         if (byHandler || timeout.isPositive()) {
             Halt.because(new IllegalStateException("code on this host called System.exit"));
+        }
+    }
+
+    /** A hung disk must not keep the process from ending. */
+    private void stopHost() {
+        try {
+            var _ = Thread.ofPlatform().daemon().name("stop").start(stopHost).join(STOP_TIMEOUT);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
         }
     }
 
@@ -132,6 +146,7 @@ public final class ShutdownDrain {
         Thread.ofPlatform().name("restart").start(() -> {
             LOG.error("restarting, because {}", why);
             drain(timeout);
+            stopHost();
             Runtime.getRuntime().halt(Halt.RESTART_STATUS);
         });
     }
