@@ -134,7 +134,10 @@ public final class Orders {
             @Option(names = "--acted", required = true, description = "The device carried it out.")
             boolean acted;
 
-            @Option(names = "--not-acted", required = true, description = "The device did not.")
+            @Option(
+                    names = "--not-acted",
+                    required = true,
+                    description = "The device did not, and no proxy or gateway still holds the request.")
             boolean notActed;
         }
 

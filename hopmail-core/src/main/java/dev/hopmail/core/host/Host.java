@@ -95,6 +95,7 @@ public final class Host implements Node {
             Map<String, Connector> connectors,
             Handlers handlers,
             List<Long> endedBoots,
+            Confirmations confirmations,
             Seen seen,
             CommandStore commands,
             Tuning tuning) {
@@ -112,7 +113,7 @@ public final class Host implements Node {
                 env, depotLinks.clock(), name, code, depotLinks.choice(), connectors, fleet, room, this::level);
         this.scheduler = new Scheduler(workshop, handlers, guests, new Front(), window, tuning);
         this.interlock = new Interlock(workshop, commands, this::inSession);
-        this.performer = new Performer(workshop, endedBoots, mandates, interlock, readings, this::send);
+        this.performer = new Performer(workshop, endedBoots, confirmations, mandates, interlock, readings, this::send);
         this.inlets = new Inlets(env, name, connectors);
         this.description = new Description(env, fleet, this::inSession);
     }

@@ -52,8 +52,8 @@ final class Performer {
     /** An attempt under way, with the latest order for it. */
     private record Running(DepotFrame.Perform order, Mandates.Mandate mandate) {}
 
-    /** An attempt that was made under that incarnation. */
-    private record Ended(long incarnation, Ending ending) {}
+    /** An attempt that was made under that incarnation, at an effect that was recorded then. */
+    private record Ended(long incarnation, long recordedMicros, Ending ending) {}
 
     private final Env env;
     private final DepotClock clock;
@@ -61,6 +61,7 @@ final class Performer {
     private final Map<String, Connector> connectors;
     private final long boot;
     private final List<Long> endedBoots;
+    private final Confirmations confirmations;
     private final Consumer<HostFrame> uplink;
     private final Mandates mandates;
     private final Interlock interlock;
@@ -69,9 +70,13 @@ final class Performer {
     // In case the answer is lost with the uplink.
     private final LinkedHashMap<Attempt, Ended> ended = new LinkedHashMap<>();
 
+    /** No attempt has been forgotten at a command that was recorded later. */
+    private long forgottenMicros;
+
     Performer(
             Workshop workshop,
             List<Long> endedBoots,
+            Confirmations confirmations,
             Mandates mandates,
             Interlock interlock,
             Readings readings,
@@ -84,6 +89,7 @@ final class Performer {
         this.connectors = workshop.connectors();
         this.boot = workshop.salt();
         this.endedBoots = endedBoots;
+        this.confirmations = confirmations;
         this.uplink = uplink;
         this.mandates = mandates;
     }
@@ -94,7 +100,7 @@ final class Performer {
             // That process may be frozen, in another folder or on another machine.
             return;
         }
-        boolean acted = false;
+        boolean acted = confirmations.earlier().contains(question.id());
         for (int number = 1; number <= question.attempts(); number++) {
             Attempt attempt = new Attempt(question.id(), number);
             Running running = underWay.get(attempt);
@@ -126,11 +132,14 @@ final class Performer {
             underWay.put(attempt, new Running(order, running.mandate()));
         } else if (known != null) {
             report(order, known);
+        } else if (order.holder() && !effect.read() && effect.recordedMicros() > forgottenMicros) {
+            putOff(attempt, order, " never got the order");
         } else if (order.recall()) {
             report(
                     order,
                     new Ended(
                             order.incarnation(),
+                            effect.recordedMicros(),
                             new Ending(Result.LOST, "its host or its link failed after it was released")));
         } else if (!clock.settled()) {
             putOff(attempt, order, " had yet to check its clock");
@@ -141,7 +150,9 @@ final class Performer {
 
     private void putOff(Attempt attempt, DepotFrame.Perform order, String why) {
         Ended putOff = new Ended(
-                order.incarnation(), new Ending(Result.PUT_OFF, Reach.NOT_SENT, host + why, 0, Payload.EMPTY));
+                order.incarnation(),
+                order.effect().recordedMicros(),
+                new Ending(Result.PUT_OFF, Reach.NOT_SENT, host + why, 0, Payload.EMPTY));
         remember(attempt, putOff);
         report(order, putOff);
     }
@@ -321,6 +332,7 @@ final class Performer {
         }
         Ended known = new Ended(
                 command.incarnation(),
+                order.effect().recordedMicros(),
                 new Ending(ending.result(), ending.reach(), detail, ending.retryAfterMicros(), ending.value()));
         // A read may be large, and can simply be repeated.
         if (!order.effect().read()) {
@@ -330,9 +342,13 @@ final class Performer {
     }
 
     private void remember(Attempt attempt, Ended known) {
+        if (known.ending().result() == Result.ACTED) {
+            confirmations.note().accept(attempt.id());
+        }
         ended.put(attempt, known);
         if (ended.size() > REMEMBERED) {
-            ended.pollFirstEntry();
+            forgottenMicros =
+                    Math.max(forgottenMicros, ended.pollFirstEntry().getValue().recordedMicros());
         }
     }
 

@@ -158,6 +158,7 @@ public sealed interface DepotFrame extends Frame {
      * @param recall this attempt may have been released before and must not be again, so only say what is known of it
      * @param ageMicros at least this long has passed since the effect was recorded, whatever the wall clocks say.
      *     It is {@link #UNTIMED} if nobody knows
+     * @param holder of a recall: no other process than the one that is asked can have been given the attempt
      */
     @Tag(89)
     record Perform(
@@ -170,8 +171,10 @@ public sealed interface DepotFrame extends Frame {
             boolean uncertain,
             boolean recall,
             long ageMicros,
-            long cut)
+            long cut,
+            @Since(HOLDER_LEVEL) boolean holder)
             implements DepotFrame {
+        public static final int HOLDER_LEVEL = 7;
         public static final long UNTIMED = -1;
 
         @Override

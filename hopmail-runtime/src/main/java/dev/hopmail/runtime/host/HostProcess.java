@@ -5,6 +5,7 @@ import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.host.Code;
 import dev.hopmail.core.host.CommandStore;
+import dev.hopmail.core.host.Confirmations;
 import dev.hopmail.core.host.Host;
 import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Era;
@@ -39,6 +40,7 @@ public final class HostProcess implements AutoCloseable {
     private final CommandStore commands;
     private final Map<String, ConnectorThread> connectorThreads = new HashMap<>();
     private final List<Long> endedBoots;
+    private final @Nullable ConfirmationFile confirmed;
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
     private final @Nullable HealthEndpoint health;
     private volatile Life life;
@@ -81,6 +83,7 @@ public final class HostProcess implements AutoCloseable {
         commands = folder == null
                 ? CommandStore.inMemory()
                 : new CommandFile(folder, network.credentials().owner());
+        confirmed = folder == null ? null : new ConfirmationFile(folder);
         era = savedEra.load();
 
         seen = folder == null ? Seen.in(new HashMap<>()) : SeenFile.open(folder);
@@ -102,7 +105,17 @@ public final class HostProcess implements AutoCloseable {
         NodeLoop loop = network.loop(name);
         HandlerPool handlers = new HandlerPool(loop, code::bundle);
         Host host = new Host(
-                loop, name, seeds, code, Map.copyOf(connectorThreads), handlers, endedBoots, seen, commands, tuning);
+                loop,
+                name,
+                seeds,
+                code,
+                Map.copyOf(connectorThreads),
+                handlers,
+                endedBoots,
+                confirmed == null ? Confirmations.NONE : confirmed.confirmations(),
+                seen,
+                commands,
+                tuning);
         lock.note(host.boot());
         var _ = host.ready().thenRun(() -> ready.complete(null));
         return new Life(loop, handlers, host);
@@ -200,6 +213,9 @@ public final class HostProcess implements AutoCloseable {
         connectorThreads.values().forEach(ConnectorThread::close);
         if (commands instanceof CommandFile file) {
             file.close();
+        }
+        if (confirmed != null) {
+            confirmed.close();
         }
         if (health != null) {
             health.close();

@@ -5,6 +5,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.host.Code;
 import dev.hopmail.core.host.CommandStore;
+import dev.hopmail.core.host.Confirmations;
 import dev.hopmail.core.host.Handlers;
 import dev.hopmail.core.host.Host;
 import dev.hopmail.core.log.Seen;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,8 @@ public final class SimHost {
     private final SimMachine machine;
     private final CommandDisk commands;
     private final List<Long> boots = new ArrayList<>();
+
+    private final List<String> confirmed = new ArrayList<>();
     private final Map<Integer, Seen.Kept> seen = new TreeMap<>();
     private Era era = Era.NONE;
     private boolean blockingAllowed;
@@ -74,6 +78,7 @@ public final class SimHost {
         commands.wipe();
         era = Era.NONE;
         boots.clear();
+        confirmed.clear();
     }
 
     public boolean ready() {
@@ -167,6 +172,7 @@ public final class SimHost {
                 software.connectors().apply(process),
                 new Threads(process),
                 ended,
+                new Confirmations(Set.copyOf(confirmed), confirmed::add),
                 Seen.in(seen),
                 store,
                 cluster.shape().tuning());

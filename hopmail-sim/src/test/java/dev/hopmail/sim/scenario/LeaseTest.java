@@ -3,15 +3,20 @@ package dev.hopmail.sim.scenario;
 import static dev.hopmail.api.Outcome.Status.CONFIRMED;
 import static dev.hopmail.sim.scenario.Substations.UNIT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Effect;
+import dev.hopmail.api.Turn;
+import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.Network;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,6 +112,39 @@ class LeaseTest {
 
         assertThat(grid.statuses()).containsExactly(CONFIRMED);
         assertThat(grid.operated).containsExactly("open@host-1");
+    }
+
+    @Test
+    void anOrderThatWasLostWithItsLinkLeavesNoDoubt() {
+        grid.run(Turn::stay);
+        Network.Tap lose = (_, _, frame, _) -> !(frame instanceof DepotFrame.Perform);
+        grid.cluster.network().tap(lose);
+        grid.run(turn -> turn.effect(Effect.of(UNIT, "breaker", "open")));
+        grid.runSeconds(0.2);
+
+        grid.cluster.network().untap(lose);
+        Objects.requireNonNull(host.process()).breakLinks(1);
+        grid.runSeconds(5);
+
+        assertThat(grid.statuses()).containsExactly(CONFIRMED);
+        assertThat(grid.operated).containsExactly("open@host-1");
+    }
+
+    @Test
+    void aConfirmationThatCouldNotBeReportedOutlastsARestart() {
+        Connector.Command command = queued();
+        Runnable mend = grid.cluster.network().partition(List.of(host), servers, true);
+        awaitFence();
+        answer.complete(new Connector.Result(true, ""));
+        grid.runSeconds(10);
+
+        host.kill();
+        grid.restart("host-1");
+        mend.run();
+        grid.runSeconds(10);
+
+        assertThatThrownBy(() -> grid.await(grid.client.resolve(Substations.CREW, command.id(), false)))
+                .hasMessageContaining("the device confirmed it to host-1");
     }
 
     @ParameterizedTest

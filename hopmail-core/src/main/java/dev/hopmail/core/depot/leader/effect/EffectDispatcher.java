@@ -427,7 +427,14 @@ public final class EffectDispatcher implements Reviewer {
                         effect.uncertain(),
                         recall,
                         effect.ageMicros(context.steady()).orElse(DepotFrame.Perform.UNTIMED),
-                        context.appliedCut()));
+                        context.appliedCut(),
+                        recall && asksHolder(agent, effect)));
+    }
+
+    private boolean asksHolder(Resident agent, Effects.Pending effect) {
+        return context.env().levels().current() >= DepotFrame.Perform.HOLDER_LEVEL
+                && new Holders.Holder(agent.host, boot(agent))
+                        .equals(effect.attempts().holders().latest());
     }
 
     public void performed(Resident agent, HostFrame.Performed attempt) {
