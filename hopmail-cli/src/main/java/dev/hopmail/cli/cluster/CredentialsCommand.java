@@ -133,11 +133,23 @@ public final class CredentialsCommand {
         @Option(names = "--client", description = "It is a client, although this folder has no credentials for it.")
         private boolean client;
 
+        @Option(names = "--host", description = "It is a host, although this folder has no credentials for it.")
+        private boolean host;
+
+        private Identity meant(Topology topology) {
+            if (client && host) {
+                throw new IllegalArgumentException("give --client or --host, not both");
+            } else if (host && topology.host(name) == null && !topology.removedHost(name)) {
+                throw new IllegalArgumentException("there is no host named " + name);
+            }
+            return client || host
+                    ? new Identity(host ? Identity.Role.HOST : Identity.Role.READ, name)
+                    : connection.folder().toRevoke(topology, name);
+        }
+
         @Override
         int run(Operator operator) throws IOException {
-            Identity identity = client
-                    ? new Identity(Identity.Role.READ, name)
-                    : connection.folder().identity(new Topology(operator.map()), name);
+            Identity identity = meant(new Topology(operator.map()));
             operator.revoke(identity);
             refreshFolder(operator.map());
             output.print(

@@ -2,6 +2,7 @@ package dev.hopmail.cli.cluster;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.Kit;
 import dev.hopmail.runtime.operate.JoinToken;
@@ -57,9 +58,14 @@ public final class TokenCommand extends OperatorCommand {
         }
         folder.refresh(map);
         Topology topology = new Topology(map);
-        wanted.stream().map(name -> folder.identity(topology, name)).toList().forEach(folder::issue);
+        // Every name is checked before any is renewed.
+        List<Identity> holders =
+                wanted.stream().map(name -> folder.identity(topology, name)).toList();
+        for (Identity holder : holders) {
+            folder.issue(topology, holder.name());
+        }
         Kit kit = Kit.pack(folder, folder.read().with(map), wanted);
-        String token = JoinToken.issue(operator, authority, kit, valid);
+        String token = JoinToken.issue(operator, authority, kit, holders, valid);
         output.print(Map.of("token", token, "names", wanted, "validSeconds", valid.toSeconds()), token);
         return 0;
     }

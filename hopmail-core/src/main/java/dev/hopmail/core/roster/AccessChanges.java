@@ -76,7 +76,7 @@ final class AccessChanges {
         if (state.tokens.containsKey(token.ticket())) {
             return;
         }
-        if (token.validSeconds() < 1 || token.sealed().length > SEALED_BYTES) {
+        if (token.validSeconds() < 1 || token.sealed().length + token.subject().length() > SEALED_BYTES) {
             throw new IllegalArgumentException(
                     "a token lasts a second at least and holds at most " + SEALED_BYTES + " bytes");
         }
@@ -87,9 +87,11 @@ final class AccessChanges {
             throw new HopmailException(
                     Problem.OVERLOADED, MOST_TOKENS + " tokens are outstanding; wait for some to expire");
         }
+        TokenSubject subject = new TokenSubject(token.subject());
+        subject.requireNoneRevoked(state.map());
         long expires = decision.micros + token.validSeconds() * 1_000_000L;
         decision.records.add(new RosterRecord.Token(token.ticket(), token.subject(), token.sealed(), expires, 0));
-        decision.audit("make token", token.subject(), "valid for " + token.validSeconds() + " s");
+        decision.audit("make token", subject.summary(), "valid for " + token.validSeconds() + " s");
     }
 
     Answer redeem(long attempt) {
@@ -98,16 +100,18 @@ final class AccessChanges {
             throw new HopmailException(
                     Problem.DENIED, "this token has expired or is not from this cluster; ask for a new one");
         }
+        TokenSubject subject = new TokenSubject(token.subject());
         if (attempt == 0 || (token.attempt() != 0 && token.attempt() != attempt)) {
             throw new HopmailException(
                     Problem.DENIED,
                     "this token has been used; ask for a new one, and if you did not use it, revoke "
-                            + token.subject());
+                            + subject.summary());
         }
+        subject.requireNoneRevoked(state.map());
         if (token.attempt() == 0) {
             decision.records.add(new RosterRecord.Token(
                     token.ticket(), token.subject(), token.sealed(), token.expiresMicros(), attempt));
-            decision.audit("join", token.subject(), "");
+            decision.audit("join", subject.summary(), "");
         }
         return new RosterAnswer.Joined(token.sealed());
     }

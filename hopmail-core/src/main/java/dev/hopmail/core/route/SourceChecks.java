@@ -4,6 +4,7 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.mail.Causes;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Identity;
@@ -15,7 +16,15 @@ public final class SourceChecks {
     private SourceChecks() {}
 
     /** Links join one era only, so records that enter in the right one are judged in it. */
-    static ServerAnswer.@Nullable Refused refusal(Identity caller, AgentRequest.Ingest ingest, Era era) {
+    static ServerAnswer.@Nullable Refused refusal(
+            Identity caller, AgentRequest.Ingest ingest, Era era, Topology topology) {
+        // The roster does not know clients' names, so it cannot keep a host from taking one.
+        if (caller.may(Identity.Role.READ) && topology.host(caller.name()) != null) {
+            return new ServerAnswer.Refused(
+                    Problem.DENIED,
+                    caller.name()
+                            + " is a host's name, and its sources are that host's; give this client another name");
+        }
         if (!caller.owns(Limits.checkName("a source's", ingest.source()))) {
             return new ServerAnswer.Refused(
                     Problem.DENIED,

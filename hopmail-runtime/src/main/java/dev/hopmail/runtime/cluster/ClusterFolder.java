@@ -163,6 +163,15 @@ public final class ClusterFolder {
         return member;
     }
 
+    /** The same, unless this folder cannot tell whether a client has that name too. */
+    public Identity toRevoke(Topology topology, String name) {
+        if (topology.server(name) == null && !hasCredentials(name)) {
+            throw new IllegalArgumentException(
+                    path + " has no credentials for " + name + ", so say what it is with --client or --host");
+        }
+        return identity(topology, name);
+    }
+
     /** Refuses a name whose credentials here are for another kind of identity. */
     public void requireOwnName(Identity identity) {
         if (isAnothers(identity)) {
@@ -258,6 +267,16 @@ public final class ClusterFolder {
             addresses = List.of(server.address());
         }
         return issue(authority(), identity, addresses);
+    }
+
+    /** Issues or renews the credentials of {@linkplain #identity(Topology, String) whoever has that name}. */
+    public void issue(Topology topology, String name) throws IOException {
+        Identity identity = identity(topology, name);
+        if (isAnothers(identity)) {
+            // Those of a revoked client, since the name would otherwise have been refused.
+            PrivateFiles.deleteTree(credentials(name));
+        }
+        issue(identity);
     }
 
     private Path issue(Authority authority, Identity identity, List<String> addresses) {

@@ -1,6 +1,5 @@
 package dev.hopmail.runtime.operate;
 
-import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.node.Identity;
@@ -8,6 +7,7 @@ import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.core.roster.SupervisorCaller;
 import dev.hopmail.core.roster.SupervisorRequest;
+import dev.hopmail.core.roster.TokenSubject;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.Kit;
 import dev.hopmail.runtime.files.PrivateFiles;
@@ -47,8 +47,9 @@ public record JoinToken(List<String> seeds, byte[] authority, byte[] certificate
     private static final int MOST_SEEDS = 5;
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    /** Leaves the kit with the roster, and returns the token's text. */
-    public static String issue(Operator operator, Authority authority, Kit kit, Duration validity) {
+    /** Leaves those identities' kit with the roster, and returns the token's text. */
+    public static String issue(
+            Operator operator, Authority authority, Kit kit, List<Identity> holders, Duration validity) {
         String ticket = "join-" + HexFormat.of().toHexDigits(RANDOM.nextLong());
         KeyPair pair = Credentials.newKeyPair();
         byte[] secret = new byte[32];
@@ -64,7 +65,7 @@ public record JoinToken(List<String> seeds, byte[] authority, byte[] certificate
                     secret);
             byte[] sealed = token.cipher(Cipher.ENCRYPT_MODE)
                     .doFinal(Codec.of(Kit.class).encode(kit));
-            String subject = Names.summary(List.copyOf(kit.credentials().keySet()));
+            String subject = TokenSubject.of(holders).text();
             operator.ask(new RosterRequest.PutToken(
                     ticket, subject, sealed, Math.clamp(validity.toSeconds(), 0, Integer.MAX_VALUE)));
             return PREFIX

@@ -23,6 +23,30 @@ class ClusterFolderTest {
     }
 
     @Test
+    void aHostIsIssuedTheNameOfARevokedClient(@TempDir Path temp) throws IOException {
+        ClusterFolder folder = ClusterFolder.create(temp, withHosts(1));
+        folder.issue(new Identity(Identity.Role.SEND, "host-1"));
+        ClusterMap map = withHosts(2);
+
+        folder.issue(
+                new Topology(map.reseated(map.servers(), map.groups(), map.hosts(), List.of("client:host-1"))),
+                "host-1");
+
+        assertThat(folder.identity("host-1").role()).isEqualTo(Identity.Role.HOST);
+    }
+
+    @Test
+    void aFolderWithoutItsCredentialsDoesNotGuessWhomToRevoke(@TempDir Path temp) throws IOException {
+        ClusterFolder folder = ClusterFolder.create(temp, withHosts(1));
+        Topology topology = new Topology(withHosts(2));
+
+        assertThat(folder.toRevoke(topology, "host-0").role()).isEqualTo(Identity.Role.HOST);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> folder.toRevoke(topology, "host-1"))
+                .withMessageContaining("--host");
+    }
+
+    @Test
     void aHostNeverTakesAClientsCredentials(@TempDir Path temp) throws IOException {
         ClusterFolder folder = ClusterFolder.create(temp, withHosts(1));
 
