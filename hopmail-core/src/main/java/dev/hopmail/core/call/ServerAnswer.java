@@ -21,6 +21,15 @@ public sealed interface ServerAnswer extends Answer {
     /** Fails the caller's future with a {@code HopmailException}. */
     @Tag(2)
     record Refused(Problem problem, String detail) implements ServerAnswer {
+        public Refused {
+            detail = bounded(detail);
+        }
+
+        /** A refusal may quote a name of any length, and some are kept. One that quotes an agent's reason stays whole. */
+        public static String bounded(String detail) {
+            return detail.length() > 4 * Limits.DETAIL_CHARS ? Limits.shortenDetail(detail) : detail;
+        }
+
         public static Refused revoked(Identity caller) {
             return new Refused(Problem.DENIED, "the identity " + caller.name() + " has been revoked");
         }

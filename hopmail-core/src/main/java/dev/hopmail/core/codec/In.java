@@ -16,6 +16,7 @@ public final class In {
     private int end;
     private int position;
     private int format = Codec.FORMAT;
+    private long itemsLeft = Long.MAX_VALUE;
 
     public In(byte[] buffer) {
         this(buffer, 0, buffer.length);
@@ -159,6 +160,21 @@ public final class In {
             throw badCount(count);
         }
         return (int) count;
+    }
+
+    /** From now on, all lists, maps and arrays of numbers together may have that many items. */
+    public void limitItems(long most) {
+        itemsLeft = most;
+    }
+
+    /** Reads a count of items, each of which may take many times its bytes once decoded. */
+    int readItemCount() {
+        int count = readCount();
+        itemsLeft -= count;
+        if (itemsLeft < 0) {
+            throw new MalformedException("it has too many items, at a list of " + count);
+        }
+        return count;
     }
 
     private MalformedException badCount(long count) {

@@ -62,7 +62,7 @@ final class Parts {
     }
 
     private static long[] readLongs(In in) {
-        long[] values = new long[in.readCount()];
+        long[] values = new long[in.readItemCount()];
         for (int i = 0; i < values.length; i++) {
             values[i] = in.readLong();
         }
@@ -89,7 +89,7 @@ final class Parts {
                 },
                 in -> {
                     Map<Object, Object> map = new LinkedHashMap<>();
-                    for (int left = in.readCount(); left > 0; left--) {
+                    for (int left = in.readItemCount(); left > 0; left--) {
                         map.put(keys.read(in), values.read(in));
                     }
                     return map;
@@ -135,7 +135,7 @@ final class Parts {
 
         @Override
         public Object read(In in) {
-            int count = in.readCount();
+            int count = in.readItemCount();
             List<Object> list = count == 0 ? List.of() : new ArrayList<>(Math.min(count, 1024));
             for (int i = 0; i < count; i++) {
                 list.add(element.read(in));

@@ -28,16 +28,18 @@ public final class FrameReader {
     private final FrameBytes undecoded = new FrameBytes(this::continueBlock);
     private final IntPredicate inPlace;
     private final IntSupplier level;
+    private final IntSupplier mostItems;
     private int lastBytes;
     private boolean sawFragment;
     private boolean sawReceipt;
 
     public FrameReader() {
-        this(_ -> false, () -> Codec.FORMAT);
+        this(_ -> false, () -> Codec.FORMAT, () -> Integer.MAX_VALUE);
     }
 
-    /** Gives the frames whose tags pass as {@link FrameBytes}, and takes none above that level. */
-    FrameReader(IntPredicate inPlace, IntSupplier level) {
+    /** Gives the frames whose tags pass as {@link FrameBytes}, and takes none above that level or with more items. */
+    FrameReader(IntPredicate inPlace, IntSupplier level, IntSupplier mostItems) {
+        this.mostItems = mostItems;
         this.level = level;
         this.inPlace = inPlace;
     }
@@ -140,6 +142,7 @@ public final class FrameReader {
             undecoded.in().useFormat(format);
             return undecoded.at(bytes, from, length);
         }
+        in.limitItems(mostItems.getAsInt());
         return decode(Wire.FRAMES, bytes, from, length, format);
     }
 

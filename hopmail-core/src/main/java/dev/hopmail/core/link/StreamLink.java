@@ -41,7 +41,8 @@ public abstract class StreamLink implements Link {
         reader = new FrameReader(
                 owner::readsInPlace,
                 () -> Math.min(
-                        Math.max(levels.current(), level()), peerRelease().newest()));
+                        Math.max(levels.current(), level()), peerRelease().newest()),
+                () -> peer().role().mostFrameItems());
         queue = new FrameQueue(owner.fragmentBytes());
         receiptAt = owner.nanos() - RECEIPT_NANOS;
     }

@@ -15,6 +15,11 @@ public record Identity(Role role, String name) {
         // For the names and numbers around a payload.
         private static final int SLACK_BYTES = 64 << 10;
 
+        /** The most items in all lists of one frame. A client's longest are a fleet's hosts, in a map. */
+        public int mostFrameItems() {
+            return this == SERVER || this == HOST ? Integer.MAX_VALUE : 1 << 17;
+        }
+
         /** The largest frame that a peer in this role has any reason to send. */
         public int mostFrameBytes() {
             return switch (this) {

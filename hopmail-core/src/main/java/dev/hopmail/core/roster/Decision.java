@@ -1,5 +1,6 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.api.Limits;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AuditEntry;
@@ -92,7 +93,12 @@ final class Decision {
     }
 
     void audit(String action, String subject, String detail, boolean byHost) {
-        AuditEntry entry = new AuditEntry(micros, caller, action, subject, detail);
+        AuditEntry entry = new AuditEntry(
+                micros,
+                caller,
+                Limits.shortenDetail(action),
+                Limits.shortenDetail(subject),
+                Limits.shortenDetail(detail));
         records.add(byHost ? new RosterRecord.HostAudited(entry) : new RosterRecord.Audited(entry));
     }
 }

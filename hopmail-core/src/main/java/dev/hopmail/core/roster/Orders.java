@@ -2,6 +2,7 @@ package dev.hopmail.core.roster;
 
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.ServerAnswer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -19,7 +20,9 @@ final class Orders {
     }
 
     void add(RosterRecord.Ordered decided) {
-        latest.add(decided);
+        // Older logs hold refusals of any length. No decision rests on their wording.
+        latest.add(new RosterRecord.Ordered(
+                decided.count(), decided.token(), decided.problem(), ServerAnswer.Refused.bounded(decided.detail())));
         if (latest.size() > RosterRequest.Order.REMEMBERED) {
             latest.removeFirst();
         }

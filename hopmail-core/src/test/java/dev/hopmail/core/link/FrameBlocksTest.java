@@ -24,7 +24,8 @@ class FrameBlocksTest {
     private static final int FRAGMENT_BYTES = 256;
 
     private final Random random = new Random(1);
-    private final FrameReader reader = new FrameReader(tag -> tag == HostFrame.TURNED, () -> Codec.FORMAT);
+    private final FrameReader reader =
+            new FrameReader(tag -> tag == HostFrame.TURNED, () -> Codec.FORMAT, () -> Integer.MAX_VALUE);
     private final List<String> sent = new ArrayList<>();
     private final List<String> received = new ArrayList<>();
     private int behindOthers;

@@ -68,6 +68,34 @@ class RosterTest {
     }
 
     @Test
+    void aRevocationCancelsTheTokensOfThatIdentity() {
+        leader.ask(new RosterRequest.PutToken("join-1", "host:host-0, host:host-1", new byte[] {7}, 10));
+        leader.ask(new RosterRequest.PutToken("join-2", "host-0, host-1", new byte[] {7}, 10));
+        leader.ask(new RosterRequest.PutToken("join-3", "host:host-0, client:host-1", new byte[] {7}, 10));
+        leader.ask(new RosterRequest.Revoke("host:host-1"));
+
+        assertThat(refusal(leader.relay("join-1", new SupervisorRequest.Redeem(5))))
+                .contains("revoked");
+        assertThat(refusal(leader.relay("join-2", new SupervisorRequest.Redeem(5))))
+                .contains("revoked");
+        assertThat(leader.relay("join-3", new SupervisorRequest.Redeem(5))).isInstanceOf(RosterAnswer.Joined.class);
+        assertThat(refusal(leader.ask(new RosterRequest.PutToken("join-4", "host:host-1", new byte[] {7}, 10))))
+                .contains("revoked");
+    }
+
+    @Test
+    void aRefusalKeepsLittleOfALongName() {
+        assertThat(refusal(leader.ask(new RosterRequest.Drain(List.of("x".repeat(1 << 20)), true)))
+                        .length())
+                .isLessThan(10_000);
+        leader.ask(new RosterRequest.Note("note", "x".repeat(1 << 20), "y".repeat(1 << 20)));
+
+        leader.roster
+                .snapshot(1)
+                .forEachRemaining(chunk -> assertThat(chunk.length).isLessThan(20_000));
+    }
+
+    @Test
     void aReplacedServerLeavesOnlyOnceEveryGroupHasMoved() {
         addSpare("spare", "north", "d");
         long before = leader.version();

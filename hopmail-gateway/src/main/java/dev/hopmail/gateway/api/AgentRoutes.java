@@ -15,6 +15,7 @@ import dev.hopmail.core.mail.Digests;
 import dev.hopmail.core.store.Footprint;
 import dev.hopmail.gateway.api.EntityTags.Subject;
 import dev.hopmail.gateway.http.Fields;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -54,6 +55,9 @@ final class AgentRoutes {
             action("resume", Verb.RESUME),
             action("retire", Verb.RETIRE));
 
+    /** One for the whole heap. */
+    private static final ListingRoom LISTINGS = new ListingRoom(Duration.ofSeconds(5));
+
     record Page(List<AgentView> agents, @Nullable String next) {}
 
     record Names(List<String> names, @Nullable String next) {}
@@ -82,7 +86,8 @@ final class AgentRoutes {
                 filter(call),
                 call.queryChoice("phase", AgentInfo.Phase.values()),
                 false);
-        List<AgentInfo> found = call.client().agents(request).join();
+        List<AgentInfo> found = LISTINGS.forAgents(
+                limit + 1, () -> call.await(call.client().agents(request), all -> (long) Footprint.AGENT * all.size()));
         EntityTags tags = call.tags();
         List<AgentView> page = found.stream()
                 .limit(limit)
@@ -93,11 +98,13 @@ final class AgentRoutes {
 
     private static void find(Call call) {
         int limit = call.queryNumber("limit", 10_000, 100_000);
-        List<String> found = call.await(
-                call.client().find(filter(call), call.query("after"), limit + 1),
-                names -> names.stream()
-                        .mapToLong(name -> Footprint.ITEM + name.length())
-                        .sum());
+        List<String> found = LISTINGS.forNames(
+                limit + 1,
+                () -> call.await(
+                        call.client().find(filter(call), call.query("after"), limit + 1),
+                        names -> names.stream()
+                                .mapToLong(name -> Footprint.ITEM + name.length())
+                                .sum()));
         call.answer(
                 found.size() > limit
                         ? new Names(found.subList(0, limit), found.get(limit - 1))

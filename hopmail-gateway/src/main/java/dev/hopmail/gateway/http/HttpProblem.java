@@ -2,6 +2,7 @@ package dev.hopmail.gateway.http;
 
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.client.Precondition;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
@@ -24,7 +25,7 @@ public final class HttpProblem extends RuntimeException {
     private final transient Map<String, Object> extensions = new LinkedHashMap<>();
 
     public HttpProblem(int status, String code, String detail) {
-        super(detail, null, false, false);
+        super(ServerAnswer.Refused.bounded(detail), null, false, false);
         this.status = status;
         this.code = code;
     }

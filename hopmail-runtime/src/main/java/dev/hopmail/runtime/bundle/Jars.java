@@ -18,10 +18,14 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
 import java.util.zip.ZipOutputStream;
 
 /** Examines jars, and makes ones whose bytes depend on their content alone. */
 public final class Jars {
+    private static final int CLASS_BYTES = 8 << 20;
+    private static final int ALL_CLASSES_BYTES = 4 * Bundle.MAX_BYTES;
+
     private Jars() {}
 
     /** Packs top-level classes of this process, with the classes nested in them. */
@@ -53,11 +57,11 @@ public final class Jars {
     }
 
     /**
-     * The agent types in a jar. None of its code runs.
+     * The agent types in a jar. None of its code runs. Jars take turns, since all their classes are loaded.
      *
      * @throws IllegalArgumentException if it could not be deployed
      */
-    static List<String> typesIn(Path jar, String name) throws IOException {
+    static synchronized List<String> typesIn(Path jar, String name) throws IOException {
         if (Files.isDirectory(jar)) {
             throw new IllegalArgumentException(name + " is a folder; name the jar that mvn package made");
         }
@@ -65,6 +69,7 @@ public final class Jars {
             throw new IllegalArgumentException(name + " is over the limit of " + (Bundle.MAX_BYTES >> 20) + " MiB");
         }
         try (BundleLoader loader = new BundleLoader(jar)) {
+            checkUnpackedSize(jar, name);
             List<String> types = List.copyOf(loader.agents(_ -> true).keySet());
             if (types.isEmpty()) {
                 throw new IllegalArgumentException(name + " has no public class that implements dev.hopmail.api.Agent");
@@ -72,6 +77,26 @@ public final class Jars {
             return types;
         } catch (ZipException e) {
             throw new IllegalArgumentException(name + " is not a jar: " + e.getMessage(), e);
+        }
+    }
+
+    /** Classes are read whole, perhaps in a server. The sizes that a jar states may be false. */
+    private static void checkUnpackedSize(Path jar, String name) throws IOException {
+        try (ZipFile zip = new ZipFile(jar.toFile())) {
+            long total = 0;
+            for (ZipEntry entry : zip.stream()
+                    .filter(each -> each.getName().endsWith(".class"))
+                    .toList()) {
+                try (InputStream in = zip.getInputStream(entry)) {
+                    int bytes = in.readNBytes(CLASS_BYTES + 1).length;
+                    total += bytes;
+                    if (bytes > CLASS_BYTES || total > ALL_CLASSES_BYTES) {
+                        throw new IllegalArgumentException(
+                                "%s is too large when unpacked, at %s: a class may take %d MiB, and all together %d MiB"
+                                        .formatted(name, entry.getName(), CLASS_BYTES >> 20, ALL_CLASSES_BYTES >> 20));
+                    }
+                }
+            }
         }
     }
 
