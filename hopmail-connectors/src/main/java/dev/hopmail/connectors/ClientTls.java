@@ -8,6 +8,7 @@ import java.net.IDN;
 import java.security.NoSuchAlgorithmException;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import javax.net.ssl.SNIHostName;
@@ -16,6 +17,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import javax.net.ssl.StandardConstants;
 
 /**
@@ -67,12 +69,18 @@ final class ClientTls {
     }
 
     /** After the handshake, and before anything is sent. */
-    void checkName(SslHandler handler) throws SSLPeerUnverifiedException, CertificateParsingException {
+    void checkPeer(SslHandler handler) throws SSLPeerUnverifiedException, CertificateParsingException {
+        SSLSession session = handler.engine().getSession();
+        X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
+        Instant expiry = certificate.getNotAfter().toInstant();
+        // A resumed session checks no certificate. Only a whole handshake can show a renewed one.
+        if (expiry.isBefore(Instant.now())) {
+            session.invalidate();
+            throw new SSLPeerUnverifiedException("its certificate expired at " + expiry);
+        }
         if (matchedByJdk) {
             return;
         }
-        X509Certificate certificate =
-                (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
         String wildcard = name.replaceFirst("^[^.]+(?=\\.[^.]+\\.)", "*");
         if (Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.<List<?>>of()).stream()
                 .filter(entry -> DNS_NAME.equals(entry.get(0)))

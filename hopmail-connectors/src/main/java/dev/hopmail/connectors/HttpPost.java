@@ -117,7 +117,7 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
             } else {
                 var _ = tls.handshakeFuture().addListener(shaken -> {
                     if (shaken.isSuccess()) {
-                        writeIfNamed(Objects.requireNonNull(security), tls, request);
+                        writeIfTrusted(Objects.requireNonNull(security), tls, request);
                     } else {
                         fail(": " + shaken.cause());
                     }
@@ -126,9 +126,9 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
         });
     }
 
-    private void writeIfNamed(ClientTls security, SslHandler tls, FullHttpRequest request) {
+    private void writeIfTrusted(ClientTls security, SslHandler tls, FullHttpRequest request) {
         try {
-            security.checkName(tls);
+            security.checkPeer(tls);
         } catch (SSLPeerUnverifiedException | CertificateParsingException e) {
             fail(": " + e);
             return;

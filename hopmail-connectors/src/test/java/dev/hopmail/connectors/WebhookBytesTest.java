@@ -12,11 +12,19 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -32,6 +40,44 @@ class WebhookBytesTest {
     @AfterEach
     void stopEndpoint() throws IOException {
         endpoint.close();
+    }
+
+    @Test
+    void nothingIsSentUnderAnExpiredCertificate(@TempDir Path folder) throws Exception {
+        // A handshake checks the dates of a certificate in the trust store no more than those of a resumed session.
+        SSLContext expired = trustingItsOwnExpiredCertificate(folder.resolve("keys"));
+        SSLContext usual = SSLContext.getDefault();
+        SSLContext.setDefault(expired);
+        try {
+            CompletableFuture<Connector.Result> result = open("https", 30_000).perform(TRIP);
+            try (Socket connection = expired.getSocketFactory().createSocket(endpoint.accept(), null, true)) {
+                assertThat(connection.getInputStream().read()).isEqualTo(-1);
+            } catch (IOException _) {
+                // It may hang up with a reset.
+            }
+
+            assertThatThrownBy(result::join).hasMessageContaining("expired");
+        } finally {
+            SSLContext.setDefault(usual);
+        }
+    }
+
+    private static SSLContext trustingItsOwnExpiredCertificate(Path file) throws Exception {
+        List<String> command = new ArrayList<>(
+                List.of(System.getProperty("java.home") + "/bin/keytool", "-genkeypair", "-keystore", file.toString()));
+        command.addAll(
+                List.of("-storepass secret -keyalg EC -dname CN=hook -ext san=ip:127.0.0.1 -startdate -2d -validity 1"
+                        .split(" ")));
+        assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+        char[] password = "secret".toCharArray();
+        KeyStore store = KeyStore.getInstance(file.toFile(), password);
+        KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
+        keys.init(store, password);
+        TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+        trust.init(store);
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+        return context;
     }
 
     @Test

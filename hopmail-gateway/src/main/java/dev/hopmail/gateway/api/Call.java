@@ -49,13 +49,19 @@ public record Call(Context context, Door door, Identity caller, ClientNode clien
         return Fields.parse(bytes(), known, share::cover);
     }
 
-    /** Waits for an answer that may be large. One that finds no room is dropped as it arrives, and the request refused. */
+    /** Waits for what a caller reads. Its certificate may expire or be revoked meanwhile. */
+    <T> T await(CompletableFuture<T> answer) {
+        T arrived = answer.join();
+        door.identify(context);
+        return arrived;
+    }
+
+    /** The same for an answer that may be large. One that finds no room is dropped as it arrives, and the request refused. */
     <T> T await(CompletableFuture<T> answer, ToLongFunction<T> bytes) {
-        return answer.thenApply(arrived -> {
-                    share.cover(bytes.applyAsLong(arrived));
-                    return arrived;
-                })
-                .join();
+        return await(answer.thenApply(arrived -> {
+            share.cover(bytes.applyAsLong(arrived));
+            return arrived;
+        }));
     }
 
     Fields body(String... known) {

@@ -53,7 +53,7 @@ final class FeedRoutes {
         call.share().cover((long) FeedCursor.HEAP_PER_CHAR * Math.min(cursor.length(), FeedCursor.MOST_CHARS));
         try {
             // A reader that waits holds no room for a page.
-            FeedPage first = call.client().feed(query.limit(1), cursor).join();
+            FeedPage first = call.await(call.client().feed(query.limit(1), cursor));
             call.answer(FeedViews.page(filled(call, query, first)));
         } catch (CompletionException e) {
             HttpProblem problem = HttpProblem.from(e);

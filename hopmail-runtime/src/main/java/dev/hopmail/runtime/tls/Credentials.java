@@ -130,6 +130,10 @@ public final class Credentials {
                     "the certificate for " + certificate.getSubjectX500Principal()
                             + " has an unknown role or name: it needs one CN, and one OU that is read, send, admin, host or server");
         }
+        if (names.getFirst().contains("/")) {
+            throw new IllegalArgumentException("the certificate's name " + names.getFirst()
+                    + " has a slash, which marks another identity's senders: have it issued under a name without one");
+        }
         return new Identity(roles.getFirst(), names.getFirst());
     }
 
@@ -177,11 +181,12 @@ public final class Credentials {
 
     private List<Long> written() {
         return List.of(
+                folder.resolve(CA_FILE).toFile().lastModified(),
                 folder.resolve(CERTIFICATE_FILE).toFile().lastModified(),
                 folder.resolve(KEY_FILE).toFile().lastModified());
     }
 
-    /** The two files are copied in one at a time, in either order, so a handshake may come between them. */
+    /** The files are copied in one at a time, in any order, so a handshake may come between them. */
     private void checkRenewal(Proof renewed) {
         if (!identityOf(renewed.certificate()).equals(identity)) {
             throw new IllegalArgumentException("the new certificate is not for " + identity.name());

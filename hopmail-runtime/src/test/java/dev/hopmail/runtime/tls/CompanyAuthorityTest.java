@@ -8,7 +8,9 @@ import dev.hopmail.core.node.Identity.Role;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.net.NodeLoop;
 import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.cert.CertificateException;
@@ -54,7 +56,11 @@ final class CompanyAuthorityTest {
     private static Issued issue(Issued issuer, String subject, boolean authority, int seconds) throws Exception {
         KeyPairGenerator generator = KeyPairGenerator.getInstance("RSA");
         generator.initialize(2048);
-        KeyPair keys = generator.generateKeyPair();
+        return issue(issuer, subject, authority, seconds, generator.generateKeyPair());
+    }
+
+    private static Issued issue(Issued issuer, String subject, boolean authority, int seconds, KeyPair keys)
+            throws Exception {
         X500Principal name = new X500Principal(subject);
         var draft = new JcaX509v3CertificateBuilder(
                         issuer == null ? name : issuer.certificate().getSubjectX500Principal(),
@@ -83,6 +89,26 @@ final class CompanyAuthorityTest {
     private static X509Certificate[] shown(Credentials credentials, String keyType) {
         X509KeyManager keys = (X509KeyManager) credentials.keyManager();
         return keys.getCertificateChain(keys.chooseServerAlias(keyType, null, null));
+    }
+
+    @Test
+    void aRenewedIntermediateIsShownThoughItsFileComesLast() throws Exception {
+        Credentials running = load(certificates(root, intermediate), certificates(server));
+        Issued renewed = issue(root, "CN=Issuing", true, 7200, intermediate.keys());
+
+        Pem.write(folder.resolve("ca.pem"), certificates(root, renewed));
+        Files.setLastModifiedTime(
+                folder.resolve("ca.pem"), FileTime.from(Instant.now().plusSeconds(5)));
+
+        assertThat(shown(running, "RSA")).endsWith(renewed.certificate());
+    }
+
+    @Test
+    void aNameThatCouldBeAnothersSenderIsRefused() throws Exception {
+        X509Certificate north =
+                issue(intermediate, "CN=scada/north,OU=send", false).certificate();
+
+        assertThatThrownBy(() -> Credentials.identityOf(north)).hasMessageContaining("slash");
     }
 
     @Test
