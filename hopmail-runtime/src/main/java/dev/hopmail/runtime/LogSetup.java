@@ -4,16 +4,21 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.spi.IThrowableProxy;
+import ch.qos.logback.classic.spi.StackTraceElementProxy;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.LayoutBase;
 import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import dev.hopmail.api.Limits;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /**
@@ -53,15 +58,63 @@ public final class LogSetup extends ContextAwareBase implements Configurator {
         return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
     }
 
-    private static final class Line extends LayoutBase<ILoggingEvent> {
+    /** Messages quote peers and users, who must not be able to forge a line or drive a terminal. */
+    private static String plain(String message) {
+        return message.replaceAll("\\p{Cc}", " ");
+    }
+
+    /** An exception whose messages are plain and short, down to its last cause. */
+    private record PlainThrowable(IThrowableProxy thrown) implements IThrowableProxy {
+        static @Nullable IThrowableProxy of(@Nullable IThrowableProxy thrown) {
+            return thrown == null ? null : new PlainThrowable(thrown);
+        }
+
+        @Override
+        public String getMessage() {
+            return plain(Limits.shortenDetail(String.valueOf(thrown.getMessage())));
+        }
+
+        @Override
+        public String getClassName() {
+            return thrown.getClassName();
+        }
+
+        @Override
+        public StackTraceElementProxy[] getStackTraceElementProxyArray() {
+            return thrown.getStackTraceElementProxyArray();
+        }
+
+        @Override
+        public int getCommonFrames() {
+            return thrown.getCommonFrames();
+        }
+
+        @Override
+        public @Nullable IThrowableProxy getCause() {
+            return of(thrown.getCause());
+        }
+
+        @Override
+        public IThrowableProxy[] getSuppressed() {
+            return Arrays.stream(thrown.getSuppressed())
+                    .map(PlainThrowable::new)
+                    .toArray(IThrowableProxy[]::new);
+        }
+
+        @Override
+        public boolean isCyclic() {
+            return thrown.isCyclic();
+        }
+    }
+
+    static final class Line extends LayoutBase<ILoggingEvent> {
         @Override
         public String doLayout(ILoggingEvent event) {
             String pairs = Objects.requireNonNullElse(event.getKeyValuePairs(), List.of()).stream()
                     .map(pair -> " " + pair)
                     .collect(Collectors.joining());
-            // Messages quote peers and users, who must not be able to forge a line or drive a terminal.
-            String message = (event.getFormattedMessage() + pairs).replaceAll("\\p{Cc}", " ");
-            String trace = ThrowableProxyUtil.asString(event.getThrowableProxy());
+            String message = plain(event.getFormattedMessage() + pairs);
+            String trace = ThrowableProxyUtil.asString(PlainThrowable.of(event.getThrowableProxy()));
             return Instant.ofEpochMilli(event.getTimeStamp()) + " " + event.getLevel() + " [" + event.getThreadName()
                     + "] " + message + "\n" + trace;
         }

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -91,11 +92,22 @@ final class DataFolder implements AutoCloseable {
     }
 
     private void makeFolders() throws IOException {
-        Files.createDirectories(wal());
+        makePrivate(wal());
+        makePrivate(snapshots());
         // A killed process may have renamed a snapshot without syncing its name.
-        PrivateFiles.sync(Files.createDirectories(snapshots()));
+        PrivateFiles.sync(snapshots());
         for (Path folder = root; folder != null && Files.isWritable(folder); folder = folder.getParent()) {
             PrivateFiles.sync(folder);
+        }
+    }
+
+    /** The root may be a mount point that every user can enter, and that is not this one's to change. */
+    private static void makePrivate(Path folder) throws IOException {
+        PrivateFiles.folder(folder);
+        try {
+            Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+        } catch (FileSystemException e) {
+            LOG.warn("other users may be able to read {}, whose mode this one cannot set: {}", folder, e.toString());
         }
     }
 
