@@ -3,6 +3,7 @@ package dev.hopmail.core.call;
 import dev.hopmail.client.AgentFilter;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.cluster.MapStamp;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Identity;
 import java.util.List;
@@ -92,6 +93,16 @@ public sealed interface ServerRequest extends Request {
     /** Of the leader of a depot or the roster: operators' latest actions. */
     @Tag(6)
     record GetAudit() implements ServerRequest {}
+
+    /** Of a group's leader. Answered with {@code Done} once its log counts that many of the map's revocations. */
+    @Tag(237)
+    @Since(7)
+    record CommitRevocations(int count) implements ServerRequest {
+        @Override
+        public Identity.Role needs() {
+            return Identity.Role.ADMIN;
+        }
+    }
 
     /** Of any member: the events that it has recorded lately. */
     @Tag(7)

@@ -36,6 +36,7 @@ final class Batches<R> implements OpenEntry {
     private List<Runnable> afterwards = new ArrayList<>();
     private long micros;
     private long openCut;
+    private int openRevocations;
     private boolean urgent;
     private boolean wakeScheduled;
     private long pendingBytes;
@@ -85,15 +86,18 @@ final class Batches<R> implements OpenEntry {
     }
 
     private void begin() {
-        if (open.size() > 0 && (openCut != cut.get() || open.format() != levels.current())) {
-            // What follows may rest on the frame that raised the number or the level.
+        int revocations = context.topology().map().revoked().size();
+        if (open.size() > 0
+                && (openCut != cut.get() || openRevocations != revocations || open.format() != levels.current())) {
+            // What follows may rest on the frame that raised one of these.
             close(Slice.of(open.toBytes()));
         }
         if (open.size() == 0) {
             micros = context.env().micros();
             openCut = cut.get();
+            openRevocations = revocations;
             open.useFormat(levels.current());
-            new EntryHeader(open.format(), micros, openCut, context.steady()).write(open);
+            new EntryHeader(open.format(), micros, openCut, context.steady(), revocations).write(open);
         }
     }
 

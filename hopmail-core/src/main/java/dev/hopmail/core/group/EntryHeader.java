@@ -12,16 +12,20 @@ import dev.hopmail.core.codec.Out;
  *     It is 0 before format 5.
  * @param steady the leader's steady clock, which only depots keep. It is written as its lead over {@code micros}, in
  *     whole milliseconds, which is mostly one byte.
+ * @param revocations how many the leader's map has. Their list only grows, so a map with fewer lacks one.
  */
-public record EntryHeader(int format, long micros, long cut, SteadyTime steady) {
+public record EntryHeader(int format, long micros, long cut, SteadyTime steady, int revocations) {
+    /** From which logs and snapshots count revocations. */
+    public static final int REVOCATIONS_LEVEL = 7;
+
     /** Leaves the input at the first record, and set to its format. */
     public static EntryHeader read(In in) {
         int format = in.readFormat();
         long micros = in.readLong();
         long cut = format < 5 ? 0 : in.readLong();
         long run = format < 5 ? 0 : in.readLong();
-        return new EntryHeader(
-                format, micros, cut, run == 0 ? SteadyTime.NONE : new SteadyTime(run, micros + 1_000 * in.readLong()));
+        SteadyTime steady = run == 0 ? SteadyTime.NONE : new SteadyTime(run, micros + 1_000 * in.readLong());
+        return new EntryHeader(format, micros, cut, steady, format < REVOCATIONS_LEVEL ? 0 : in.readInt());
     }
 
     public void write(Out out) {
@@ -31,6 +35,9 @@ public record EntryHeader(int format, long micros, long cut, SteadyTime steady) 
         out.writeLong(steady.run());
         if (steady.run() != 0) {
             out.writeLong(Math.floorDiv(steady.micros() - micros, 1_000));
+        }
+        if (format >= REVOCATIONS_LEVEL) {
+            out.writeInt(revocations);
         }
     }
 }

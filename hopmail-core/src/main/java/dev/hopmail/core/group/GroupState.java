@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * What a group's committed entries add up to: its service's state and its cut number. Members and backups replay into it.
  *
  * <pre>snapshot = heading, the service's chunks
- * heading = 254 (1 byte), format version (1 byte), cut number (varint)</pre>
+ * heading = 254 (1 byte), format version (1 byte), cut number (varint), from format 7 on revocations (varint)</pre>
  *
  * <p>A snapshot without a heading has cut number 0.
  */
@@ -26,6 +26,7 @@ public final class GroupState {
     private final Service<?> service;
     private long cut;
     private int format;
+    private int revocations;
 
     public GroupState(Service<?> service) {
         this.service = service;
@@ -45,12 +46,18 @@ public final class GroupState {
         return format;
     }
 
+    /** The most that the leader of any entry knew of. */
+    int revocations() {
+        return revocations;
+    }
+
     public void apply(Slice entry) {
         In in = entry.in();
         EntryHeader header = EntryHeader.read(in);
         Invariant.atMost("a log's cut numbers never fall", cut, header.cut());
         cut = header.cut();
         format = Math.max(format, header.format());
+        revocations = Math.max(revocations, header.revocations());
         service.beginEntry(header);
         service.applyAll(in, header.micros());
     }
@@ -66,21 +73,29 @@ public final class GroupState {
         if (source instanceof Chunks<?> chunks) {
             chunks.keepingAtMost(keptBytes).within(level);
         }
-        return new Headed(heading(cut, level), source);
+        return new Headed(heading(cut, level, revocations), source);
     }
 
     /** The first chunk of a snapshot with that cut number, of entries up to that level. */
     public static byte[] heading(long cut, int level) {
+        return heading(cut, level, 0);
+    }
+
+    private static byte[] heading(long cut, int level, int revocations) {
         Out out = new Out(16);
         out.writeByte(HEADING);
         out.writeByte(level);
         out.writeLong(cut);
+        if (level >= EntryHeader.REVOCATIONS_LEVEL) {
+            out.writeInt(revocations);
+        }
         return out.toBytes();
     }
 
     public void clear() {
         cut = 0;
         format = 0;
+        revocations = 0;
         service.clear();
     }
 
@@ -90,6 +105,7 @@ public final class GroupState {
         if (in.readByte() == HEADING) {
             format = in.readFormat();
             cut = in.readLong();
+            revocations = format < EntryHeader.REVOCATIONS_LEVEL ? 0 : in.readInt();
         } else {
             service.restore(chunk);
         }

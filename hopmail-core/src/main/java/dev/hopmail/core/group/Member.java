@@ -330,7 +330,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         } else if (request instanceof ServerRequest.TrustDisk(long boot, boolean acceptLoss)) {
             link.send(CallFrame.Return.of(call.id(), trustDisk(boot, acceptLoss)));
         } else if (leading) {
-            service.call(link, call.id(), caller, request);
+            answerAsLeader(link, call.id(), caller, request);
         } else if (!log.halted().isEmpty()) {
             link.send(CallFrame.Return.of(call.id(), Objects.requireNonNull(haltRefusal())));
         } else {
@@ -342,6 +342,18 @@ public final class Member<R> implements Node, GroupContext<R> {
         return caller.role() == Identity.Role.HOST
                 && request instanceof AgentRequest.ToAgent toAgent
                 && toAgent.op() instanceof AgentRequest.Ingest;
+    }
+
+    private void answerAsLeader(Link link, long id, Identity caller, Request request) {
+        int needed = request instanceof ServerRequest.CommitRevocations(int count) ? count : state.revocations();
+        if (caller.role() != Identity.Role.SERVER && topology.map().revoked().size() < needed) {
+            // Its map lacks a revocation, which may be this caller's. The caller goes on asking.
+            link.send(new CallFrame.NotLeader(id, "", log.term()));
+        } else if (request instanceof ServerRequest.CommitRevocations) {
+            batches.afterCommit(() -> link.send(CallFrame.Return.of(id, new ServerAnswer.Done())));
+        } else {
+            service.call(link, id, caller, request);
+        }
     }
 
     /** Gives its events or else its status, perhaps later or never. Only on this member's thread. */

@@ -8,6 +8,7 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.client.Precondition;
+import dev.hopmail.core.client.Revocation;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Reshaper;
@@ -328,7 +329,7 @@ public final class Operator {
 
     /** Bars an identity for good, and ends its links. */
     public void revoke(Identity identity) {
-        ask(new RosterRequest.Revoke(ClusterMap.revocationOf(identity)));
+        await(new Revocation(client, identity).order());
     }
 
     /**

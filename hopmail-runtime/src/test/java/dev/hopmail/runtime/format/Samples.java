@@ -176,7 +176,7 @@ public final class Samples {
     }
 
     private void addLog() {
-        add("entry's header", new EntryHeader(level, MICROS, 3, new SteadyTime(4, MICROS + 5_000))::write);
+        add("entry's header", new EntryHeader(level, MICROS, 3, new SteadyTime(4, MICROS + 5_000), 6)::write);
         add("snapshot's heading", GroupState.heading(3, level));
         HostFrame.Turned onMail =
                 new HostFrame.Turned(11, 12, new Input(Input.Kind.ENTRY, "sender", MICROS - 13), ACTIONS);

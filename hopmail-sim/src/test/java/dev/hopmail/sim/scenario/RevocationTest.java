@@ -6,10 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.OpenLane;
 import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.client.Revocation;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.roster.RosterFrame;
 import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.Network;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +24,41 @@ import org.junit.jupiter.api.Test;
 /** The simulator's links know nothing of revocation, so each caller here is as one behind a gateway that has not heard. */
 class RevocationTest {
     private final Rig rig = new Rig();
+
+    @Test
+    void aRevocationIsPendingUntilEveryGroupHasIt() {
+        rig.create("crew", "host-1");
+        ClientNode leaver = admin("leaver");
+        Runnable heal = withholdMapsFrom(rig.leaderOf(rig.depotOf("host-1")));
+
+        assertThatThrownBy(this::revokeLeaver).hasMessageContaining("pending");
+        assertThatThrownBy(this::revokeLeaver).as("a repeat").hasMessageContaining("pending");
+        heal.run();
+        revokeLeaver();
+
+        assertThatThrownBy(() -> rig.await(leaver.pause("crew"))).hasMessageContaining("revoked");
+    }
+
+    @Test
+    void aNewLeaderWithAnOldMapObeysNoRevokedCaller() {
+        rig.create("crew", "host-1");
+        int depot = rig.depotOf("host-1");
+        ClientNode leaver = admin("leaver");
+        rig.await(leaver.inspect("crew"));
+        SimServer behind = rig.leaderOf(depot);
+        Runnable heal = withholdMapsFrom(behind);
+        Runnable rejoin = rig.isolate(behind.machine());
+        revokeLeaver();
+        rejoin.run();
+        rig.runSeconds(2);
+        rig.until(() -> rig.cluster.leadingServer(depot).filter(behind::equals).isPresent());
+
+        assertThatThrownBy(() -> rig.await(leaver.call(depot, new ServerRequest.GetAudit())));
+        assertThat(behind.map().revoked()).isEmpty();
+        heal.run();
+        assertThat(rig.await(rig.client.call(depot, new ServerRequest.GetAudit())))
+                .isInstanceOf(ServerAnswer.Audit.class);
+    }
 
     @Test
     void aGroupObeysNoRevokedCaller() {
@@ -62,6 +103,17 @@ class RevocationTest {
         assertThat(rig.await(rig.client.lanes("crew"))).map(OpenLane::sender).containsExactly("ops/test");
         rig.await(rig.client.resume("crew"));
         assertThat(rig.awaitDiary("crew", 2)).containsExactly("kept", "saved");
+    }
+
+    private void revokeLeaver() {
+        rig.await(new Revocation(admin("boss"), new Identity(Identity.Role.ADMIN, "leaver")).order());
+    }
+
+    private Runnable withholdMapsFrom(SimServer server) {
+        Network.Tap tap = (_, to, frame, _) ->
+                !(to.equals(server.machine()) && frame instanceof RosterFrame.Pulse pulse && pulse.map() != null);
+        rig.network.tap(tap);
+        return () -> rig.network.untap(tap);
     }
 
     private ClientNode admin(String name) {
