@@ -29,6 +29,7 @@ class RevocationTest {
     void aRevocationIsPendingUntilEveryGroupHasIt() {
         rig.create("crew", "host-1");
         ClientNode leaver = admin("leaver");
+        rig.await(leaver.inspect("crew"));
         Runnable heal = withholdMapsFrom(rig.leaderOf(rig.depotOf("host-1")));
 
         assertThatThrownBy(this::revokeLeaver).hasMessageContaining("pending");
