@@ -4,9 +4,9 @@
 
 **How it showed.** The client saved events under the host's sources. The host got no token, even after the client was revoked as advised.
 
-**Cause.** The roster does not know clients' names, and `credentials issue` works without the cluster. Sources went by name alone, and `token` would not replace the client's files.
+**Cause.** The roster does not know clients' names, and `credentials issue` works without the cluster. Sources went by name alone, and `token` had one folder for both.
 
-**Fix.** A group refuses sources' records from a client that has a host's name. `token` replaces a revoked client's files. `revoke` needs `--host` or `--client` in a folder that has no credentials of that name, where it used to pick the host. Two certificates can still be issued under one name.
+**Fix.** A group refuses sources' records from a client that has a host's name. `token --machine` issues the host's credentials beside the client's. A first try did so only once the client was revoked, which left the host without a token. `revoke` needs `--host` or `--client` in a folder that has no credentials of that name, where it used to pick the host. Two certificates can still be issued under one name.
 
 **Test.** `ClientLimitsTest.aClientWithAHostsNameReportsNoneOfItsEvents`, and two of `ClusterFolderTest`.
 

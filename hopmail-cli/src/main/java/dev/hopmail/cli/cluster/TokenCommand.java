@@ -9,7 +9,9 @@ import dev.hopmail.runtime.operate.JoinToken;
 import dev.hopmail.runtime.operate.Operator;
 import dev.hopmail.runtime.tls.Authority;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -59,12 +61,14 @@ public final class TokenCommand extends OperatorCommand {
         folder.refresh(map);
         Topology topology = new Topology(map);
         // Every name is checked before any is renewed.
-        List<Identity> holders =
-                wanted.stream().map(name -> folder.identity(topology, name)).toList();
-        for (Identity holder : holders) {
-            folder.issue(topology, holder.name());
-        }
-        Kit kit = Kit.pack(folder, folder.read().with(map), wanted);
+        List<Identity> holders = wanted.stream()
+                .map(name -> !names.contains(name) && topology.host(name) != null
+                        ? new Identity(Identity.Role.HOST, name)
+                        : folder.identity(topology, name))
+                .toList();
+        Map<String, Path> issued = new LinkedHashMap<>();
+        holders.forEach(holder -> issued.put(holder.name(), folder.issueForKit(holder)));
+        Kit kit = Kit.pack(issued, folder.read().with(map));
         String token = JoinToken.issue(operator, authority, kit, holders, valid);
         output.print(Map.of("token", token, "names", wanted, "validSeconds", valid.toSeconds()), token);
         return 0;

@@ -158,7 +158,7 @@ public final class ClusterFolder {
         Identity member = new Identity(topology.server(name) == null ? Identity.Role.HOST : Identity.Role.SERVER, name);
         if (isAnothers(member) && !topology.revokes(identity(name))) {
             throw new IllegalArgumentException(name + " names both a client and a member of the cluster; "
-                    + "first run: hopmail credentials revoke --client " + name);
+                    + "say which: revoke takes --client or --host, and token takes --machine");
         }
         return member;
     }
@@ -269,14 +269,14 @@ public final class ClusterFolder {
         return issue(authority(), identity, addresses);
     }
 
-    /** Issues or renews the credentials of {@linkplain #identity(Topology, String) whoever has that name}. */
-    public void issue(Topology topology, String name) throws IOException {
-        Identity identity = identity(topology, name);
-        if (isAnothers(identity)) {
-            // Those of a revoked client, since the name would otherwise have been refused.
-            PrivateFiles.deleteTree(credentials(name));
+    /** The same, to be handed over. A host that was added elsewhere may have the name of a client, whose files must stay. */
+    public Path issueForKit(Identity identity) {
+        if (identity.role() != Identity.Role.HOST || !isAnothers(identity)) {
+            return issue(identity);
         }
-        issue(identity);
+        Path aside = credentials(identity.name()).resolve("host");
+        authority().issue(identity, List.of(), aside);
+        return aside;
     }
 
     private Path issue(Authority authority, Identity identity, List<String> addresses) {

@@ -6,6 +6,7 @@ import dev.hopmail.runtime.net.RevokedServers;
 import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,15 +33,22 @@ public record Kit(
     private static final List<String> FILES =
             List.of(Credentials.CA_FILE, Credentials.KEY_FILE, Credentials.CERTIFICATE_FILE);
 
-    /** Packs those identities. Of the hosts it lists only theirs, so that a kit does not grow with the fleet. */
+    /** Packs those identities of a cluster's folder. */
     public static Kit pack(ClusterFolder from, ClusterFile file, Collection<String> names) throws IOException {
+        Map<String, Path> folders = new LinkedHashMap<>();
+        names.forEach(name -> folders.put(name, from.credentials(name)));
+        return pack(folders, file);
+    }
+
+    /** Packs those identities' folders. Of the hosts it lists only theirs, so that a kit does not grow with the fleet. */
+    public static Kit pack(Map<String, Path> folders, ClusterFile file) throws IOException {
         Map<String, Map<String, byte[]>> credentials = new LinkedHashMap<>();
-        for (String name : names) {
+        for (Map.Entry<String, Path> folder : folders.entrySet()) {
             Map<String, byte[]> files = new LinkedHashMap<>();
             for (String part : FILES) {
-                files.put(part, Files.readAllBytes(from.credentials(name).resolve(part)));
+                files.put(part, Files.readAllBytes(folder.getValue().resolve(part)));
             }
-            credentials.put(name, files);
+            credentials.put(folder.getKey(), files);
         }
         ClusterMap map = file.map();
         // A server may have to found the roster, from the whole map.

@@ -8,6 +8,7 @@ import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Planner;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,16 +24,15 @@ class ClusterFolderTest {
     }
 
     @Test
-    void aHostIsIssuedTheNameOfARevokedClient(@TempDir Path temp) throws IOException {
+    void aHostWithAClientsNameGetsCredentialsOfItsOwn(@TempDir Path temp) throws IOException {
         ClusterFolder folder = ClusterFolder.create(temp, withHosts(1));
         folder.issue(new Identity(Identity.Role.SEND, "host-1"));
-        ClusterMap map = withHosts(2);
+        Identity host = new Identity(Identity.Role.HOST, "host-1");
 
-        folder.issue(
-                new Topology(map.reseated(map.servers(), map.groups(), map.hosts(), List.of("client:host-1"))),
-                "host-1");
+        Path issued = folder.issueForKit(host);
 
-        assertThat(folder.identity("host-1").role()).isEqualTo(Identity.Role.HOST);
+        assertThat(Credentials.load(issued).identity()).isEqualTo(host);
+        assertThat(folder.identity("host-1").role()).isEqualTo(Identity.Role.SEND);
     }
 
     @Test
