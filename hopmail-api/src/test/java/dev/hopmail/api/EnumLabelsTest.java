@@ -84,6 +84,23 @@ class EnumLabelsTest {
         assertThat(POSITION.decode(state)).isEqualTo(Position.CLOSED);
     }
 
+    interface Breaker {
+        enum Position {
+            OPEN,
+            CLOSED
+        }
+    }
+
+    record Namesakes(Breaker.Position breaker, Position fuse) {}
+
+    @Test
+    void anEnumTakesNoMarkOfItsNamesake() {
+        relabel("Whole", "OPEN");
+        Namesakes both = new Namesakes(Breaker.Position.OPEN, Position.CLOSED);
+
+        assertThat(Payload.of(both).as(Namesakes.class)).isEqualTo(both);
+    }
+
     @Test
     void plainJsonMayGiveTheLabelOrTheName() {
         assertThat(List.of(read("\"Off\""), read("\"CLOSED\""))).containsOnly(Position.CLOSED);

@@ -21,7 +21,7 @@ public final class EnumMarks {
     EnumMarks() {}
 
     static long of(Enum<?> constant, String label) {
-        String meaning = constant.getDeclaringClass().getSimpleName() + "." + constant.name() + "=" + label;
+        String meaning = constant.getDeclaringClass().getName() + "." + constant.name() + "=" + label;
         UUID hash = UUID.nameUUIDFromBytes(meaning.getBytes(StandardCharsets.UTF_8));
         return (PREFIX << HASH_BITS) | (hash.getLeastSignificantBits() & ((1L << HASH_BITS) - 1));
     }
