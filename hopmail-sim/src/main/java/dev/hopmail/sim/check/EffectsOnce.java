@@ -99,6 +99,7 @@ public final class EffectsOnce extends Checker implements Observer {
     private final Map<String, Predicate<String>> reads = new HashMap<>();
 
     private final Set<String> resolving = new HashSet<>();
+    private final Set<String> withheld = new HashSet<>();
     private boolean restored;
 
     private final Deadlines deadlines;
@@ -146,6 +147,14 @@ public final class EffectsOnce extends Checker implements Observer {
         }
     }
 
+    /** An agent is given this, in a turn that may never commit. */
+    public void told(Outcome outcome) {
+        deadlines.heard(outcome);
+        if (outcome.detail().contains("since a restore has locked")) {
+            withheld.add(outcome.id());
+        }
+    }
+
     private void heard(String agent, String id, Outcome.Status status) {
         Entry entry = effects.get(id);
         if (entry == null || !entry.agent.equals(agent)) {
@@ -170,7 +179,7 @@ public final class EffectsOnce extends Checker implements Observer {
             case EXPIRED -> entry.recorded.mayExpire() && !entry.handedOver;
             // A locked device's commands end so, unsent. A shared connector's may be retried at a locked host.
             case UNKNOWN ->
-                (restored && (!entry.handedOver || entry.recorded.kind().shared))
+                (restored && (!entry.handedOver || (entry.recorded.kind().shared && withheld.contains(id))))
                         || !entry.recorded.kind().storesIds
                         || entry.recorded.mayExpire()
                         || entry.mayBeGivenUp();

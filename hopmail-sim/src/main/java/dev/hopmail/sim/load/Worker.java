@@ -107,7 +107,7 @@ public sealed class Worker implements Agent permits PickyWorker {
     @Override
     public void onOutcome(Turn turn, Outcome outcome) {
         stage.world.reach("effect " + outcome.status());
-        stage.ledger.effectsOnce().deadlines().heard(outcome);
+        stage.ledger.effectsOnce().told(outcome);
         act(turn, () -> deeds.add(new Step.Heard(outcome.id(), outcome.status())));
     }
 

@@ -9,6 +9,7 @@ import dev.hopmail.api.Outcome;
 import dev.hopmail.api.Payload;
 import dev.hopmail.sim.world.World;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -161,6 +162,24 @@ class LedgerTest {
         assertThat(ledger.owed()).isPresent();
         commit("a", new Step.Applied("@ops", before.id()));
         expect("purged and then applied");
+    }
+
+    @Test
+    void afterARestoreOnlyALockExcusesASentCommandThatIsGivenUp() {
+        ledger.rewind(0, ledger.mark(), Map.of());
+        sendAndGiveUp(1, "it was not sent, since a restore has locked d of h");
+        world.runFor(1);
+        sendAndGiveUp(2, "no answer");
+        expect("a#2 is UNKNOWN");
+    }
+
+    private void sendAndGiveUp(int number, String why) {
+        String id = "a#" + number;
+        String device = "d" + number;
+        commit("a", new Step.Commanded(id, DeviceKind.SHARED_BREAKER, "", device, number, false));
+        ledger.effectsOnce().sent(new Connector.Command(id, "a", 1, device, Payload.of(Letter.encode(number, 0))));
+        ledger.effectsOnce().told(new Outcome(id, device, Outcome.Status.UNKNOWN, why));
+        commit("a", new Step.Heard(id, Outcome.Status.UNKNOWN));
     }
 
     @Test

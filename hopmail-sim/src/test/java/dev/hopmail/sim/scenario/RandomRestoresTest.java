@@ -299,13 +299,13 @@ class RandomRestoresTest {
                 }
             }
         }
-        await(client.call(ClusterMap.ROSTER, new RosterRequest.Unlock(Target.ALL, true)));
         int before = acts.size();
         for (int visit = 0; visit < 6; visit++) {
             attend(true);
             world.runFor(World.SECOND);
         }
         assertThat(acts.subList(before, acts.size())).extracting(Act::patrol).containsAll(PATROLS);
+        await(client.call(ClusterMap.ROSTER, new RosterRequest.Unlock(Target.ALL, true)));
     }
 
     private void attend(boolean resuming) {

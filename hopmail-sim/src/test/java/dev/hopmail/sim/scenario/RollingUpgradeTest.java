@@ -24,6 +24,9 @@ import dev.hopmail.core.restore.Remains;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.core.roster.StagingRequest;
+import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.Actions;
+import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.cluster.SimCanaries;
 import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.cluster.SimRestore;
@@ -272,6 +275,18 @@ class RollingUpgradeTest {
         restore(backUp());
 
         assertRejects(rig.client, Problem.REJECTED);
+    }
+
+    @Test
+    void aHostCannotGetANewActionIntoTheLogEarly() {
+        upgradeAllBut();
+        rig.create("a", "host-1");
+        Actions early = Actions.of(List.of(new Action.BlameCanary(1)));
+        rig.network.forge((_, frame) -> frame instanceof HostFrame.Turned turn
+                ? new HostFrame.Turned(turn.attachment(), turn.turn(), turn.input(), early)
+                : frame);
+
+        assertThatThrownBy(() -> rig.await(rig.sender.ask("a", "fine"))).hasMessageContaining("needs level 7");
     }
 
     @Test
