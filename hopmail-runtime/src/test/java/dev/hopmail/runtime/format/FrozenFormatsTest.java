@@ -47,7 +47,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Compares each level that this release speaks with its listing, which {@code scripts/formats} writes. */
+/** Compares each level that this release reads with its listing, which {@code scripts/formats} writes. */
 class FrozenFormatsTest {
     /** These are kept or passed on as bytes that name no format. */
     private static final List<Class<?>> UNLABELLED = List.of(
@@ -88,7 +88,7 @@ class FrozenFormatsTest {
             .toList();
 
     static IntStream levels() {
-        return IntStream.rangeClosed(Release.CURRENT.oldest(), Release.CURRENT.newest());
+        return IntStream.rangeClosed(Codec.FIRST_LEVEL, Release.CURRENT.newest());
     }
 
     @ParameterizedTest
