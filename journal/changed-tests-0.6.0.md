@@ -13,7 +13,7 @@ Nobody else has checked its repairs. With them, seeds 1-300 and the edited JUnit
 | `FailingSeedsTest`, deleted | **Weaker** | Level 7 shifted its seeds. No quick test pins the observer's order or the audit's fix. Seed 3407 of `KnownIssuesTest` has a scenario in its place |
 | Tests of level 5 | Were weaker, mended | No test forged an action of level 7, and level 5 is still read but had lost its listing. Both are back |
 | `rolling-upgrade`, and the deleted `on-failure-is-deployed-before-finalising` | **Weaker** | No real process refuses a jar that is too new, as level 7 adds no API. `RollingUpgradeTest` and `ApiUseTest` each cover half. Limits and load are the same |
-| Mutants | **Weaker** | Seven patches no longer applied, which stopped all. Three are mended, and one replaces four of dead rules. Of nine that were run, `source-replay-acts-again` survives. The canary's wait for a leaver has none |
+| Mutants | **Weaker** | Seven patches no longer applied, which stopped all. Three are mended, and one replaces four of dead rules. Nine were run and are caught, `source-replay-acts-again` only since its test takes the backup later and waits for a repeat. The canary's wait for a leaver has none |
 | `faults/run-all` | Stricter, but for two cases | A turn never picks `long-outage-unchecks-hosts-clock`. Two scripts may say that the machine is too slow, which now fails no kind of run |
 | `LeaseTest`, new in this release | **Weaker** | A first attempt on a long line has 5 s to start, not 3, since it now asks for its lease |
 | `RestoredCommandsTest`, `CommandFileTest`, `restore-keeps-old-devices`, `WitnessTest`, `SenderTest`, `SourceTest`, `MqttBridgeTest`, `CanaryTest` | As strict | They expect the new rules' answers |

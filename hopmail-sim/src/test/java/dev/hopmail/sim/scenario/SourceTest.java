@@ -191,6 +191,8 @@ class SourceTest {
     void aReplayAfterARestoreTripsNoBreakerAgain() {
         rig.on("trip", (turn, _) -> turn.effect(Effect.of("breaker", "b1", "open")));
         rig.create("a", "host-1");
+        // A backup that did not yet name the host's process would lock it whole.
+        rig.runSeconds(3);
         MemoryStore store = new MemoryStore();
         rig.await(BackupJob.start(
                 rig.newClient(), store, BackupJob.Settings.once(Backups.AUTHORITY), BackupJob.Listener.NONE));
@@ -204,6 +206,7 @@ class SourceTest {
                 .isEqualTo(Problem.WENT_BACK);
         assertThat(rig.await(source(rig.client).send("a", 1, "trip")).status()).isEqualTo(Receipt.Status.SAVED);
         assertThat(rig.awaitDiary("a", 1)).containsExactly("trip");
+        rig.runSeconds(5);
         assertThat(rig.breakerActions).hasSize(1);
     }
 }
