@@ -1,13 +1,20 @@
 package dev.hopmail.cli.cluster;
 
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Exposure;
 import dev.hopmail.core.cluster.Quorums;
+import dev.hopmail.core.cluster.Reshaper;
 import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.runtime.operate.ClusterStatus;
 import dev.hopmail.runtime.operate.Operator;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -21,11 +28,26 @@ abstract class ReshapeCommand extends OperatorCommand {
 
     abstract RosterRequest.Change order();
 
+    /** Throws if the moves have ended short of the goal. */
+    void requireReached(Operator operator, ClusterMap map) {}
+
+    private static List<String> spares(ClusterMap map) {
+        return map.servers().stream()
+                .map(ClusterMap.Server::name)
+                .filter(name -> map.groups().stream().noneMatch(group -> group.runsOn(name)))
+                .toList();
+    }
+
     @Override
     final int run(Operator operator) throws IOException {
-        operator.ask(order());
+        RosterRequest.Change order = order();
+        List<String> usedUp = new ArrayList<>(spares(operator.map()));
+        operator.ask(order);
         ClusterMap map = operator.awaitReshaped(wait, left -> progress(left + " groups still to move"));
         refreshFolder(map);
+        usedUp.removeAll(spares(map));
+        usedUp.forEach(name -> progress(name + " was needed for that, and is no longer a spare"));
+        requireReached(operator, map);
         Shape shape = new Shape(map.groupSize(), map.quorums().near(), Exposure.of(map));
         output.print(shape, () -> {
             output.line("Every group has " + shape.groupSize() + " members."
@@ -68,6 +90,26 @@ abstract class ReshapeCommand extends OperatorCommand {
         @Override
         RosterRequest.Change order() {
             return new RosterRequest.SetNear(regions, Quorums.isNear(kind));
+        }
+
+        @Override
+        void requireReached(Operator operator, ClusterMap map) {
+            Set<String> up = operator.status().servers().stream()
+                    .filter(ClusterStatus.Server::up)
+                    .map(ClusterStatus.Server::name)
+                    .collect(Collectors.toSet());
+            List<String> obstacles = Reshaper.obstacles(
+                    map,
+                    up,
+                    region -> regions.isEmpty()
+                            ? map.quorums().near().contains(region) == Quorums.isNear(kind)
+                            : regions.contains(region));
+            if (!obstacles.isEmpty()) {
+                throw new HopmailException(
+                        Problem.CONFLICT,
+                        "the order is saved, but not every depot is " + kind
+                                + " yet. The rest move as soon as they can.\n" + String.join("\n", obstacles));
+            }
         }
     }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Says which failures a placement does not outlast. */
@@ -31,24 +32,29 @@ public final class Exposure {
         if (sizes.stream().anyMatch(size -> size % 2 == 1)) {
             failures.add("a power cut after which one server does not return");
         }
-        stalledByRegion(map)
-                .forEach((region, groups) -> failures.add("the loss of region " + region + ", which " + groups + " of "
-                        + map.groups().size() + " groups need"));
+        failures.addAll(losses(map, server -> "region " + server.region()));
+        failures.addAll(losses(
+                map, server -> server.site().isEmpty() ? "" : "site " + server.site() + " in " + server.region()));
         return failures;
     }
 
-    private static Map<String, Integer> stalledByRegion(ClusterMap map) {
-        Map<String, String> regionOf = map.servers().stream().collect(Collectors.toMap(Server::name, Server::region));
+    /** {@code place} names where a server is, or gives an empty string if that is not known. */
+    private static List<String> losses(ClusterMap map, Function<Server, String> place) {
+        Map<String, String> placeOf = map.servers().stream().collect(Collectors.toMap(Server::name, place));
         Map<String, Integer> stalled = new TreeMap<>();
         for (Group group : map.groups()) {
             group.members().stream()
-                    .collect(Collectors.groupingBy(member -> regionOf.getOrDefault(member, ""), Collectors.counting()))
-                    .forEach((region, held) -> {
-                        if (held > Quorums.minority(group.members().size())) {
-                            stalled.merge(region, 1, Integer::sum);
+                    .collect(Collectors.groupingBy(member -> placeOf.getOrDefault(member, ""), Collectors.counting()))
+                    .forEach((lost, held) -> {
+                        if (!lost.isEmpty()
+                                && held > Quorums.minority(group.members().size())) {
+                            stalled.merge(lost, 1, Integer::sum);
                         }
                     });
         }
-        return stalled;
+        return stalled.entrySet().stream()
+                .map(loss -> "the loss of " + loss.getKey() + ", which " + loss.getValue() + " of "
+                        + map.groups().size() + " groups need")
+                .toList();
     }
 }

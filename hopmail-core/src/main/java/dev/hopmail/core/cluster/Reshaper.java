@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 
 /**
  * Finds the moves that bring groups to their map's {@link Quorums}: to its size, near where that is wanted, and otherwise
- * spread over the regions. Each group gets there in one move, which keeps the rules of {@link Placement}.
+ * spread over regions or sites. Each group gets there in one move, which keeps the rules of {@link Placement}.
  */
 public final class Reshaper {
     private final ClusterMap map;
@@ -81,6 +81,28 @@ public final class Reshaper {
                 .map(Group::id)
                 .distinct()
                 .count();
+    }
+
+    /** What keeps each depot of those regions from being as near or as spread as the map wants it. */
+    public static List<String> obstacles(ClusterMap map, Set<String> up, Predicate<String> regions) {
+        Reshaper reshaper = new Reshaper(map, up, Set.of());
+        List<String> obstacles = new ArrayList<>();
+        for (Group group : map.groups()) {
+            String region = reshaper.rules.regionOf(group.id());
+            if (region != null && regions.test(region) && reshaper.rules.misplaced(group.id(), group.members()) > 0) {
+                obstacles.add(group.label() + " cannot move: " + reshaper.obstacleTo(group));
+            }
+        }
+        return obstacles;
+    }
+
+    private String obstacleTo(Group group) {
+        try {
+            var _ = move(group);
+            return "no running server is placed to take a member and has room for it; start or add one";
+        } catch (IllegalArgumentException refused) {
+            return String.valueOf(refused.getMessage());
+        }
     }
 
     /** Up to that many groups that can start to move now, each on its way. */
@@ -180,7 +202,8 @@ public final class Reshaper {
         }
         String leader = members.getFirst();
         List<String> order = members.stream()
-                .sorted(Comparator.<String, Boolean>comparing(member -> member.equals(leader) && atHome(member, group))
+                .sorted(Comparator.<String, Boolean>comparing(up::contains)
+                        .thenComparing(member -> member.equals(leader) && atHome(member, group))
                         .thenComparing(group.members()::contains)
                         .thenComparingInt(member -> -load(member)))
                 .toList();
@@ -193,6 +216,7 @@ public final class Reshaper {
                     .filter(server -> rules.misplaced(group.id(), with(rest, server.name())) < misplaced)
                     .min(spreader.safestBeside(rest.stream().map(this::server).toList())
                             .thenComparing(server -> !group.members().contains(server.name()))
+                            .thenComparing(this::isSpare)
                             .thenComparingInt(server -> load(server.name())));
             if (to.isPresent()) {
                 members.set(members.indexOf(from), to.get().name());

@@ -87,6 +87,7 @@ public final class Spreader {
     Comparator<Server> safestBeside(List<Server> others) {
         return Comparator.<Server>comparingLong(server -> sharing(others, server, Server::machine))
                 .thenComparingLong(server -> sharing(others, server, Server::region))
+                .thenComparingLong(server -> sharing(others, server, Placement::placeOf))
                 .thenComparing(server -> hostMachines.contains(server.machine()));
     }
 
@@ -100,7 +101,7 @@ public final class Spreader {
         return members.getOrDefault(server.name(), 0);
     }
 
-    private static long sharing(List<Server> others, Server server, Function<Server, String> part) {
+    private static long sharing(List<Server> others, Server server, Function<Server, Object> part) {
         return others.stream()
                 .filter(other -> part.apply(other).equals(part.apply(server)))
                 .count();

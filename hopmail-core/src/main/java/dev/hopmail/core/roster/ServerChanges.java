@@ -57,6 +57,7 @@ final class ServerChanges {
      */
     void remove(String name, List<String> heirs, Set<String> up) {
         if (map.retiring().contains(name) || map.revoked().contains(RosterState.revocationOfServer(name))) {
+            heirs.forEach(heir -> requireMovingTo(name, heir));
             return;
         }
         Server old = server(name);
@@ -71,6 +72,27 @@ final class ServerChanges {
                 "remove server",
                 name,
                 moved.size() + " groups move" + (heirs.isEmpty() ? "" : " to " + heirs.getFirst()));
+    }
+
+    /** A server that is leaving has no place left to give, so only a repeat of its order can succeed. */
+    private void requireMovingTo(String name, String heir) {
+        List<Group> left = map.groups().stream()
+                .filter(group -> group.leaving().contains(name))
+                .toList();
+        List<String> takers = left.stream()
+                .flatMap(group -> group.joining().stream())
+                .distinct()
+                .toList();
+        if (takers.contains(heir)
+                || left.stream().allMatch(group -> group.members().contains(heir))) {
+            return;
+        }
+        throw new HopmailException(
+                Problem.CONFLICT,
+                name + "'s groups are already moving to "
+                        + (takers.isEmpty() ? "another server" : String.join(", ", takers))
+                        + "; to send them elsewhere, run: hopmail servers replace "
+                        + (takers.size() == 1 ? takers.getFirst() : "THAT-SERVER") + " " + heir);
     }
 
     /**

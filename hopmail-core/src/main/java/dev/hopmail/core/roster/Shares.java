@@ -108,6 +108,10 @@ final class Shares {
 
     private boolean start(Move move, Placement rules) {
         Group next = servers.moved(move.group(), move.from(), move.to());
+        if (rules.misplaced(next.id(), next.members())
+                > rules.misplaced(next.id(), move.group().members())) {
+            return false;
+        }
         try {
             // Most of a thousand moves may fail here, and the whole check reads every host.
             rules.checkSpread(next, move.group());

@@ -144,6 +144,77 @@ class ReshaperTest {
                 .allMatch(group -> group.members().size() == 6);
     }
 
+    private static ClusterMap withSpare(ClusterMap map, String region) {
+        List<Server> servers = Stream.concat(
+                        map.servers().stream(), Stream.of(new Server("spare", "spare:7400", region, "spare")))
+                .toList();
+        return map.reseated(servers, map.groups(), map.hosts(), List.of());
+    }
+
+    private static Set<String> allBut(ClusterMap map, String down) {
+        return all(map).stream().filter(server -> !server.equals(down)).collect(Collectors.toSet());
+    }
+
+    private static long sitesOf(ClusterMap map, Group group) {
+        return map.servers().stream()
+                .filter(server -> group.members().contains(server.name()))
+                .map(server -> server.region() + server.site())
+                .distinct()
+                .count();
+    }
+
+    @Test
+    void aQuorumSpreadsByGivingUpTheMemberThatIsDown() {
+        ClusterMap wanted = Planner.near(plan(3, 2, 2, 3)).with(Quorums.AS_PLACED);
+        int depot = wanted.hosts().getFirst().depot();
+        String down = new Topology(wanted).members(depot).getFirst();
+
+        assertThat(Reshaper.finished(wanted, allBut(wanted, down)))
+                .filteredOn(group -> group.id() == depot)
+                .singleElement()
+                .matches(group -> new Placement(wanted).misplaced(depot, group.members()) == 0);
+    }
+
+    @Test
+    void aDepotThatCannotSpreadIsNamedWithItsObstacle() {
+        ClusterMap wanted = Planner.near(plan(3, 2, 2, 3)).with(Quorums.AS_PLACED);
+        int depot = wanted.hosts().getFirst().depot();
+        String far = new Topology(wanted).members(depot).getLast();
+
+        assertThat(Reshaper.obstacles(wanted, allBut(wanted, far), "r0"::equals))
+                .anyMatch(why -> why.startsWith("depot " + depot + " cannot move: " + far + " is not running"));
+        assertThat(Reshaper.obstacles(reshaped(wanted, Quorums.AS_PLACED), allBut(wanted, far), _ -> true))
+                .isEmpty();
+    }
+
+    @Test
+    void aNearQuorumLeavesTheSpareAloneIfAnotherServerWillDo() {
+        assertThat(load(Planner.near(withSpare(plan(3, 2, 2, 3), "r0")), "spare"))
+                .isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 4, 2", "1, 6, 3"})
+    void noGroupIsPlannedWithItsMajorityAtOneSite(int regions, int serversEach, int sitesEach) {
+        ClusterMap map = plan(regions, serversEach, sitesEach, 3);
+
+        assertThat(map.groups()).allMatch(group -> sitesOf(map, group) == 3);
+    }
+
+    @Test
+    void aGroupThatNeedsOneSiteIsNamedAndMovesApart() {
+        ClusterMap plan = plan(2, 4, 2, 3);
+        List<Group> groups = new ArrayList<>(plan.groups());
+        groups.set(1, new Group(1, Kind.HOME, List.of("server-0", "server-2", "server-4")));
+        ClusterMap before = plan.reseated(plan.servers(), groups, plan.hosts(), List.of());
+        ClusterMap after = reshaped(before, Quorums.AS_PLACED);
+
+        assertThat(after.groups()).allMatch(group -> sitesOf(after, group) == 3);
+        assertThat(Exposure.of(before))
+                .anyMatch(failure -> failure.startsWith("the loss of site site-0 in r0, which 1 of"));
+        assertThat(Exposure.of(after)).noneMatch(failure -> failure.contains("site"));
+    }
+
     @Test
     void exposureNamesWhatEachLayoutCannotSurvive() {
         assertThat(Exposure.of(plan(3, 1, 1, 3)))
