@@ -87,9 +87,14 @@ abstract class ReshapeCommand extends OperatorCommand {
                 description = "May be repeated. Default: every region that has the servers for it.")
         private List<String> regions = List.of();
 
+        @Option(
+                names = "--accept-loss",
+                description = "Needed for near: if a region's disks are lost, so is mail that was acknowledged there.")
+        private boolean acceptLoss;
+
         @Override
         RosterRequest.Change order() {
-            return new RosterRequest.SetNear(regions, Quorums.isNear(kind));
+            return new RosterRequest.SetNear(regions, Quorums.choosesNear(kind, acceptLoss, "--accept-loss"));
         }
 
         @Override
