@@ -100,9 +100,14 @@ function start(caller: Caller): void {
   route();
 }
 
+/** A browser that is still signed in needs no link, so a spent one stops only the others. */
+function signIn(): Promise<Caller> {
+  const whoami = () => poll<Caller>("/v1/whoami");
+  return redeemLink().then(whoami, (refusal) => whoami().catch(() => Promise.reject(refusal)));
+}
+
 try {
-  await redeemLink();
-  start(await poll<Caller>("/v1/whoami"));
+  start(await signIn());
 } catch (error) {
   fill(document.body, el("div", "locked", brand(), el("p", { role: "alert" }, describe(error))));
   addEventListener("hashchange", () => location.reload());

@@ -164,14 +164,15 @@ function alter<T>(pattern: string | RegExp, change: (answer: T) => void): Promis
   });
 }
 
+async function sendUnheard(fields: Record<string, string>): Promise<void> {
+  await page.route("**/messages/*", (route) => route.fetch().then(() => route.abort()));
+  await act("Send", fields, "cannot double");
+  await page.unrouteAll({ behavior: "wait" });
+}
+
 async function neverDoublesASendInDoubt(): Promise<void> {
   await openAgent("meter-03");
   const reading = { Kind: "Reading", Value: '{"number": 100}' };
-  const sendUnheard = async (fields: Record<string, string>) => {
-    await page.route("**/messages/*", (route) => route.fetch().then(() => route.abort()));
-    await act("Send", fields, "cannot double");
-    await page.unrouteAll({ behavior: "wait" });
-  };
   await sendUnheard(reading);
   await page.reload();
   assert.equal(await elsewhere("/v1/lanes", { agent: "meter-03", sender: "admin/console" }), 201);
@@ -483,6 +484,102 @@ async function isServedToACertificate(): Promise<void> {
   assert.doesNotMatch(advice ?? "", /other server/);
 }
 
+/** Answers matching requests with a problem, until `page.unrouteAll`. */
+function refuse(pattern: string, status: number, json: object): Promise<unknown> {
+  return page.route(pattern, (route) => route.fulfill({ status, json }));
+}
+
+async function neverForgetsASendInDoubt(): Promise<void> {
+  await page.context().clearCookies();
+  await openAgent("meter-12");
+  await sendUnheard(trip(0));
+  await page.evaluate(() => {
+    for (let i = 1; i < 48; i++) {
+      // biome-ignore lint/suspicious/noDocumentCookie: these stand for sends in doubt to other agents.
+      document.cookie = `hopmail-send-${i}=lane.content.1.${Date.now() + i}.0; Path=/`;
+    }
+  });
+  await act("Send", trip(1), /Nothing was sent.*48 earlier sends/);
+  await act("Send", trip(0), "Saved earlier, as message 1");
+  await act("Send", trip(1), "Saved as message 2");
+  await page.context().clearCookies();
+}
+
+async function neverSettlesAnUnknownFate(): Promise<void> {
+  await openAgent("meter-13");
+  await sendUnheard(trip(0));
+  await refuse("**/messages/1", 410, { outcome: "unknown" });
+  await act("Send", trip(0), "too long ago");
+  await confirm("Send", trip(0));
+  await see("too long ago", "dialog [role]");
+  await dialog.getByLabel("as a new message").check();
+  await dialog.getByRole("button", { name: "Send" }).click();
+  await see("Saved as message 2", "dialog [role]");
+  await closeDialog();
+  await page.unrouteAll({ behavior: "wait" });
+}
+
+async function showsARejectionAsFinal(): Promise<void> {
+  await openAgent("meter-14");
+  await act("Send", { Kind: "Negative" }, /^No reply will come: meter-14 rejected number 1: negative/);
+}
+
+async function givesOneVerdictOnAnUnsentMessage(): Promise<void> {
+  await openAgent("meter-15");
+  await refuse("**/v1/lanes", 504, { code: "timeout", detail: "no answer: it may or may not have taken effect" });
+  await act("Send", trip(0), /^The cluster did not answer in time\. This message was not sent\.$/);
+  await page.unrouteAll({ behavior: "wait" });
+}
+
+async function keepsANoteForEachBrokenFeed(): Promise<void> {
+  await refuse("**/v1/feeds/*", 410, { code: "went-back", detail: "a restore lost some" });
+  await tab("history");
+  await see("Records of commands were left out");
+  await see("Records of rejects were left out");
+  await page.unrouteAll({ behavior: "wait" });
+  assert.ok((await page.getByText("a restore lost some").count()) > 1);
+}
+
+async function takesNoOtherSubjectForAnAgent(): Promise<void> {
+  await alter<Status>("**/v1/status?*", ({ alerts }) => {
+    alerts.unshift({ kind: "backup-old", subject: "cut 0", detail: "" });
+  });
+  await tab("overview");
+  await see("cut 0", card("Alerts"));
+  assert.equal(await page.getByRole("link", { name: "cut 0" }).count(), 0);
+  await page.unrouteAll({ behavior: "wait" });
+}
+
+async function namesTheWayToEarlierHistory(): Promise<void> {
+  await alter<{ notes: string[] }>("**/history?*", ({ notes }) => {
+    notes.push("There are earlier ones, which a higher limit shows.");
+  });
+  await page.goto(`${new URL(link).origin}/#/history?agent=meter-15`);
+  await see("hopmail history meter-15 --limit");
+  await page.unrouteAll({ behavior: "wait" });
+}
+
+async function namesTheTimeZone(): Promise<void> {
+  const tokyo = await browser.newPage({ timezoneId: "Asia/Tokyo", storageState: await page.context().storageState() });
+  await tokyo.goto(`${new URL(link).origin}/#/audit`);
+  assert.match((await tokyo.locator("td").first().textContent()) ?? "", /:\d\d (GMT\+9|JST)$/);
+  await tokyo.close();
+}
+
+async function keepsColumnsBesideALongName(): Promise<void> {
+  const name = "w".repeat(190);
+  assert.equal(await elsewhere("/v1/agents", { name, type: "Meter" }), 201);
+  await page.goto(`${new URL(link).origin}/#/agents?prefix=www`);
+  await see(name, "table");
+  assert.ok(await page.locator("table").evaluate((table) => table.getBoundingClientRect().right <= innerWidth));
+}
+
+async function ignoresAUsedLinkWhenSignedIn(): Promise<void> {
+  await page.goto("about:blank");
+  await page.goto(link);
+  await page.locator(card("Alerts")).waitFor();
+}
+
 try {
   for (const step of [
     signsInOnce,
@@ -498,6 +595,16 @@ try {
     showsNumbersAsTheyAreStored,
     marksOldAndUnknownFigures,
     avoidsDeadEnds,
+    neverForgetsASendInDoubt,
+    neverSettlesAnUnknownFate,
+    showsARejectionAsFinal,
+    givesOneVerdictOnAnUnsentMessage,
+    keepsANoteForEachBrokenFeed,
+    takesNoOtherSubjectForAnAgent,
+    namesTheWayToEarlierHistory,
+    namesTheTimeZone,
+    keepsColumnsBesideALongName,
+    ignoresAUsedLinkWhenSignedIn,
     drainsARegion,
     saysWhenItIsOutOfDate,
     isServedToACertificate,

@@ -46,11 +46,17 @@ export function find(id: string): Send | undefined {
   return sends().find((send) => send.id === id);
 }
 
-/** Makes it the latest send. Throws if the browser does not keep it. */
+/** Makes it the latest send. Throws if the browser does not keep it, or would have to forget a send in doubt. */
 export function record(send: Omit<Send, "time">, typed: Typed): Send {
   const others = sends().filter((other) => other.id !== send.id);
   const kept = { ...send, time: Math.max(Date.now(), (others.at(-1)?.time ?? 0) + 1) };
-  const expendable = [...others.filter((other) => other.settled), ...others.filter((other) => !other.settled)];
+  const expendable = others.filter((other) => other.settled);
+  if (others.length - expendable.length >= SENDS_KEPT && !find(send.id)) {
+    throw new Error(
+      `Nothing was sent. You have not seen how ${SENDS_KEPT} earlier sends ended, and this browser can remember no more. ` +
+        "Repeat one of them to see its end. If you will repeat none of them, clear this site's cookies.",
+    );
+  }
   for (const old of expendable.slice(0, Math.max(0, others.length + 1 - SENDS_KEPT))) {
     localStorage.removeItem(PREFIX + old.id);
     write(old, 0);

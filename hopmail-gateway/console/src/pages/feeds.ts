@@ -51,11 +51,14 @@ export const feedsPage: Page = (visit) => {
   return el("div", "stack", el("div", "title", el("h1", "", title)), form, body);
 };
 
-function searchView<T>({ signal }: Visit, path: string, show: (found: T) => Child[]): HTMLElement {
+/** `command` makes the same search in the CLI, which can show more. */
+function searchView<T>({ signal }: Visit, path: string, command: string, show: (found: T) => Child[]): HTMLElement {
   const view = el("div", "stack");
+  const noteView = (note: string) =>
+    el("p", "muted", note, note.includes("higher limit") && ` Run: hopmail ${command} --limit N`);
   const search = () =>
     poll<T & { notes: string[] }>(path).then(
-      (found) => fill(view, ...show(found), ...found.notes.map((note) => el("p", "muted", note))),
+      (found) => fill(view, ...show(found), ...found.notes.map(noteView)),
       (error) => fill(view, el("p", "problem", describe(error))),
     );
   repeat(search, signal, SEARCH_MILLIS);
@@ -66,6 +69,7 @@ function whyView(visit: Visit, device: string, agent: string): HTMLElement {
   return searchView<{ commands: Command[] }>(
     visit,
     `/v1/why?${new URLSearchParams({ device, agent })}`,
+    `why --device ${device}${agent && ` --agent ${agent}`}`,
     ({ commands }) =>
       commands.length ? commands.toReversed().map(commandCard) : [empty("No such command is on record.")],
   );
@@ -102,17 +106,20 @@ function agentView(visit: Visit, agent: string): HTMLElement {
   return searchView<{ records: FeedRecord[] }>(
     visit,
     `${agentPath(agent)}/history?limit=${ROWS_SHOWN}`,
+    `history ${agent}`,
     ({ records }) => [el("div", "card", table(HEADINGS, records.toReversed().map(row), "No record is of this agent."))],
   );
 }
 
 function liveView({ signal }: Visit): HTMLElement {
-  const [problem, missed, list] = [el("p", "problem"), el("p", "problem"), el("div", "card")];
+  const [problem, missed, list] = [el("p", "problem"), el("div"), el("div", "card")];
   const cursors = new Map<string, string>();
+  const notes = new Map<string, string>();
   let latest: FeedRecord[] = [];
   const skip = (feed: string, why: string) => {
     cursors.set(feed, "end");
-    missed.textContent = `Records of ${feed} were left out at ${clock(new Date().toISOString())}: ${why}.`;
+    notes.set(`${feed} ${why}`, `Records of ${feed} were left out at ${clock(new Date().toISOString())}: ${why}.`);
+    fill(missed, ...[...notes.values()].map((note) => el("p", "problem", note)));
   };
   const read = async ([feed, after]: [string, string]) => {
     try {

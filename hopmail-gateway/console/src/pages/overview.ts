@@ -11,7 +11,19 @@ import { tiles } from "./tiles";
 
 const ALERTS_SHOWN = 50;
 const HOST_ALERTS = ["host-down", "clock-skew", "code-late", "duplicate-host", "move-waits", "unseated", "parked"];
+const AGENT_ALERTS = [
+  "paused",
+  "rejected",
+  "unknown-receiver",
+  "unknown-effect",
+  "failing-effect",
+  "hop-held",
+  "backlog",
+  "memory-held",
+  "no-room",
+];
 const CLUSTER_ALERTS = [
+  "creations-wait",
   "halted",
   "group-stalled",
   "group-degraded",
@@ -67,7 +79,10 @@ function subjectLink({ kind, subject }: Alert, servers: Server[]): HTMLElement {
   if (kind === "certificate" || CLUSTER_ALERTS.includes(kind)) {
     return el("a", { href: href("cluster") }, subject);
   }
-  return HOST_ALERTS.includes(kind) ? hostLink(subject) : agentLink(subject);
+  if (AGENT_ALERTS.includes(kind)) {
+    return agentLink(subject);
+  }
+  return HOST_ALERTS.includes(kind) ? hostLink(subject) : el("span", "", subject);
 }
 
 function groupRows(groups: Group[]): HTMLElement[] {

@@ -26,6 +26,9 @@ interface Saved {
 /** A failure that leaves nothing to gain from a repeat. Its words say what became of the message. */
 class Final extends Error {}
 
+/** The cluster no longer knows whether it saved the message, so only the operator can settle it. */
+class Forgotten extends Error {}
+
 /**
  * A send is recorded before its lane opens, and is settled only when the operator closes a dialog that shows its fate.
  * Until then the same content, from any tab, is the same message.
@@ -42,10 +45,19 @@ export function sending({ caller }: Visit, agent: string): Action {
   const placeholder = "The message's class, such as Reading";
   const kind = el("input", { required: true, placeholder, value: draft?.kind ?? "" });
   const value = el("textarea", { required: true, value: draft?.value || "{}", rows: 5, spellcheck: false });
+  const anew = el("input", { type: "checkbox" });
+  const choice = el("div");
+  let forgotten: Send | undefined;
 
   const perform = async (closed: AbortSignal) => {
     const typed = { kind: kind.value.trim(), value: value.value };
     const content = contentDigest(typed);
+    if (anew.checked && forgotten?.content === content) {
+      update(forgotten.id, { settled: true });
+      promised = undefined;
+    }
+    anew.checked = false;
+    choice.replaceChildren();
     const known = ofLane();
     const repeated =
       promised?.content === content
@@ -66,20 +78,31 @@ export function sending({ caller }: Visit, agent: string): Action {
         if (!closed.aborted || neverLeft) {
           update(send.id, { settled: true });
         }
-        throw new Error(error instanceof Final ? error.message : `${describe(error)} This message was not sent.`);
+        throw new Error(error instanceof Final ? error.message : notSent(error));
       }
       // The advice must hold from now on, whatever another tab has shown.
-      promised = send;
+      promised = now ?? send;
       update(send.id, { settled: false });
+      if (error instanceof Forgotten) {
+        forgotten = send;
+        choice.replaceChildren(el("label", "", anew, " I have looked at the agent. Send this as a new message."));
+        throw error;
+      }
       throw new Error(`${describe(error)} ${ADVICE}`);
     }
   };
   return {
     label: "Send",
     question: `Send ${agent} a message from @${lane.sender}.${doubt ? ` You have not seen how the last one ended. ${ADVICE}` : ""}`,
-    fields: [field("Kind", kind), field("Value, as JSON", value)],
+    fields: [field("Kind", kind), field("Value, as JSON", value), choice],
     perform,
   };
+}
+
+/** A timeout's own words leave the lane's opening in doubt, which would read as doubt about the message. */
+function notSent(error: unknown): string {
+  const late = error instanceof ApiError && error.code === "timeout";
+  return `${late ? "The cluster did not answer in time." : describe(error)} This message was not sent.`;
 }
 
 async function deliver(lane: Lane, send: Send, { kind, value }: Typed): Promise<Saved> {
@@ -119,8 +142,8 @@ async function deliverIn(
       return await put(before, true);
     } catch (error) {
       if (error instanceof ApiError && !inDoubt(error) && error.more.outcome === "unknown") {
-        throw new Final(
-          `Message ${before} was saved too long ago to tell whether it was this one. Look at the agent first, since sending it again could double it.`,
+        throw new Forgotten(
+          `Message ${before} was saved too long ago to tell whether it was this one. Look at the agent first, since sending it anew could double it.`,
         );
       }
       if (!(error instanceof ApiError && error.code === "number-reused")) {
@@ -153,7 +176,12 @@ function savedView({ number, path, earlier }: Saved, previous: Send | undefined)
   const reply = el("div", "", "Waiting for its reply…");
   poll<Message | undefined>(`${path}/reply`).then(
     (message) => reply.replaceChildren(message ? messageView(message) : "Handled, with no reply."),
-    (error) => reply.replaceChildren(`No reply has come, but the message is saved: ${describe(error)}`),
+    (error) => {
+      const ended = error instanceof ApiError && ["rejected", "skipped"].includes(error.code);
+      reply.replaceChildren(
+        `${ended ? "No reply will come" : "No reply has come, but the message is saved"}: ${describe(error)}`,
+      );
+    },
   );
   return el("div", "stack", el("p", "", words), reply);
 }

@@ -23,6 +23,7 @@ public final class Meter implements Agent {
                 turn.send("nobody", "hello");
                 turn.setTimer("next-year", Duration.ofDays(365));
             }
+            case "Negative" -> turn.reject("negative");
             case "Poison" -> throw new IllegalStateException("<b>cannot read this</b>");
             default -> {
                 turn.set(StateKey.bytes("last"), message.payload().bytes());
