@@ -6,7 +6,7 @@
 
 **Cause.** Neither can be cured. A commit in a second region is what `spread` does, and a lost home was the only record of its retired names. But the operator was not told.
 
-**Fix.** `servers quorum near` does not ask yet. The HTTP API and `init` refuse a near quorum, in the same words, until its loss is accepted. The console's dialog names it. A salvage lists the homes that may forget retired names.
+**Fix.** The CLI, the HTTP API and `init` refuse a near quorum, in the same words, until its loss is accepted. The console's dialog names it. A salvage lists the homes that may forget retired names.
 
 **Tests.** `NearQuorumConsentTest`, `ApiTest` and `SalvageTest.aLostHomeIsRebuiltFromTheDepots`.
 
