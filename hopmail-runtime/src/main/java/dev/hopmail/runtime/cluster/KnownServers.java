@@ -3,11 +3,13 @@ package dev.hopmail.runtime.cluster;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.cluster.Names;
+import dev.hopmail.runtime.files.PatientWrites;
 import dev.hopmail.runtime.files.PrivateFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -26,6 +28,7 @@ public final class KnownServers {
     private final List<String> seeds;
     private final Path file;
     private final CopyOnWriteArrayList<String> addresses = new CopyOnWriteArrayList<>();
+    private final PatientWrites writes = new PatientWrites(Duration.ZERO);
     private List<String> saved = List.of();
 
     /** Adds what an earlier run learned, if the file is there. */
@@ -80,11 +83,13 @@ public final class KnownServers {
         addresses.addAllAbsent(beyondSeeds);
         if (!saved.containsAll(beyondSeeds)) {
             saved = beyondSeeds;
-            try {
-                save(file, beyondSeeds);
-            } catch (IOException e) {
-                LOG.warn("cannot note its depot's new servers in {}: {}", file, e.toString());
-            }
+            writes.execute(() -> {
+                try {
+                    save(file, beyondSeeds);
+                } catch (IOException e) {
+                    LOG.warn("cannot note its depot's new servers in {}: {}", file, e.toString());
+                }
+            });
         }
     }
 }

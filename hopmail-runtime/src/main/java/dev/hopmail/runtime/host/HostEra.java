@@ -2,8 +2,10 @@ package dev.hopmail.runtime.host;
 
 import dev.hopmail.core.node.Era;
 import dev.hopmail.runtime.disk.IdentityFile;
+import dev.hopmail.runtime.files.PatientWrites;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,6 +16,7 @@ final class HostEra {
 
     private final @Nullable Path folder;
     private final String owner;
+    private final PatientWrites writes = new PatientWrites(Duration.ofSeconds(5));
 
     HostEra(@Nullable Path folder, String owner) {
         this.folder = folder;
@@ -32,6 +35,10 @@ final class HostEra {
     }
 
     void save(Era era) {
+        writes.execute(() -> write(era));
+    }
+
+    private void write(Era era) {
         try {
             if (folder != null) {
                 new IdentityFile(owner, era, Era.NONE).write(folder);

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.host;
 
+import dev.hopmail.runtime.files.PatientWrites;
 import dev.hopmail.runtime.files.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -46,6 +47,7 @@ public final class HostLock implements AutoCloseable {
     private final @Nullable Held held;
     private final @Nullable Path folder;
     private final List<Long> ended;
+    private final PatientWrites writes = new PatientWrites(Duration.ofSeconds(5));
     private List<Long> noted;
 
     private HostLock(@Nullable Path folder, @Nullable Held held, List<Long> ended) {
@@ -137,6 +139,10 @@ public final class HostLock implements AutoCloseable {
         noted = Stream.concat(Stream.of(boot), noted.stream()).limit(BOOTS_KEPT).toList();
         String text =
                 noted.stream().map(String::valueOf).collect(Collectors.joining("\n", held.identity() + "\n", "\n"));
+        writes.execute(() -> write(held, text));
+    }
+
+    private static void write(Held held, String text) {
         try {
             PrivateFiles.replace(held.boots(), text.getBytes(StandardCharsets.UTF_8));
         } catch (IOException e) {

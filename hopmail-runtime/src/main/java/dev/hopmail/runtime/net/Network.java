@@ -8,10 +8,12 @@ import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Release;
+import dev.hopmail.runtime.files.PatientWrites;
 import dev.hopmail.runtime.tls.Credentials;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -72,8 +74,11 @@ public final class Network implements AutoCloseable {
         this.eras = new Eras(credentials.identity().role());
         eras.onEntered(levels::entered);
         eras.onEntered(era -> loops.forEach(loop -> loop.execute(() -> loop.enter(era))));
-        this.revokedServers =
-                credentials.identity().role() == Identity.Role.SERVER ? null : new RevokedServers(credentials.folder());
+        this.revokedServers = switch (credentials.identity().role()) {
+            case SERVER -> null;
+            case HOST -> new RevokedServers(credentials.folder(), new PatientWrites(Duration.ZERO));
+            case READ, SEND, ADMIN -> new RevokedServers(credentials.folder());
+        };
         // A link checks the server's name in the cluster instead of its address, which may change.
         this.dialling = tls(SslContextBuilder.forClient()
                 .keyManager(credentials.keyManager())

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,11 +26,17 @@ public final class RevokedServers {
     private static final long UNNOTED = 1L << 40;
 
     private final Path file;
+    private final Executor writes;
     private final Set<String> names = new ConcurrentSkipListSet<>();
     /** Of the map that last changed the names. */
     private long version = UNNOTED;
 
     public RevokedServers(Path credentials) {
+        this(credentials, Runnable::run);
+    }
+
+    RevokedServers(Path credentials, Executor writes) {
+        this.writes = writes;
         file = credentials.resolve(Credentials.REVOKED_FILE);
         Noted noted = read();
         names.addAll(noted.names());
@@ -79,15 +86,16 @@ public final class RevokedServers {
             return false;
         }
         version = mapVersion;
+        String text = (String.join("\n", names) + "\n" + VERSION + version).strip();
+        writes.execute(() -> write(text));
+        return true;
+    }
+
+    private void write(String text) {
         try {
-            PrivateFiles.replace(
-                    file,
-                    (String.join("\n", names) + "\n" + VERSION + version)
-                            .strip()
-                            .getBytes(StandardCharsets.UTF_8));
+            PrivateFiles.replace(file, text.getBytes(StandardCharsets.UTF_8));
         } catch (IOException e) {
             LOG.warn("cannot note revoked servers in {}, so a restart forgets them: {}", file, e.toString());
         }
-        return true;
     }
 }
