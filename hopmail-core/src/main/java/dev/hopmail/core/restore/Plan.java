@@ -115,6 +115,10 @@ public final class Plan {
                         informed ? List.<String>of() : Admissions.holding(era, order.operator()))
                 .flatMap(List::stream)
                 .toList();
+        // Nobody else may be left who could admit the other clients.
+        if (revoked.contains(ClusterMap.revocationOf(new Identity(Identity.Role.ADMIN, order.operator())))) {
+            throw refusal(order.operator() + " is revoked in that data. Restore as another admin, with --credentials");
+        }
         try {
             return Reseating.of(
                     restored.reseated(contents.servers(), contents.groups(), contents.hosts(), revoked)

@@ -61,12 +61,16 @@ public final class SimRestore implements Connection {
 
     /** As with {@code --machines}. */
     public Plan plan(Remains remains, UnaryOperator<ClusterMap> layout) {
+        return planAs("ops", remains, layout);
+    }
+
+    public Plan planAs(String operator, Remains remains, UnaryOperator<ClusterMap> layout) {
         SplittableRandom random =
                 new SplittableRandom(cluster.world().dice().split().nextLong());
         return new Plan(
                 remains.spillingTo(SimSpill.temporary(cluster.world().now())),
                 site,
-                new Plan.Order("ops", machine.micros(), random, layout, off),
+                new Plan.Order(operator, machine.micros(), random, layout, off),
                 _ -> {});
     }
 

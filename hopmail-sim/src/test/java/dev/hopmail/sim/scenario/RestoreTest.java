@@ -312,6 +312,16 @@ class RestoreTest {
     }
 
     @Test
+    void anAdminWhomTheBackupRevokesIsRefused() {
+        order("client:gone");
+        Backup backup = new Backup(rig.cluster);
+        emptyEveryServer();
+
+        assertThatThrownBy(() -> new SimRestore(rig.cluster).planAs("gone", backup.remains(), map -> map))
+                .hasMessageContaining("gone is revoked");
+    }
+
+    @Test
     void withoutTheRosterClientsAreHeldUntilTheyAreAdmitted() {
         Backup backup = new Backup(rig.cluster);
         order("client:leaked");
