@@ -46,6 +46,8 @@ class UnprovedHostsTest extends RestoredGrid {
         change(new RosterRequest.Drain(List.of("host-1"), true));
         grid.runSeconds(3);
         change(new RosterRequest.RemoveHosts(List.of("host-1")));
+        // A restore refuses while a revocation is still spreading.
+        grid.runSeconds(1);
     }
 
     @Test
