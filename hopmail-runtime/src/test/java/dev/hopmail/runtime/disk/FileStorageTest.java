@@ -649,16 +649,21 @@ class FileStorageTest {
                 assertThat(copied.storage.canKeepLog()).isTrue();
                 boolean[] read = {false};
                 copied.storage.readSnapshot(covered, 0, 1024, _ -> read[0] = true);
-                copied.thread.runUntil(() -> read[0]);
+                // Keeping the log moves its entries, which must not make it young again in the next round.
+                copied.thread.runUntil(() -> read[0] && !outgrown(files, copied));
             }
         }
     }
 
     /** Until the first has used a third of the shared log that it may keep. */
     private static void outgrow(FileStorage files, TestLog kept, TestLog busy) {
-        while (!files.tooOld(((MemberStorage) kept.storage).index.oldestNeeded(), SMALL.sharedLogBytes() / 3)) {
+        while (!outgrown(files, kept)) {
             busy.append(1).sync();
         }
+    }
+
+    private static boolean outgrown(FileStorage files, TestLog kept) {
+        return files.tooOld(((MemberStorage) kept.storage).index.oldestNeeded(), SMALL.sharedLogBytes() / 3);
     }
 
     @Test
