@@ -7,7 +7,7 @@ import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 
 /** Runs a {@link KnownIssue}. */
-final class ExpectedFailure implements InvocationInterceptor {
+public final class ExpectedFailure implements InvocationInterceptor {
     /** The simulator and the rigs throw {@link AssertionError} too, so the expected one needs a type of its own. */
     private static final class Shown extends AssertionError {
         private static final long serialVersionUID = 1;
@@ -18,7 +18,7 @@ final class ExpectedFailure implements InvocationInterceptor {
     }
 
     /** The assertion that the bug breaks. It must not run the simulator, whose own failures would count as expected. */
-    static void rightBehaviour(Runnable assertion) {
+    public static void rightBehaviour(Runnable assertion) {
         try {
             assertion.run();
         } catch (AssertionError failure) {

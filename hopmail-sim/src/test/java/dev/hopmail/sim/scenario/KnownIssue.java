@@ -15,4 +15,4 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @Test
 @ExtendWith(ExpectedFailure.class)
-@interface KnownIssue {}
+public @interface KnownIssue {}
