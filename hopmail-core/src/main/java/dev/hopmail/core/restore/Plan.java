@@ -177,9 +177,14 @@ public final class Plan {
         return site;
     }
 
-    /** That of its data, which every server must be able to read. */
+    /** That of its data. */
     int level() {
         return remains.level();
+    }
+
+    /** What every server must be able to read: its data, and its hold on clients if it has one. */
+    int levelNeeded() {
+        return Math.max(level(), new Admissions(map.revoked()).holdsAny() ? Admissions.LEVEL : 0);
     }
 
     public Losses losses() {

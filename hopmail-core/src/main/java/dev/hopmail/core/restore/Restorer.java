@@ -42,7 +42,7 @@ public final class Restorer {
     public void stage() {
         plan.requireOneCluster();
         try {
-            await(call(plan.servers(), new StagingRequest.Begin(plan.map(), plan.level())));
+            await(call(plan.servers(), new StagingRequest.Begin(plan.map(), plan.levelNeeded())));
             List<ClusterMap.Group> groups = plan.map().groups();
             for (int i = 0; i < groups.size(); i++) {
                 progress.accept("Sending " + groups.get(i).label() + " (" + (i + 1) + " of " + groups.size() + ")");

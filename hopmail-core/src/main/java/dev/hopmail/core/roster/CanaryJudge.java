@@ -6,7 +6,6 @@ import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.roster.RosterFrame.CanaryHealth;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,15 +30,14 @@ final class CanaryJudge {
     /** {@code rejections} is the total since the canary began, as far as it has been heard of. */
     record Verdict(Canary step, boolean healthy, String why, long rejections) {}
 
-    private record Leader(int depot, long term) {}
-
     private final GroupContext<RosterRecord> context;
     private final Canary step;
     private final CanaryPlan plan;
     private final long soakNanos;
     private final long beganNanos;
     private final long judgedRejections;
-    private final Map<Leader, Long> turns = new LinkedHashMap<>();
+    /** By depot. */
+    private final Map<Integer, Long> turns = new TreeMap<>();
     /** By depot, the answer with the most harm. Its counts only rise, so that is its latest. */
     private final Map<Integer, CanaryHealth> worst = new TreeMap<>();
     /** Of this round, by depot. */
@@ -71,7 +69,7 @@ final class CanaryJudge {
     void heard(int depot, CanaryHealth answer) {
         if (answer.canary().equals(step) && answer.round() == round) {
             answers.put(depot, answer);
-            turns.merge(new Leader(depot, answer.term()), answer.turns(), Math::max);
+            turns.merge(depot, answer.turns(), Math::max);
             worst.merge(
                     depot,
                     answer,
@@ -87,7 +85,7 @@ final class CanaryJudge {
             return null;
         }
         askedNanos = now;
-        String harm = harm();
+        String harm = harm(now);
         if (!harm.isEmpty()) {
             return new Verdict(step, false, harm, rejections());
         }
@@ -121,14 +119,18 @@ final class CanaryJudge {
     }
 
     /** Why it must be withdrawn, or empty. */
-    private String harm() {
+    private String harm(long now) {
         int paused = worst.values().stream().mapToInt(CanaryHealth::paused).sum();
         if (paused > plan.maxPaused()) {
             return (paused == 1 ? "an agent was paused. " : paused + " agents were paused. ")
                     + example(worst.values(), CanaryHealth::pause);
         }
         long rejected = rejections() - judgedRejections;
-        if (100 * rejected > plan.maxRejectedPercent() * Math.max(turns(), plan.turns())) {
+        // The turns may be in other depots than the rejections, so a new judge gives each time to answer.
+        boolean heardOut = plan.maxRejectedPercent() == 0
+                || now - beganNanos > ROUND_NANOS
+                || turns.keySet().containsAll(context.topology().depots());
+        if (heardOut && 100 * rejected > plan.maxRejectedPercent() * Math.max(turns(), plan.turns())) {
             return (rejected == 1 ? "a message was rejected. " : rejected + " messages were rejected. ")
                     + example(worst.values(), CanaryHealth::rejection);
         }

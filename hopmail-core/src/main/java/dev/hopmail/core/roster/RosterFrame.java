@@ -67,7 +67,7 @@ public sealed interface RosterFrame extends Frame {
     /**
      * A depot's evidence on that step. Each text is an example, or empty.
      *
-     * @param turns those of the candidate that have committed in that term
+     * @param turns those of the candidate that have committed there in that step
      * @param rejected messages, since the canary began
      * @param paused agents that a failure has paused there since then
      * @param failing an agent of the share that may yet be paused

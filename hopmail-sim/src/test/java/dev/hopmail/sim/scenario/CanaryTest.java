@@ -186,6 +186,25 @@ class CanaryTest {
     }
 
     @Test
+    void turnsOutlastElectionsAsRejectionsDo() {
+        start(BRIEF.soak(Duration.ofSeconds(20)).tolerating(0, 10));
+        rig.runSeconds(2);
+        Rig.numbered("fine", 30).forEach(text -> rig.send(FIRST, text));
+        rig.send(FIRST, "reject");
+        rig.runSeconds(0.2);
+        for (int group : List.of(rig.depotOf("host-1"), ClusterMap.ROSTER)) {
+            var leader = rig.leaderOf(group);
+            leader.machine().kill();
+            rig.runSeconds(3);
+            rig.cluster.restart(leader.machine());
+            rig.runSeconds(3);
+        }
+        rig.until(() -> !canaries.latest().running() || canaries.latest().share() == 60);
+
+        assertThat(canaries.latest().state()).isEqualTo(State.RUNNING);
+    }
+
+    @Test
     void noOrderHidesAPauseAndAnAgentCountsOnce() {
         start(BRIEF.tolerating(1, 0));
         rig.send(FIRST, "throw");

@@ -239,17 +239,30 @@ class RollingUpgradeTest {
         upgradeAllBut("host-1");
         rig.create("a", "host-1");
         MemoryStore store = backUp();
+        emptyServers();
+
+        restore(store);
+
+        assertThat(progress().level()).isEqualTo(OLD.newest());
+        assertThat(rig.cluster.hosts()).allMatch(SimHost::ready);
+    }
+
+    @Test
+    void aRestoreThatMustHoldClientsIsRefusedByServersThatWouldNot() {
+        rig.create("a", "host-1");
+        MemoryStore store = backUp();
+        emptyServers();
+
+        assertThatThrownBy(() -> restore(store)).hasMessageContaining("install this command's release there");
+    }
+
+    private void emptyServers() {
         rig.cluster.servers().forEach(server -> server.machine().kill());
         rig.cluster
                 .servers()
                 .forEach(server -> server.swapFolder(server.folder().empty()));
         rig.cluster.servers().forEach(server -> rig.cluster.restart(server.machine()));
         rig.runSeconds(10);
-
-        restore(store);
-
-        assertThat(progress().level()).isEqualTo(OLD.newest());
-        assertThat(rig.cluster.hosts()).allMatch(SimHost::ready);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.depot.state.DepotItem.Harm;
 import dev.hopmail.core.depot.state.compat.OldRule;
 import java.util.Collection;
@@ -18,13 +19,20 @@ public final class CanaryHarm {
     private final SequencedMap<Long, Harm> byCanary = new LinkedHashMap<>();
 
     public Harm of(long canary) {
-        return Objects.requireNonNullElseGet(byCanary.get(canary), () -> new Harm(canary, 0, "", 0, ""));
+        return Objects.requireNonNullElseGet(byCanary.get(canary), () -> new Harm(canary, 0, "", 0, "", 0, 0));
     }
 
     void rejected(long canary, Resident agent, String sender, String reason) {
         Harm before = of(canary);
         String example = clip(agent.name + " rejected one from " + sender + ": " + reason);
-        put(new Harm(canary, before.rejected() + 1, example, before.paused(), before.pause()));
+        put(new Harm(
+                canary,
+                before.rejected() + 1,
+                example,
+                before.paused(),
+                before.pause(),
+                before.share(),
+                before.turns()));
     }
 
     /** After a failure. An agent counts once, however often it is paused, and in whichever depots. */
@@ -37,8 +45,32 @@ public final class CanaryHarm {
             agent.pausedUnder = canary;
             Harm before = of(canary);
             String example = clip(agent.name + ": " + agent.health.reason());
-            put(new Harm(canary, before.rejected(), before.rejection(), before.paused() + 1, example));
+            put(new Harm(
+                    canary,
+                    before.rejected(),
+                    before.rejection(),
+                    before.paused() + 1,
+                    example,
+                    before.share(),
+                    before.turns()));
         }
+    }
+
+    public long turns(Canary step) {
+        Harm harm = of(step.id());
+        return harm.share() == step.share() ? harm.turns() : 0;
+    }
+
+    void tried(DepotRecord.Tried tried) {
+        Harm before = of(tried.step().id());
+        put(new Harm(
+                before.canary(),
+                before.rejected(),
+                before.rejection(),
+                before.paused(),
+                before.pause(),
+                tried.step().share(),
+                tried.turns()));
     }
 
     void put(Harm harm) {

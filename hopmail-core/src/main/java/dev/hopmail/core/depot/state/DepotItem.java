@@ -85,10 +85,11 @@ public sealed interface DepotItem {
     @Tag(4)
     record Shipping(Parcel parcel) implements DepotItem {}
 
-    /** What a canary has done in this depot. Each text is the latest example, or empty. */
+    /** What a canary has done in this depot. Each text is the latest example, or empty. The turns are of the step with that share. */
     @Tag(80)
     @Since(Canary.HARM_LEVEL)
-    record Harm(long canary, long rejected, String rejection, int paused, String pause) implements DepotItem {}
+    record Harm(long canary, long rejected, String rejection, int paused, String pause, int share, long turns)
+            implements DepotItem {}
 
     @Tag(70)
     record CededHosts(Map<String, Long> mapVersions) implements DepotItem {}

@@ -76,6 +76,7 @@ public final class DepotMachine {
             case DepotRecord.Detach detach -> turns.detach(detach);
             case DepotRecord.Attach attach -> turns.attach(attach);
             case DepotRecord.Pardon pardon -> BlameRules.pardon(rules, pardon);
+            case DepotRecord.Tried tried -> rules.state.harm.tried(tried);
             case DepotRecord.Park park -> hops.park(park);
             case DepotRecord.SetRing ring -> turns.setRing(ring);
             case DepotRecord.Depart depart -> hops.depart(depart);

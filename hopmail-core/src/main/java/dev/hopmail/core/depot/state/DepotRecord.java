@@ -174,6 +174,11 @@ public sealed interface DepotRecord {
     @Since(Canary.LEVEL)
     record Pardon(String agent, long canary) implements DepotRecord {}
 
+    /** The candidate has had so many turns here in that step. */
+    @Tag(88)
+    @Since(Canary.HARM_LEVEL)
+    record Tried(Canary step, long turns) implements DepotRecord {}
+
     /** Gives an agent its place in a ring that is to drain, or ends that. */
     @Tag(57)
     record SetRing(String agent, long incarnation, @Nullable Ring ring) implements DepotRecord {}

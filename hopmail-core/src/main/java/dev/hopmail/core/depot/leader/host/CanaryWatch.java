@@ -19,7 +19,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A depot's evidence on a canary. Its harm is committed, and its turns are counted afresh by each leader in each step.
+ * A depot's evidence on a canary. Its harm is committed with its cause, and the count of its turns a tick later.
  * Once a canary has ended, the agents that were paused under it are resumed.
  */
 public final class CanaryWatch {
@@ -37,6 +37,7 @@ public final class CanaryWatch {
 
     private @Nullable Canary step;
     private long turns;
+    private long proposedTurns;
 
     /** An agent that has just left while it was failing, or empty. No round is clean meanwhile. */
     private String leaver = "";
@@ -75,11 +76,15 @@ public final class CanaryWatch {
     /** A deposed leader would not know of the latest failures. */
     public void asked(RosterFrame.AskHealth question) {
         context.confirm(() -> {
-            // Below that level nothing is counted, and silence keeps an older roster from widening the step.
-            if (question.canary().equals(step) && context.env().levels().current() >= Canary.HARM_LEVEL) {
+            // Silence keeps an older roster from widening a step whose harm is not counted.
+            if (question.canary().equals(step) && isCounted()) {
                 context.tellMembers(ClusterMap.ROSTER, report(question.canary(), question.round()));
             }
         });
+    }
+
+    private boolean isCounted() {
+        return context.env().levels().current() >= Canary.HARM_LEVEL;
     }
 
     private RosterFrame.CanaryHealth report(Canary canary, long round) {
@@ -134,7 +139,12 @@ public final class CanaryWatch {
         ClusterMap map = context.topology().map();
         if (!Objects.equals(step, map.canary())) {
             step = map.canary();
-            turns = 0;
+            turns = step == null ? 0 : state.harm.turns(step);
+            proposedTurns = turns;
+        }
+        if (step != null && turns > proposedTurns && isCounted()) {
+            proposedTurns = turns;
+            context.propose(new DepotRecord.Tried(step, turns));
         }
         if (++ticks % PARDON_TICKS == 0 && (step != null || !marked.isEmpty())) {
             noteLeavers();
