@@ -14,3 +14,6 @@ A host is an hour ahead of all its depot's servers. Either it is fast or they ar
 side expires every command for one wrong clock, so Hopmail takes the servers', and raises `clock-skew`. A deadline that is counted from `turn.now()` is right
 either way. One that came from outside is [kept by the host's clock too](bugs/slow-servers-stretch-outside-deadline.md), unless it had passed before its command was recorded. That looks just like
 a fast host's `turn.now().plusSeconds(5)`, so only the device's own check of the deadline can stop it.
+
+The other side of that: a host that is 28 s fast, with a deadline from outside that is 30 s away, sees just what a right host sees whose servers are 28 s slow, with a deadline that is 2 s away.
+One command should be sent for 30 s and the other must not be. Neither is, since an early `EXPIRED` is true and a late action cannot be undone. `KnownCommandIssuesTest` has both sides.

@@ -1,10 +1,15 @@
-# One fast host lets a command expire, and a command with no lease holds a drain
+# One fast host let a command expire
 
-Both are open. A model found them while testing [the lease](delayed-order-acts-on-fenced-host.md) and [the rule for slow servers](slow-servers-stretch-outside-deadline.md).
-Those fixes stay, since their bugs worked devices wrongly, and these only delay or give a true `EXPIRED`.
+**Found by** a model tester of [the fix for slow servers](slow-servers-stretch-outside-deadline.md), which caused it, with the fault script of this name.
 
-**Causes.** `EffectClock.disputed` puts an attempt off once the host's own clock has passed the deadline, even one counted from `turn.now()`.
-`Attempts.putOff` counts no failure, so a drain waits for such a command for ever.
+**How it showed.** A host was 28 s fast. A command with `turn.now().plusSeconds(30)` had no attempt after its third second, and expired.
 
-**Tried.** A draft took a deadline that lies whole milliseconds after its turn as counted from `turn.now()`. One outside deadline in a thousand would then lose
-its guard, so the command must record how its deadline was set. The draft also let a drain treat a command as failing after five attempts that were put off. That part was not tested.
+**Cause.** The host's own clock stopped attempts for every deadline that an agent set, also one that was counted from the servers' time.
+
+**Fix.** A turn's time is in microseconds. A deadline that lies whole milliseconds after it was counted from it, and the host's own clock has no say in that one. This replaces the exception for the default minute.
+
+**Test.** `WrongClockTest.aFastHostGivesACommandAllTheTimeThatItsTurnCounted`.
+
+**Cost.** One deadline from outside in a thousand passes for such a one, and is judged by the servers alone, as in 0.5.0.
+
+**What is left.** For any other deadline, a fast host [looks like slow servers](../undecidable-clocks.md).

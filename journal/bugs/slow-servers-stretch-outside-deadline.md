@@ -10,6 +10,6 @@
 
 **Test.** `WrongClockTest.slowServersStretchNoDeadlineFromOutside`.
 
-**Cost.** A host that is fast by some time makes no attempt in that much of a command's last time, if the agent set the deadline.
+**Cost.** A host that is fast by some time makes no attempt in that much of a command's last time, unless the deadline was [counted from its turn](fast-host-lets-command-expire.md).
 
 **What is left.** A deadline that the host's clock had passed before the command was recorded is [still taken as the servers count it](../undecidable-clocks.md). Holding those too was considered: one fast host would then send no command with a short deadline.

@@ -34,6 +34,7 @@ final class DepotClock {
     private record Lead(long leastMicros, long mostMicros, long nanos) {}
 
     private final Env env;
+    private final Runnable ask;
     private final Map<String, Lead> leads = new HashMap<>();
     private final Set<String> onThisMachine = new HashSet<>();
     private List<String> members = List.of();
@@ -44,6 +45,8 @@ final class DepotClock {
     private long askedNanos;
     private @Nullable Long forgotNanos;
     private long firstAnswerNanos;
+    /** How far its own wall clock was ahead of the monotonic one when it last looked. */
+    private long ownLeadMicros;
 
     /** Whether a majority has bounded its clock, and that still counts. */
     private boolean bounded;
@@ -54,8 +57,11 @@ final class DepotClock {
     /** The most that any other machine's clock leads by, once a majority is known. */
     private volatile long furthestMicros = UNBOUNDED;
 
-    DepotClock(Env env) {
+    /** {@code ask} soon asks every member for the time. */
+    DepotClock(Env env, Runnable ask) {
+        this.ask = ask;
         this.env = env;
+        this.ownLeadMicros = ownLeadMicros();
     }
 
     /** From any thread. */
@@ -73,10 +79,10 @@ final class DepotClock {
     }
 
     HostFrame.Beat.Check check() {
-        if (furthestMicros != UNBOUNDED) {
-            return HostFrame.Beat.Check.MAJORITY;
+        if (!settled()) {
+            return HostFrame.Beat.Check.PENDING;
         }
-        return settled() ? HostFrame.Beat.Check.NONE : HostFrame.Beat.Check.PENDING;
+        return furthestMicros == UNBOUNDED ? HostFrame.Beat.Check.NONE : HostFrame.Beat.Check.MAJORITY;
     }
 
     private long corrected(long own) {
@@ -102,9 +108,40 @@ final class DepotClock {
 
     /** Whether turns and attempts may run. A host that reaches only its leader works if their clocks agree. */
     boolean settled() {
-        return bounded
-                || (env.nanos() - firstAnswerNanos > PATIENCE_NANOS
-                        && leads.entrySet().stream().anyMatch(lead -> witnesses(lead.getKey(), lead.getValue())));
+        noticeLeap();
+        if (bounded) {
+            return true;
+        }
+        boolean witnessed = env.nanos() - firstAnswerNanos > PATIENCE_NANOS
+                && leads.entrySet().stream().anyMatch(lead -> witnesses(lead.getKey(), lead.getValue()));
+        if (witnessed) {
+            dropBounds();
+        }
+        return witnessed;
+    }
+
+    private long ownLeadMicros() {
+        return env.micros() - env.nanos() / 1_000;
+    }
+
+    private void noticeLeap() {
+        long before = ownLeadMicros;
+        ownLeadMicros = ownLeadMicros();
+        if (ownLeadMicros - before > TOLERANCE_MICROS) {
+            forgotNanos = env.nanos() - 1;
+            doubtLeadsUntil(env.nanos());
+            ask.run();
+        }
+    }
+
+    /**
+     * A wall clock has leapt ahead of the monotonic one, which may have stood still in a suspension. The bounds stay until the clock
+     * is settled again, so that a clock which was only set ends no attempt that is under way.
+     */
+    private void doubtLeadsUntil(long nanos) {
+        leads.values().removeIf(lead -> lead.nanos - nanos <= 0);
+        bounded = false;
+        carryOver();
     }
 
     private boolean witnesses(String member, Lead lead) {
@@ -128,6 +165,7 @@ final class DepotClock {
     void forget() {
         leads.clear();
         forgotNanos = env.nanos();
+        ownLeadMicros = ownLeadMicros();
         dropBounds();
         carryOver();
     }
@@ -152,16 +190,22 @@ final class DepotClock {
     }
 
     void heard(String member, DepotFrame.Time time) {
+        noticeLeap();
         long now = env.nanos();
         boolean outdated = forgotNanos != null && time.askedNanos() - forgotNanos <= 0;
         if (members.contains(member) && !outdated && now - time.askedNanos() >= 0) {
             if (time.sameMachine()) {
                 onThisMachine.add(member);
             }
+            Lead lead = new Lead(time.micros() - now / 1_000, time.micros() - time.askedNanos() / 1_000, now);
+            Lead earlier = leads.get(member);
+            if (earlier != null && lead.leastMicros - earlier.mostMicros > TOLERANCE_MICROS) {
+                doubtLeadsUntil(Math.max(time.askedNanos(), earlier.nanos));
+            }
             if (leads.isEmpty()) {
                 firstAnswerNanos = now;
             }
-            leads.put(member, new Lead(time.micros() - now / 1_000, time.micros() - time.askedNanos() / 1_000, now));
+            leads.put(member, lead);
             review();
         }
     }

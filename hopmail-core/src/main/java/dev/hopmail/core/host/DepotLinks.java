@@ -97,7 +97,7 @@ final class DepotLinks {
             Consumer<Link> onLost,
             Runnable onCodeReady) {
         this.env = env;
-        this.clock = new DepotClock(env);
+        this.clock = new DepotClock(env, () -> env.execute(this::askForTime));
         this.seeds = seeds;
         this.seen = seen;
         this.code = code;
@@ -374,6 +374,14 @@ final class DepotLinks {
         for (Line line : lines) {
             if (link.equals(line.link)) {
                 redial(line);
+            }
+        }
+    }
+
+    private void askForTime() {
+        for (Line line : lines) {
+            if (district != null && line.link != null) {
+                line.link.send(beatFor(district, line, lastHeldMicros, true));
             }
         }
     }

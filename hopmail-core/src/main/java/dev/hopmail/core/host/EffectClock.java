@@ -1,13 +1,11 @@
 package dev.hopmail.core.host;
 
-import dev.hopmail.api.Effect;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The time by which one effect's deadline is judged. It is never earlier than the time at which the effect was recorded
@@ -37,14 +35,15 @@ final class EffectClock implements InstantSource {
 
     /**
      * Whether the effect's deadline has come since it was recorded, by the host's own clock alone. That is the right one if
-     * the servers are slow. A deadline that it had passed already was presumably counted from theirs, as the default one is.
+     * the servers are slow. A deadline was presumably counted from theirs if it had passed that already, or if it lies whole
+     * milliseconds after its turn, whose time is in microseconds.
      */
     boolean disputed() {
         long own = env.micros();
         long allowed = effect.deadlineMicros() - effect.recordedMicros();
         long ahead = own - clock.latestMicros();
         return effect.deadlineMicros() != 0
-                && allowed != TimeUnit.MICROSECONDS.convert(Effect.PATIENCE)
+                && allowed % 1_000 != 0
                 && allowed >= ahead
                 && own > effect.deadlineMicros() + DepotClock.TOLERANCE_MICROS
                 && !instant().isAfter(effect.deadline());

@@ -3,7 +3,9 @@ package dev.hopmail.core.host;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.uplink.Lease;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +19,10 @@ final class Mandates {
         private volatile long givenIn = session;
         private volatile @Nullable String calledOff;
         private final EffectClock time;
+        private final long leaseNanos;
 
-        private Mandate(EffectClock time) {
+        private Mandate(EffectClock time, long leaseNanos) {
+            this.leaseNanos = leaseNanos;
             this.time = time;
         }
 
@@ -35,6 +39,11 @@ final class Mandates {
         @Nullable
         String calledOff() {
             return calledOff;
+        }
+
+        private boolean leased() {
+            Moment since = leasedSince;
+            return since != null && !isOver(since, leaseNanos);
         }
 
         @Override
@@ -55,7 +64,7 @@ final class Mandates {
     private final Env env;
     private final Runnable renew;
     private final ArrayDeque<Moment> asked = new ArrayDeque<>();
-    private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+    private final Map<Mandate, Runnable> waiting = new LinkedHashMap<>();
     private long neededNanos;
     private volatile long session;
     private volatile @Nullable Moment leasedSince;
@@ -71,40 +80,32 @@ final class Mandates {
     }
 
     /** Runs that once the host has a lease, or has asked for one in vain. */
-    void awaitLease(Runnable start) {
+    void awaitLease(Mandate mandate, Runnable start) {
         neededNanos = env.nanos();
-        if (leased()) {
+        if (mandate.leased()) {
             start.run();
             return;
         }
-        waiting.add(start);
+        waiting.put(mandate, start);
         if (waiting.size() == 1) {
             renew.run();
-            env.schedule(Lease.NANOS, () -> {
-                if (start.equals(waiting.peek())) {
-                    endWait();
-                }
-            });
         }
+        env.schedule(mandate.leaseNanos, () -> endWait(mandate));
     }
 
-    private void endWait() {
-        List<Runnable> due = List.copyOf(waiting);
-        waiting.clear();
-        due.forEach(Runnable::run);
+    private void endWait(Mandate mandate) {
+        Runnable start = waiting.remove(mandate);
+        if (start != null) {
+            start.run();
+        }
     }
 
     boolean neededLately() {
         return env.nanos() - neededNanos < KEPT_NANOS;
     }
 
-    private boolean leased() {
-        Moment since = leasedSince;
-        return since != null && !isOver(since);
-    }
-
-    Mandate give(EffectClock time) {
-        return new Mandate(time);
+    Mandate give(EffectClock time, int putOff) {
+        return new Mandate(time, Lease.nanos(putOff));
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only the host's thread writes it.
@@ -113,12 +114,12 @@ final class Mandates {
         leasedSince = null;
         answered = null;
         asked.clear();
-        endWait();
+        List.copyOf(waiting.keySet()).forEach(this::endWait);
     }
 
     /** The host is about to send its leader an offer or a beat. Gives the number by which the answer is known. */
     long ask() {
-        asked.removeIf(this::isOver);
+        asked.removeIf(since -> isOver(since, Lease.nanos(Lease.MOST_EXTENSIONS)));
         Moment now = new Moment(env.nanos(), env.micros());
         asked.add(now);
         return now.nanos;
@@ -132,12 +133,12 @@ final class Mandates {
 
     void heardLeader() {
         leasedSince = answered;
-        if (!waiting.isEmpty() && leased()) {
-            endWait();
+        if (!waiting.isEmpty()) {
+            waiting.keySet().stream().filter(Mandate::leased).toList().forEach(this::endWait);
         }
     }
 
-    private boolean isOver(Moment since) {
-        return env.nanos() - since.nanos > Lease.NANOS || env.micros() - since.micros > Lease.NANOS / 1_000;
+    private boolean isOver(Moment since, long leaseNanos) {
+        return env.nanos() - since.nanos > leaseNanos || env.micros() - since.micros > leaseNanos / 1_000;
     }
 }

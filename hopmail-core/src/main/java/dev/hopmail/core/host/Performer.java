@@ -26,6 +26,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,7 @@ import org.slf4j.LoggerFactory;
 /** Makes each attempt that the depot releases, at most once. The depot decides about retries. */
 final class Performer {
     private static final int REMEMBERED = 10_000;
+    private static final int RECENT_ATTEMPTS = 32;
     // In place of a time to wait.
     private static final long NEVER_AGAIN = Long.MIN_VALUE;
     private static final Logger LOG = LoggerFactory.getLogger(Performer.class);
@@ -160,7 +162,7 @@ final class Performer {
     private void start(Attempt attempt, DepotFrame.Perform order, EffectClock time) {
         Action.Act effect = order.effect();
         Connector connector = connectors.get(effect.connector());
-        Mandates.Mandate mandate = mandates.give(time);
+        Mandates.Mandate mandate = mandates.give(time, putOffBefore(attempt, order));
         underWay.put(attempt, new Running(order, mandate));
         Connector.Command command = new Connector.Command(
                 attempt.id(),
@@ -206,7 +208,7 @@ final class Performer {
                     attempt.id(),
                     CommandNote.summaryOf(effect.command()),
                     Digests.ofBytes(effect.command()));
-            mandates.awaitLease(() -> {
+            mandates.awaitLease(mandate, () -> {
                 if (mandate.getAsBoolean()) {
                     finish(attempt, command, Ending.notSent("it was called off"));
                 } else {
@@ -214,6 +216,15 @@ final class Performer {
                 }
             });
         }
+    }
+
+    /** At most the depot's count, which may have taken one of them for the loss of this process. */
+    private int putOffBefore(Attempt attempt, DepotFrame.Perform order) {
+        long putOff = IntStream.range(Math.max(1, attempt.number() - RECENT_ATTEMPTS), attempt.number())
+                .mapToObj(number -> ended.get(new Attempt(attempt.id(), number)))
+                .filter(known -> known != null && known.ending().result() == Result.PUT_OFF)
+                .count();
+        return (int) putOff - (order.uncertain() ? 1 : 0);
     }
 
     private void obey(Interlock.Verdict verdict, Attempt attempt, Connector.Command command, Connector connector) {

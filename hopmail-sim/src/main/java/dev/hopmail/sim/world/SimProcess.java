@@ -24,6 +24,8 @@ public final class SimProcess {
     private final Levels levels;
     private boolean alive = true;
     private long pausedUntil;
+    private long sleptNanos;
+    private long asleepUntil;
 
     SimProcess(World world, Network network, SimMachine machine, Identity identity, int driftPerThousand, Era era) {
         this.world = world;
@@ -82,6 +84,13 @@ public final class SimProcess {
     public void pause(long nanos) {
         world.trace(() -> machine.name() + " pauses for " + nanos / World.MILLI + " ms");
         pausedUntil = Math.max(pausedUntil, world.now() + nanos);
+    }
+
+    /** A pause in which its monotonic clock stands still, as on a suspended machine. */
+    public void suspend(long nanos) {
+        pause(nanos);
+        sleptNanos += nanos;
+        asleepUntil = world.now() + nanos;
     }
 
     /** Freezes it for that share of the time, about 50 ms at once, as a hypervisor may, until the returned action is run. */
@@ -154,7 +163,8 @@ public final class SimProcess {
     }
 
     long nanos() {
-        return nanosOrigin + world.now() + world.now() * driftPerThousand / 1_000;
+        long awake = Math.max(world.now(), asleepUntil) - sleptNanos;
+        return nanosOrigin + awake + awake * driftPerThousand / 1_000;
     }
 
     /** The true time in which this process's clock advances by at least that much. */

@@ -147,6 +147,51 @@ class LeaseTest {
                 .hasMessageContaining("the device confirmed it to host-1");
     }
 
+    /** Gradually, so that it is never silent for long. */
+    private void slowLineTo(int millisEachWay) {
+        for (int millis = 100; millis <= millisEachWay; millis += 100) {
+            var _ = grid.cluster.network().lengthen(host, 100 * World.MILLI);
+            grid.runSeconds(1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1_100, 4_000, 8_000})
+    void aHostOnASlowLineWorksItsDevices(int millisEachWay) {
+        slowLineTo(millisEachWay);
+
+        grid.run(turn -> turn.effect(Effect.of(Substations.GATEWAY, "breaker", "open")));
+        grid.runSeconds(12 * millisEachWay / 1_000.0);
+
+        assertThat(grid.operated).containsExactly("open@host-1");
+    }
+
+    @Test
+    void aSlowLineCostsACommandOnlyOneAttempt() {
+        slowLineTo(2_500);
+
+        grid.run(turn ->
+                turn.effect(Effect.of(UNIT, "breaker", "open").before(turn.now().plusSeconds(15))));
+        grid.runSeconds(30);
+
+        assertThat(grid.statuses()).containsExactly(CONFIRMED);
+    }
+
+    @Test
+    void aLongerLeaseIsOutlastedToo() {
+        slowLineTo(1_100);
+        grid.on("arrival", _ -> fenced = true);
+        grid.nextAttempt = _ -> answer;
+        grid.run(turn -> turn.effect(Effect.of(UNIT, "breaker", "open")));
+        grid.runSeconds(15);
+        assertThat(grid.attempts).singleElement().matches(command -> !command.late());
+
+        host.kill();
+        awaitFence();
+
+        assertThat(grid.attempts).singleElement().matches(Connector.Command::late);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 300, 600})
     void theLeaseNeverLapsesOnASoundLine(int millisEachWay) {

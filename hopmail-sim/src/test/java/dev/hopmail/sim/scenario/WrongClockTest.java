@@ -162,6 +162,75 @@ class WrongClockTest {
     }
 
     @Test
+    void aFastHostGivesACommandAllTheTimeThatItsTurnCounted() {
+        grid.cluster.host("host-1").machine().skewClock(28_000_000);
+        grid.failure = AttemptException.notSent("no connection");
+        close("host-1", 30);
+        grid.runSeconds(5);
+
+        grid.failure = null;
+        grid.runSeconds(30);
+
+        assertThat(grid.statuses()).containsExactly(CONFIRMED);
+    }
+
+    private void expectTrueTimeInNextTurn(Runnable meanwhile) {
+        List<Long> behind = new ArrayList<>();
+        grid.run(turn -> behind.add(
+                SimMachine.trueMicros(grid.world) / 1_000 - turn.now().toEpochMilli()));
+        meanwhile.run();
+        grid.runSeconds(20);
+
+        assertThat(behind.getLast()).isBetween(-1_100L, 1_100L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSuspendedHostThatReachesItsLeaderFirstDoesNotWakeInThePast(boolean wallClockStandsToo) {
+        SimMachine host = grid.cluster.host("host-1").machine();
+        grid.run(Turn::stay);
+        grid.runSeconds(1);
+        Runnable mend = cutFromFollowers();
+        Objects.requireNonNull(host.process()).suspend(15 * World.SECOND);
+        host.skewClock(wallClockStandsToo ? -15_000_000 : 0);
+        grid.runSeconds(5);
+
+        expectTrueTimeInNextTurn(() -> {
+            grid.runSeconds(15);
+            mend.run();
+        });
+    }
+
+    @Test
+    void aHostThatIsSuspendedWithItsServersDoesNotWakeInThePast() {
+        grid.cluster
+                .machines()
+                .forEach(machine -> Objects.requireNonNull(machine.process()).suspend(5 * World.SECOND));
+        Runnable answer = grid.cluster.network().hold(frame -> frame instanceof DepotFrame.Time);
+
+        expectTrueTimeInNextTurn(() -> {
+            grid.runSeconds(5.5);
+            answer.run();
+        });
+    }
+
+    @Test
+    void aHostThatCannotCheckItsClockCanBeDrained() {
+        Runnable order = grid.cluster.network().hold(frame -> frame instanceof DepotFrame.Perform);
+        grid.run(turn -> turn.effect(Effect.of(GATEWAY, "breaker", "close")));
+        grid.runSeconds(0.1);
+        var _ = cutFromFollowers();
+        grid.cluster.host("host-1").machine().skewClock(HOUR_MICROS);
+        order.run();
+
+        grid.cluster.administrator().drain(List.of("host-1"), true);
+        grid.runSeconds(30);
+
+        assertThat(grid.host()).isNotEqualTo("host-1");
+        assertThat(grid.attempts).isEmpty();
+    }
+
+    @Test
     void aHostDoesNotFollowItsLeaderAlone() {
         grid.cluster
                 .leadingServer(grid.inspect().location().depot())

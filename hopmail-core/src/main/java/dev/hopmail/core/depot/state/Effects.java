@@ -41,10 +41,26 @@ public final class Effects {
             String withdrawnBy,
             @Since(4) Holders holders) {
         static final Attempts NONE = new Attempts(0, 0, Reach.NOT_SENT, "", 0, 0, "", Holders.NONE);
+        private static final int MANY = 5;
 
         public Attempts {
             // A gateway that is down gives every command the same page.
             error = error.isEmpty() ? "" : error.intern();
+        }
+
+        /** Counts those that were put off too, which have no growing back-off. */
+        public boolean many() {
+            return made > MANY;
+        }
+
+        /** Whether its agent may leave between two attempts. */
+        public boolean failing() {
+            return failed > 0 || many();
+        }
+
+        /** How many before the latest were put off, or lost by a process that had lost one already. */
+        public int putOffBefore() {
+            return made - 1 - failed - holders.processesLost();
         }
 
         Attempts next() {
@@ -56,7 +72,7 @@ public final class Effects {
             return new Attempts(made, failed + 1, furthest, why, micros, wait, withdrawnBy, holders.answered());
         }
 
-        /** Not counted as a failure, so that a drain still waits for it. */
+        /** Not counted as a failure, so that a drain still waits for it, until there are {@link #many}. */
         Attempts putOff(String why, long micros, long wait) {
             return new Attempts(made, failed, reach, why, micros, wait, withdrawnBy, holders.answered());
         }

@@ -51,6 +51,10 @@ public record Holders(@Nullable Holder latest, List<Holder> open, String confirm
                 acted ? holder.host() : confirmedTo);
     }
 
+    int processesLost() {
+        return open.size() - (open.contains(UNRECORDED) ? 1 : 0);
+    }
+
     /** Whether so many were lost during its attempts that its connector may be what ends them. */
     public boolean mayEndHosts() {
         return open.size() >= MOST_LOST;

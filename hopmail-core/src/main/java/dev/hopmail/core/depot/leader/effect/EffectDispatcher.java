@@ -183,7 +183,7 @@ public final class EffectDispatcher implements Reviewer {
 
     /** Whether its agent is to leave, and waits for this failing effect only while an attempt is under way. */
     private boolean retryHoldsDeparture(Resident agent, Effects.Pending effect) {
-        if (effect.attempts().failed() == 0) {
+        if (!effect.attempts().failing()) {
             return false;
         }
         ClusterMap.Host host = context.topology().host(agent.host);
@@ -474,7 +474,7 @@ public final class EffectDispatcher implements Reviewer {
     public static boolean active(Resident agent, Effects.Pending effect) {
         return !effect.unknown()
                 && !Binding.awaitsOtherHost(agent, effect)
-                && ((effect.attempts().failed() == 0 && !heldByPause(agent, effect))
+                && ((!effect.attempts().failing() && !heldByPause(agent, effect))
                         || effect.released()
                         || Progress.of(agent).busy(effect.number()));
     }

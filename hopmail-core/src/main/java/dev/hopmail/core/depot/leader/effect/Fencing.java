@@ -37,6 +37,8 @@ public final class Fencing {
                 || !holder.host().equals(agent.host)) {
             return false;
         }
-        return (host.inSession() && host.boot() == holder.boot()) || host.leases.mayRun(holder.boot(), stay.sinceNanos);
+        return (host.inSession() && host.boot() == holder.boot())
+                || host.leases.mayRun(
+                        holder.boot(), stay.sinceNanos, effect.attempts().putOffBefore());
     }
 }

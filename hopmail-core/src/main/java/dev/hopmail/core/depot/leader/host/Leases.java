@@ -18,16 +18,19 @@ public final class Leases {
 
     public void asked(long boot) {
         if (askedNanos.put(boot, env.nanos()) == null) {
-            askedNanos.values().removeIf(this::isOver);
+            askedNanos.values().removeIf(since -> isOver(since, Lease.MOST_EXTENSIONS));
         }
     }
 
-    /** Whether that process may still have a lease, from this leader or from another that served it until {@code takenOver}. */
-    public boolean mayRun(long boot, long takenOver) {
-        return !isOver(takenOver) || !isOver(askedNanos.getOrDefault(boot, takenOver));
+    /**
+     * Whether that process may still have a lease for a command that was put off that often, from this leader or from another that
+     * served it until {@code takenOver}.
+     */
+    public boolean mayRun(long boot, long takenOver, int putOff) {
+        return !isOver(takenOver, putOff) || !isOver(askedNanos.getOrDefault(boot, takenOver), putOff);
     }
 
-    private boolean isOver(long sinceNanos) {
-        return env.nanos() - sinceNanos > Lease.OUTLASTED_NANOS;
+    private boolean isOver(long sinceNanos, int putOff) {
+        return env.nanos() - sinceNanos > Lease.outlastedNanos(putOff);
     }
 }

@@ -14,8 +14,6 @@ import java.util.Objects;
 final class EffectAlerts {
     // The back-off is this long after the third failure, or when the device has asked for it.
     private static final long FAILING_WAIT_MICROS = 600_000;
-    // Attempts that a host puts off have no growing back-off.
-    private static final int MANY_ATTEMPTS = 5;
 
     private EffectAlerts() {}
 
@@ -40,8 +38,7 @@ final class EffectAlerts {
                         agent.name,
                         subject + " on " + device + " is overdue: the connector on " + agent.host
                                 + " has not ended its attempt. If it never does, restart that host"));
-            } else if (!effect.act().read()
-                    && (attempts.waitMicros() > FAILING_WAIT_MICROS || attempts.made() > MANY_ATTEMPTS)) {
+            } else if (!effect.act().read() && (attempts.waitMicros() > FAILING_WAIT_MICROS || attempts.many())) {
                 alerts.add(new DepotStatus.Alert(
                         "failing-effect",
                         agent.name,

@@ -1,0 +1,69 @@
+package dev.hopmail.sim.scenario;
+
+import static dev.hopmail.api.Outcome.Status.CONFIRMED;
+import static dev.hopmail.api.Outcome.Status.UNKNOWN;
+import static dev.hopmail.sim.scenario.ExpectedFailure.rightBehaviour;
+import static dev.hopmail.sim.scenario.Substations.GATEWAY;
+import static dev.hopmail.sim.scenario.Substations.UNIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.api.AttemptException;
+import dev.hopmail.api.Effect;
+import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.World;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Commands that act late or expire early, where nothing that a host can see tells what is right. */
+class KnownCommandIssuesTest {
+    private final Substations grid = new Substations(1, 2);
+
+    /** By a client's clock, which is right. */
+    private void closeWithin(int seconds) {
+        Instant deadline = Instant.EPOCH
+                .plus(SimMachine.trueMicros(grid.world), ChronoUnit.MICROS)
+                .plusSeconds(seconds);
+        grid.run(turn -> turn.effect(Effect.of(GATEWAY, "breaker", "close").before(deadline)));
+    }
+
+    @KnownIssue
+    void aHostThatFreezesAfterItsLastCheckWritesBeforeItsAgentIsMoved() {
+        grid.nextAttempt = _ -> new CompletableFuture<>();
+        grid.run(turn -> turn.effect(Effect.of(UNIT, "breaker", "close")));
+        grid.awaitAttempt();
+        assertThat(grid.attempts.getFirst().late()).isFalse();
+
+        Objects.requireNonNull(grid.cluster.host("host-1").machine().process()).pause(20 * World.SECOND);
+        grid.runSeconds(19);
+
+        assertThat(grid.statuses()).isSubsetOf(UNKNOWN);
+        String host = grid.host();
+        rightBehaviour(() -> assertThat(host).isEqualTo("host-1"));
+    }
+
+    @KnownIssue
+    void slowServersSendNoCommandThatWasRecordedPastItsDeadline() {
+        grid.cluster.servers().forEach(server -> server.machine().skewClock(-120_000_000));
+        grid.runSeconds(15);
+
+        closeWithin(-5);
+        grid.runSeconds(5);
+
+        rightBehaviour(() -> assertThat(grid.operated).isEmpty());
+    }
+
+    @KnownIssue
+    void aFastHostGivesADeadlineFromOutsideAllItsTime() {
+        grid.cluster.host("host-1").machine().skewClock(28_000_000);
+        grid.failure = AttemptException.notSent("no connection");
+        closeWithin(30);
+        grid.runSeconds(5);
+
+        grid.failure = null;
+        grid.runSeconds(30);
+
+        rightBehaviour(() -> assertThat(grid.statuses()).containsExactly(CONFIRMED));
+    }
+}
