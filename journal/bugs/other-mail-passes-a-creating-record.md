@@ -9,9 +9,7 @@
 **Fix.** From level 7 the source's call goes in the agent's parcel. The entry that lands the agent also saves the records and answers
 the call, so their receipts still say `saved`. A record that must follow an unsaved one creates nothing.
 
-**Not fixed.** An agent's creating message that stays behind its creator's earlier mail can still be passed by another sender's. That
-needs a gate at the new agent. Refusing others as `FULL` will not do as it stands: by the code, the empty mailbox calls for their mail
-again at once. No gate was built. `FirstMessageTest` shows it as a known issue.
+An agent's creating message had [a fault of the same kind](other-mail-passes-a-creating-message.md).
 
 **Test.** `FirstMessageTest.mailThatWaitedForTheNameDoesNotPassASourcesRecord` and `aRecordThatMustFollowAnotherCreatesNothing`.
 

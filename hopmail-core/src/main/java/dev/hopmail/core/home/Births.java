@@ -142,7 +142,8 @@ final class Births {
                     wish.letters(),
                     0,
                     context.env().micros(),
-                    wish.records());
+                    wish.records(),
+                    wish.awaitedSeq());
             context.propose(new HomeRecord.Create(newborn, host.depot(), token));
         }
         context.afterCommit(() -> create(wish, token, created, refused));

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * letters}, or the first of a source's {@code records}.
  *
  * @param records the source's call, which is applied and answered as the agent lands
+ * @param awaitedSeq the number of a first message that follows behind its creator's earlier mail, or 0
  */
 @Tag(1)
 public record Newborn(
@@ -25,9 +26,11 @@ public record Newborn(
         @Since(3) List<Entry.Letter> letters,
         @Since(3) long floor,
         @Since(4) long createdMicros,
-        @Since(Newborn.RECORDS_LEVEL) Body.@Nullable Query records)
+        @Since(Newborn.RECORDS_LEVEL) Body.@Nullable Query records,
+        @Since(Newborn.AWAITED_LEVEL) long awaitedSeq)
         implements Cargo {
     public static final int RECORDS_LEVEL = 7;
+    public static final int AWAITED_LEVEL = 7;
 
     public Newborn(
             String name,
@@ -36,16 +39,20 @@ public record Newborn(
             String creator,
             @Nullable Payload first,
             List<Entry.Letter> letters) {
-        this(name, type, host, creator, first, letters, 0, 0, null);
+        this(name, type, host, creator, first, letters, 0, 0, null, 0);
     }
 
     public Newborn withRecords(Body.Query call) {
-        return new Newborn(name, type, host, creator, first, letters, floor, createdMicros, call);
+        return new Newborn(name, type, host, creator, first, letters, floor, createdMicros, call, awaitedSeq);
+    }
+
+    public Newborn awaiting(long seq) {
+        return new Newborn(name, type, host, creator, first, letters, floor, createdMicros, records, seq);
     }
 
     /** Its lanes start with that floor, so that mail recalled before it existed can never be saved. */
     public Newborn withFloor(long raised) {
-        return new Newborn(name, type, host, creator, first, letters, raised, createdMicros, records);
+        return new Newborn(name, type, host, creator, first, letters, raised, createdMicros, records, awaitedSeq);
     }
 
     @Override

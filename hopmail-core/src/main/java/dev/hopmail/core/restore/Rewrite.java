@@ -2,6 +2,7 @@ package dev.hopmail.core.restore;
 
 import dev.hopmail.client.Location;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Restore;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.depot.state.DepotRewrite;
@@ -78,6 +79,9 @@ final class Rewrite {
             }
         }
         sources.values().forEach(DepotState::close);
+        if (remains.source() == Restore.Source.SALVAGE) {
+            depot.awaitNoFirstMessages();
+        }
         return depot.finish(leastEpoch, CHUNK_BYTES);
     }
 

@@ -10,6 +10,7 @@ import dev.hopmail.api.StateKey;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Source;
+import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.uplink.DepotFrame;
@@ -17,6 +18,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing passes a creation's message, even if it waits for memory while its agent has other turns. */
 class FirstMessageTest {
@@ -120,25 +123,68 @@ class FirstMessageTest {
         assertThat(rig.await(creatingSource().send("f", 1, largest)).status()).isEqualTo(Receipt.Status.SAVED);
     }
 
-    @KnownIssue
-    void aStrangersMailDoesNotPassOneThatIsBehindItsCreatorsEarlierMail() {
+    /** The creator's earlier mail is lost until the result is run. */
+    private Runnable createBehindEarlierMail() {
         rig.create("creator", "host-3");
         rig.on("write", (turn, _) -> turn.send("newborn", "early"));
         rig.on("create", (turn, _) -> turn.create("newborn", Rig.TYPE, "host-1", "first"));
         rig.send("creator", "write");
         rig.runSeconds(1);
         Runnable deliver = rig.drop(frame -> frame instanceof Envelope envelope
-                && envelope.to().equals("newborn")
                 && envelope.body() instanceof Body.Mail mail
+                && mail.sender().equals("creator")
                 && mail.spawn() == null
                 && envelope.seek() != 0);
         rig.send("creator", "create");
         rig.runSeconds(3);
+        return deliver;
+    }
+
+    @Test
+    void aStrangersMailDoesNotPassOneThatIsBehindItsCreatorsEarlierMail() {
+        Runnable deliver = createBehindEarlierMail();
         var _ = rig.sender.send("newborn", "other");
         rig.runSeconds(1);
         deliver.run();
-        List<String> diary = rig.awaitDiary("newborn", 2);
 
-        ExpectedFailure.rightBehaviour(() -> assertThat(diary).startsWith("early", "first"));
+        assertThat(rig.awaitDiary("newborn", 2)).startsWith("early", "first");
+    }
+
+    /** The new agent's district, its creator's, and a third. */
+    @ParameterizedTest
+    @ValueSource(strings = {"host-1", "host-3", "host-5"})
+    void anAgentsMailWaitsQuietlyForItAcrossAHop(String host) {
+        rig.create("stranger", host);
+        rig.on("tell", (turn, _) -> turn.send("newborn", "other"));
+        Runnable deliver = createBehindEarlierMail();
+        rig.send("stranger", "tell");
+        rig.runSeconds(1);
+        rig.move("newborn", "host-5");
+        rig.runSeconds(2);
+        deliver.run();
+
+        assertThat(rig.awaitDiary("newborn", 3)).containsExactly("early", "first", "other");
+        assertThat(rig.count(Counter.MESSAGES_REFUSED)).isLessThan(5);
+    }
+
+    @Test
+    void aSourcesRecordWaitsForIt() {
+        Runnable deliver = createBehindEarlierMail();
+        assertThat(rig.await(creatingSource().send("newborn", 1, "other")).problem())
+                .isEqualTo(Problem.OVERLOADED);
+        deliver.run();
+        rig.awaitDiary("newborn", 2);
+        rig.await(creatingSource().send("newborn", 1, "other"));
+
+        assertThat(rig.awaitDiary("newborn", 3)).containsExactly("early", "first", "other");
+    }
+
+    @Test
+    void nobodyWaitsForOneThatWasRecalled() {
+        var _ = createBehindEarlierMail();
+        rig.await(rig.client.recall("creator", "newborn", true));
+        rig.send("newborn", "other");
+
+        assertThat(rig.awaitDiary("newborn", 1)).containsExactly("other");
     }
 }

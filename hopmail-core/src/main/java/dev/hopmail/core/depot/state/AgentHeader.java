@@ -21,6 +21,9 @@ public abstract class AgentHeader extends MailHeader {
     /** Until that turn commits, or another is put off. */
     @Nullable
     PutOff putOff;
+
+    /** Until it is saved or recalled. */
+    public @Nullable FirstMessage awaitedFirst;
     /** Present exactly while it is resident and this member leads. Not replicated. */
     public Resident.@Nullable LeaderData session;
 

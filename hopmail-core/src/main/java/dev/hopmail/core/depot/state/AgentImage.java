@@ -61,7 +61,8 @@ public record AgentImage(
         @Since(4) boolean firstWaits,
         @Since(5) @Nullable HopCauses hopCauses,
         @Since(7) List<OrderEnd> orderEnds,
-        @Since(7) long pausedUnder)
+        @Since(7) long pausedUnder,
+        @Since(7) @Nullable FirstMessage awaitedFirst)
         implements Cargo {
 
     static AgentImage of(Newborn newborn, long micros) {
@@ -110,7 +111,8 @@ public record AgentImage(
                 false,
                 null,
                 List.of(),
-                0);
+                0,
+                newborn.awaitedSeq() == 0 ? null : new FirstMessage(newborn.creator(), newborn.awaitedSeq()));
     }
 
     /** Without all that {@link AgentParts} writes apart. */
@@ -153,7 +155,8 @@ public record AgentImage(
                 firstWaits,
                 hopCauses,
                 orderEnds,
-                pausedUnder);
+                pausedUnder,
+                awaitedFirst);
     }
 
     @Override

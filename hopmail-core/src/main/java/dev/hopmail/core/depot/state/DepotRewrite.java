@@ -53,6 +53,11 @@ public final class DepotRewrite {
         }
     }
 
+    /** Among logs of different moments, a creator may no longer have the message that its agent waits for. */
+    public void awaitNoFirstMessages() {
+        state.agents().forEach(agent -> agent.awaitedFirst = null);
+    }
+
     /** Copies the backlog of an agent that has landed without it, from the state of its source. */
     public void addBacklog(String name, Backlog backlog) {
         Resident agent = Objects.requireNonNull(state.agent(name));

@@ -37,6 +37,7 @@ final class MailRules {
                 rules.events.answered(agent, envelope, query.ticket(), clients.apply(agent, query));
             case Body.Bar bar -> {
                 agent.lanes().bar(bar.sender(), bar.through());
+                FirstMessage.barred(agent, bar);
                 rules.events.barred(agent, bar);
             }
             case Body.Barred barred -> RecallRules.finish(rules, agent, barred);
@@ -90,7 +91,9 @@ final class MailRules {
                 if (QueueCaps.refuses(rules, agent, letter.sender())) {
                     yield Body.Verdict.FULL;
                 }
-                agent.lanes().advance(Name.of(letter.sender()), letter.seq());
+                Name sender = Name.of(letter.sender());
+                agent.lanes().advance(sender, letter.seq());
+                FirstMessage.saved(agent, sender, letter.seq());
                 rules.save(agent, letter);
                 yield Body.Verdict.SAVED;
             }

@@ -161,6 +161,7 @@ public final class Resident extends AgentHeader {
         orders = image.orders();
         orderEnds = List.copyOf(image.orderEnds());
         pausedUnder = image.pausedUnder();
+        awaitedFirst = image.awaitedFirst();
         ordersJudged = image.ordersJudged();
         retryOvertaken = image.retryOvertaken();
         skipped = image.skipped().isEmpty() ? List.of() : image.skipped();
@@ -247,7 +248,8 @@ public final class Resident extends AgentHeader {
                 /* firstWaits= */ false,
                 hopCauses,
                 orderEnds,
-                pausedUnder);
+                pausedUnder,
+                awaitedFirst);
     }
 
     /** Roughly its encoded size, without its outbox. It is among a parcel's bytes, so its formula is part of the format. */

@@ -8,6 +8,7 @@ import dev.hopmail.core.depot.leader.host.MemoryGuard;
 import dev.hopmail.core.depot.leader.host.PooledEnvelope;
 import dev.hopmail.core.depot.state.CompactRecords;
 import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.FirstMessage;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Lanes;
@@ -39,7 +40,7 @@ public final class Mailroom {
         // A reply is likely, and this spares it a lookup.
         router.learn(mail);
         Lanes.Verdict byLane = agent.lanes().judge(mail.peer(), mail.seq(), mail.prev(), mail.vouched());
-        boolean tight = memory.roomForNewWork() < 0 || agent.mailbox().halfFull();
+        boolean tight = memory.roomForNewWork() < 0 || agent.mailbox().halfFull() || agent.awaitedFirst != null;
         if (byLane == Lanes.Verdict.REPEAT) {
             context.count(Counter.MESSAGES_DUPLICATE);
             router.answerSaved(agent, mail);
@@ -68,7 +69,8 @@ public final class Mailroom {
                 && !memory.wouldConsume(agent)
                 && !(awaited instanceof Body.Mail mail
                         && memory.admits(agent, mail.letter().footprint()));
-        return (noRoom || MailboxRoom.isFull(agent)) && !agent.mailbox().closed();
+        return (noRoom || MailboxRoom.isFull(agent) || FirstMessage.holdsBack(agent, awaited.sender()))
+                && !agent.mailbox().closed();
     }
 
     public void respond(Resident agent, Body.Mail mail, Body.Verdict verdict) {

@@ -6,6 +6,7 @@ import dev.hopmail.core.depot.leader.host.MailboxRoom;
 import dev.hopmail.core.depot.leader.host.MemoryGuard;
 import dev.hopmail.core.depot.leader.host.Reviewer;
 import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.FirstMessage;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.route.Body;
@@ -76,6 +77,12 @@ public final class RoomRequests implements Reviewer {
             return false;
         }
         Map<Asker, Envelope> waiting = calls(agent).waiting;
+        List<Asker> askers = waiting.keySet().stream()
+                .filter(asker -> !FirstMessage.holdsBack(agent, asker.sender()))
+                .toList();
+        if (askers.isEmpty()) {
+            return false;
+        }
         // Mail called for at the very edge would itself make memory short, be refused, and be called for again.
         boolean isShort =
                 memory.roomForNewWork() < memory.margin() && !agent.mailbox().closed();
@@ -90,7 +97,7 @@ public final class RoomRequests implements Reviewer {
                 Math.clamp((isShort ? memory.share() / Footprint.ENTRY : free / Limits.QUEUE_BYTES) / parts, 1, most);
         long bytes = Math.max(1, (isShort ? memory.share() : free / Limits.MAILBOX_MESSAGES) / parts);
         noteCall(agent);
-        for (Asker asker : List.copyOf(waiting.keySet())) {
+        for (Asker asker : askers) {
             waiting.remove(asker);
             router.tell(
                     asker.group(),

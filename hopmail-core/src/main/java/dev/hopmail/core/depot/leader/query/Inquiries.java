@@ -19,6 +19,7 @@ import dev.hopmail.core.depot.leader.mail.Recalls;
 import dev.hopmail.core.depot.leader.mail.Router;
 import dev.hopmail.core.depot.state.ClientRules;
 import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.FirstMessage;
 import dev.hopmail.core.depot.state.OrderEnd;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.depot.state.SourceRules;
@@ -173,6 +174,10 @@ public final class Inquiries implements Reviewer {
     private @Nullable Answer obstacle(Resident agent, String sender, long footprint) {
         if (MailboxRoom.isFull(agent)) {
             return ClientRules.full(agent);
+        } else if (FirstMessage.holdsBack(agent, "@" + sender)) {
+            return new ServerAnswer.Refused(
+                    Problem.OVERLOADED,
+                    agent.name + " takes no other mail until the message that created it has arrived");
         } else if (!memory.admits(agent, footprint)) {
             return memory.refusal("mail for " + agent.name);
         } else if (Backpressure.slows(agent, "@" + sender)) {
