@@ -37,7 +37,7 @@ final class SampleRun {
     final List<Sighting> sightings = new ArrayList<>();
     final List<Operation> operations = new ArrayList<>();
     final List<Guard> guards = new ArrayList<>();
-    final Map<String, List<Step>> histories = Map.of("a", new ArrayList<>(), "b", new ArrayList<>());
+    final Map<String, List<Step>> histories = new HashMap<>(Map.of("a", new ArrayList<>(), "b", new ArrayList<>()));
     final Map<String, String> endings = new HashMap<>(Map.of("a", "", "b", ""));
     final List<Move> moves = new ArrayList<>();
     final List<Span> wrongClocks = new ArrayList<>();

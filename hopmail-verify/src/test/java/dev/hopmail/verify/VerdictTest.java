@@ -52,6 +52,7 @@ import dev.hopmail.verify.evidence.Evidence.Stage;
 import dev.hopmail.verify.evidence.Evidence.Trial;
 import dev.hopmail.verify.evidence.Evidence.Via;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
@@ -127,13 +128,23 @@ class VerdictTest {
         assertThat(with(Result.UNCHECKED, run.evidence())).containsExactly(CURRENT_READS);
     }
 
+    private static void createBehindMail(SampleRun run, boolean strangerFirst) {
+        String earlier = run.act(Verb.SEND, "c");
+        String creation = run.act(Verb.CREATE, "c");
+        run.histories.put("c", new ArrayList<>());
+        run.endings.put("c", "");
+        run.take("c", Cause.ARRIVAL, "", "CREATED");
+        if (strangerFirst) {
+            run.apply("c", run.send(Via.JAVA, "c", Status.SAVED));
+        }
+        run.take("c", Cause.MAIL, earlier, "a");
+        run.take("c", Cause.MAIL, creation, "a");
+    }
+
     @Test
     void aCreationKeepsItsPlaceBehindItsCreatorsMail() {
         SampleRun run = new SampleRun();
-        String earlier = run.act(Verb.SEND, "b");
-        String creation = run.act(Verb.CREATE, "b");
-        run.take("b", Cause.MAIL, earlier, "a");
-        run.take("b", Cause.MAIL, creation, "a");
+        createBehindMail(run, false);
         assertThat(with(Result.HOLDS, run.evidence())).contains(FIRST_MESSAGE, ORDER);
     }
 
@@ -477,6 +488,10 @@ class VerdictTest {
                         FIRST_MESSAGE,
                         "an agent's comes second",
                         run -> run.take("a", Cause.MAIL, run.act(Verb.CREATE, "a"), "a")),
+                breaks(
+                        FIRST_MESSAGE,
+                        "a stranger's passes one that is behind its creator's mail",
+                        run -> createBehindMail(run, true)),
                 breaks(RECALL, "recalled mail is applied", run -> run.take("b", Cause.MAIL, run.recalled(), "a")),
                 breaks(RECALL, "recalled mail is dropped", SampleRun::recalled),
                 breaks(FLOOD, "a drop is lost", run -> run.flows.add(flow(new Totals(8, 7, 0)))),

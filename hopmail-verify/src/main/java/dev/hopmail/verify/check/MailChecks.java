@@ -12,8 +12,8 @@ import dev.hopmail.verify.evidence.Evidence.Guard;
 import dev.hopmail.verify.evidence.Evidence.Send;
 import dev.hopmail.verify.evidence.Evidence.Trial;
 import dev.hopmail.verify.evidence.Evidence.Via;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -63,34 +63,29 @@ final class MailChecks {
     static void firstMessage(Ledger ledger, Verdict verdict) {
         for (Send send : ledger.evidence.sends()) {
             if (send.via() == Via.CREATION) {
-                comesFirst(ledger, verdict, send.errand().id(), "from clients");
+                comesFirst(ledger, verdict, send.errand().id(), Set.of(), "from clients");
             }
         }
-        Map<List<String>, List<Output>> sentBefore = new HashMap<>();
+        Map<List<String>, Set<String>> sentBefore = new HashMap<>();
         for (Output mail : ledger.outputs.values()) {
             if (mail.isMail()) {
-                List<Output> ahead = sentBefore.computeIfAbsent(
-                        List.of(mail.agent(), mail.act().target()), _ -> new ArrayList<>());
-                // Behind its creator's waiting mail it keeps its place, which the check of order judges.
-                if (mail.act().verb() == Verb.CREATE
-                        && ahead.stream().allMatch(each -> cameBackBy(ledger, each, mail.step()))) {
-                    comesFirst(ledger, verdict, mail.token(), "from agents");
+                Set<String> ahead = sentBefore.computeIfAbsent(
+                        List.of(mail.agent(), mail.act().target()), _ -> new HashSet<>());
+                if (mail.act().verb() == Verb.CREATE) {
+                    comesFirst(ledger, verdict, mail.token(), ahead, "from agents");
                 }
-                ahead.add(mail);
+                ahead.add(mail.token());
             }
         }
     }
 
-    private static boolean cameBackBy(Ledger ledger, Output mail, Step step) {
-        return ledger.steps(Cause.RETURNED, mail.token()).stream()
-                .anyMatch(back -> back.step().number() <= step.number());
-    }
-
-    private static void comesFirst(Ledger ledger, Verdict verdict, String errand, String kind) {
+    /** @param ahead its creator's own earlier mail, which send order puts before it */
+    private static void comesFirst(Ledger ledger, Verdict verdict, String errand, Set<String> ahead, String kind) {
         for (Taken creation : ledger.applied(errand)) {
             List<Step> earlier = ledger.history(creation.agent()).stream()
                     .filter(step -> step.cause() == Cause.MAIL
-                            && step.number() < creation.step().number())
+                            && step.number() < creation.step().number()
+                            && !ahead.contains(step.subject()))
                     .toList();
             verdict.saw(kind);
             verdict.require(earlier.isEmpty(), () -> earlier + " came before " + creation);
