@@ -12,7 +12,7 @@ import java.util.Set;
 /** What the agents of one depot share: the arena that holds their bytes, and running totals that each keeps up to date. */
 public final class MailStore {
     public final Arena arena = new Arena();
-    public final NameTables tables = new NameTables(arena);
+    public final NameTables tables;
 
     public final Spiller spiller;
 
@@ -32,10 +32,11 @@ public final class MailStore {
 
     /** One that never spills. */
     public MailStore() {
-        this(SpillDisk.NONE);
+        this(SpillDisk.NONE, 0);
     }
 
-    public MailStore(SpillDisk disk) {
+    public MailStore(SpillDisk disk, long hashKey) {
+        tables = new NameTables(arena, hashKey);
         spiller = new Spiller(disk, this::mailInHeap);
     }
 

@@ -34,6 +34,11 @@ public interface Env extends Executor {
         return Long.toHexString(random().nextLong());
     }
 
+    /** A secret that only lays out hash tables. It changes no behaviour, so a simulation needs none. */
+    default long hashKey() {
+        return 0;
+    }
+
     /** When this process's certificate runs out, in seconds since 1970. */
     default long certificateExpiry() {
         return Long.MAX_VALUE;

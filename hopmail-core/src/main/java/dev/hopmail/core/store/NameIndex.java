@@ -3,8 +3,10 @@ package dev.hopmail.core.store;
 import java.util.AbstractCollection;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +20,17 @@ public final class NameIndex<T> extends AbstractCollection<T> {
     }
 
     private static final int FREE = 0;
+    private static final int NO_SLOT = -1;
+    /** No item lies further from its first slot. Only names that were chosen to collide would. */
+    private static final int MOST_PROBES = 48;
 
     private final Naming<T> naming;
+    /** Those that found no slot. A {@code HashMap} keeps colliding keys in a tree. */
+    private final Map<String, T> overflow = new HashMap<>();
+
     private int[] hashes = new int[16];
     private @Nullable Object[] items = new Object[16];
-    private int size;
+    private int slotted;
 
     public NameIndex(Naming<T> naming) {
         this.naming = naming;
@@ -38,21 +46,25 @@ public final class NameIndex<T> extends AbstractCollection<T> {
         return Probing.hash(nameHash) | Integer.MIN_VALUE;
     }
 
-    /** The name's slot, or the free one where it would go. */
+    /** The name's slot, or {@link #NO_SLOT}. */
     private int find(Name name) {
         int hash = hash(name.hash());
         int mask = hashes.length - 1;
-        int slot = hash & mask;
-        while (hashes[slot] != FREE
-                && !(hashes[slot] == hash && naming.isNamed(Objects.requireNonNull(item(slot)), name))) {
-            slot = (slot + 1) & mask;
+        for (int probe = 0; probe < MOST_PROBES && hashes[(hash + probe) & mask] != FREE; probe++) {
+            int slot = (hash + probe) & mask;
+            if (hashes[slot] == hash && naming.isNamed(Objects.requireNonNull(item(slot)), name)) {
+                return slot;
+            }
         }
-        return slot;
+        return NO_SLOT;
     }
 
     public @Nullable T get(Name name) {
         int slot = find(name);
-        return hashes[slot] == FREE ? null : item(slot);
+        if (slot != NO_SLOT) {
+            return item(slot);
+        }
+        return overflow.isEmpty() ? null : overflow.get(name.toString());
     }
 
     /** Brings the slot of the name with that hash into the cache. The result means nothing. */
@@ -72,46 +84,56 @@ public final class NameIndex<T> extends AbstractCollection<T> {
     /** Adds an item unless its name is taken. */
     @Override
     public boolean add(T item) {
-        if (3 * size >= hashes.length) {
-            grow();
-        }
         Name name = naming.nameOf(item);
-        int slot = find(name);
-        if (hashes[slot] != FREE) {
+        if (get(name) != null) {
             return false;
         }
-        hashes[slot] = hash(name.hash());
-        items[slot] = item;
-        size++;
+        int hash = hash(name.hash());
+        if (3 * slotted >= hashes.length) {
+            grow();
+        }
+        place(hash, item);
         return true;
     }
 
+    private void place(int hash, T item) {
+        for (int probe = 0; probe < MOST_PROBES; probe++) {
+            int slot = (hash + probe) & (hashes.length - 1);
+            if (hashes[slot] == FREE) {
+                hashes[slot] = hash;
+                items[slot] = item;
+                slotted++;
+                return;
+            }
+        }
+        overflow.put(naming.nameOf(item).toString(), item);
+    }
+
     /** Without reading the items. */
+    @SuppressWarnings("unchecked")
     private void grow() {
         int[] oldHashes = hashes;
         @Nullable Object[] oldItems = items;
         hashes = new int[2 * oldHashes.length];
         items = new Object[hashes.length];
-        int mask = hashes.length - 1;
+        slotted = 0;
         for (int old = 0; old < oldHashes.length; old++) {
             if (oldHashes[old] != FREE) {
-                int slot = oldHashes[old] & mask;
-                while (hashes[slot] != FREE) {
-                    slot = (slot + 1) & mask;
-                }
-                hashes[slot] = oldHashes[old];
-                items[slot] = oldItems[old];
+                place(oldHashes[old], (T) Objects.requireNonNull(oldItems[old]));
             }
         }
     }
 
     public void removeNamed(Name name) {
         int hole = find(name);
-        if (hashes[hole] == FREE) {
+        if (hole == NO_SLOT) {
+            overflow.remove(name.toString());
             return;
         }
         int mask = hashes.length - 1;
-        for (int slot = (hole + 1) & mask; hashes[slot] != FREE; slot = (slot + 1) & mask) {
+        for (int slot = (hole + 1) & mask;
+                hashes[slot] != FREE && ((slot - hole) & mask) < MOST_PROBES;
+                slot = (slot + 1) & mask) {
             if (Probing.fillsHole(hashes[slot], slot, hole, mask)) {
                 hashes[hole] = hashes[slot];
                 items[hole] = items[slot];
@@ -120,13 +142,14 @@ public final class NameIndex<T> extends AbstractCollection<T> {
         }
         hashes[hole] = FREE;
         items[hole] = null;
-        size--;
+        slotted--;
     }
 
     /** In no fixed order, and without reading the items. */
     @Override
     public Iterator<T> iterator() {
-        List<T> all = new ArrayList<>(size);
+        List<T> all = new ArrayList<>(size());
+        all.addAll(overflow.values());
         for (int slot = 0; slot < hashes.length; slot++) {
             if (hashes[slot] != FREE) {
                 all.add(Objects.requireNonNull(item(slot)));
@@ -137,6 +160,6 @@ public final class NameIndex<T> extends AbstractCollection<T> {
 
     @Override
     public int size() {
-        return size;
+        return slotted + overflow.size();
     }
 }

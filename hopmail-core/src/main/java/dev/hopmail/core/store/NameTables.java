@@ -1,5 +1,7 @@
 package dev.hopmail.core.store;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.node.Invariant;
@@ -39,6 +41,9 @@ public final class NameTables {
 
     private static final int MOST_INLINE_BYTES = 64;
     private static final int MOST_WITHOUT_SLOTS = 4;
+    /** Senders can choose names with one hash code, which makes a search as long as the table. */
+    private static final int MOST_UNKEYED_SLOTS = 512;
+
     private static final int ROOM_ALLOWED = 256;
     // How far to read ahead.
     private static final int SMALL_TABLE_BYTES = 3 * Arena.UNIT_BYTES;
@@ -46,10 +51,13 @@ public final class NameTables {
     private static final int USUAL_ITEM_BYTES = 24;
 
     private final Arena arena;
+    private final Hasher64 keyed;
     private final Name moving = new Name();
 
-    public NameTables(Arena arena) {
+    /** Nothing that it gives out depends on {@code hashKey}. */
+    public NameTables(Arena arena, long hashKey) {
         this.arena = arena;
+        this.keyed = Hashing.polymurHash2_0(0, hashKey);
     }
 
     /** All that a search needs, so that it does not read the block's start. */
@@ -140,13 +148,13 @@ public final class NameTables {
         return find(array(table), table, name);
     }
 
-    private static int find(byte[] array, long table, Name name) {
+    private int find(byte[] array, long table, Name name) {
         int item = latest(array, table, name);
         return item != ABSENT && isLive(array, item) ? item : ABSENT;
     }
 
     /** The only item with that name that can be live. */
-    private static int latest(byte[] array, long table, Name name) {
+    private int latest(byte[] array, long table, Name name) {
         int start = start(table);
         if (slots(table) == 0) {
             return latestAmong(array, start + SLOTS, start + Bytes.intAt(array, start + END), name);
@@ -170,10 +178,16 @@ public final class NameTables {
         return found;
     }
 
+    private int hash(long table, Name name) {
+        return slots(table) <= MOST_UNKEYED_SLOTS
+                ? Probing.hash(name.hash())
+                : keyed.hashBytesToInt(name.array(), name.from(), name.length());
+    }
+
     /** Where the name's slot is, or the free one where it would go. */
-    private static int slotOf(byte[] array, long table, Name name) {
+    private int slotOf(byte[] array, long table, Name name) {
         int start = start(table);
-        int hash = Probing.hash(name.hash());
+        int hash = hash(table, name);
         int lastIndex = slots(table) - 1;
         int mask = offsetMask(table);
         for (int index = hash; ; index++) {
@@ -289,9 +303,7 @@ public final class NameTables {
         name.copyTo(array(table), start(table) + offset + ITEM_NAME);
         if (slots(table) > 0) {
             Bytes.putInt(
-                    array(table),
-                    slotOf(array(table), table, name),
-                    (Probing.hash(name.hash()) & ~offsetMask(table)) | offset);
+                    array(table), slotOf(array(table), table, name), (hash(table, name) & ~offsetMask(table)) | offset);
         }
         addTo(table, END, bytes);
         addTo(table, ALL_ITEMS, 1);
@@ -417,12 +429,11 @@ public final class NameTables {
 
     /** As {@link Arena#foresee}, for the slot of the name with that hash, or for all of a small table. */
     public void foreseeSlot(long table, int nameHash) {
-        int address = address(table);
-        if (slots(table) > 0) {
-            arena.foresee(address, slotAt(table, Probing.hash(nameHash)) - start(table));
-            return;
+        if (slots(table) == 0) {
+            foreseeStart(table, SMALL_TABLE_BYTES);
+        } else if (slots(table) <= MOST_UNKEYED_SLOTS) {
+            arena.foresee(address(table), slotAt(table, Probing.hash(nameHash)) - start(table));
         }
-        foreseeStart(table, SMALL_TABLE_BYTES);
     }
 
     /** The same for as much of its block as a walk is likely to need. */
@@ -440,7 +451,7 @@ public final class NameTables {
 
     /** The same for its item once its slot has been read, or for the block's start if it has none. */
     public void foreseeItem(long table, int nameHash) {
-        if (slots(table) > 0) {
+        if (slots(table) > 0 && slots(table) <= MOST_UNKEYED_SLOTS) {
             int offset = Bytes.intAt(array(table), slotAt(table, Probing.hash(nameHash))) & offsetMask(table);
             arena.foresee(address(table), offset);
             arena.foresee(address(table), offset + USUAL_ITEM_BYTES - 1);

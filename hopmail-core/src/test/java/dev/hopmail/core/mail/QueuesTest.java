@@ -33,7 +33,7 @@ class QueuesTest {
     private final MailHeader agent;
 
     QueuesTest(long cacheBytes, int longBytes, int runBytes) {
-        store = new MailStore(disk.disk(new SpillDisk.Sizes(cacheBytes, longBytes, runBytes, 4_096)));
+        store = new MailStore(disk.disk(new SpillDisk.Sizes(cacheBytes, longBytes, runBytes, 4_096)), 0);
         agent = new MailHeader("agent", store) {};
     }
 

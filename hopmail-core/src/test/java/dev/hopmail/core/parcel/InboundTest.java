@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.mail.MailStore;
-import dev.hopmail.core.node.SpillDisk;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -12,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class InboundTest {
     private static final Parcel.Id ID = new Parcel.Id(7, 1);
 
-    private final Inbound inbound = new Inbound(new MailStore(SpillDisk.NONE));
+    private final Inbound inbound = new Inbound(new MailStore());
     private final Cargo cargo = new Newborn("relay-7", "Patrol", "host-0", "@admin", null, List.of());
 
     private List<ParcelFrame.Piece> cut(Position from, int pieceBytes) {

@@ -245,6 +245,11 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
     }
 
     @Override
+    public long hashKey() {
+        return new SecureRandom().nextLong();
+    }
+
+    @Override
     public void log(String line) {
         LOG.info("{}", line);
     }

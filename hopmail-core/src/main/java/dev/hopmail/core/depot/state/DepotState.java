@@ -80,11 +80,11 @@ public final class DepotState {
 
     /** One that never spills. */
     public DepotState() {
-        this(SpillDisk.NONE);
+        this(SpillDisk.NONE, 0);
     }
 
-    public DepotState(SpillDisk disk) {
-        totals = new Totals(disk);
+    public DepotState(SpillDisk disk, long hashKey) {
+        totals = new Totals(disk, hashKey);
         inbound = new Inbound(totals.mail);
         compaction = new Compaction(totals);
     }

@@ -30,7 +30,7 @@ public final class Rules {
 
     Rules(GroupContext<DepotRecord> context) {
         this.context = context;
-        state = new DepotState(context.env().spill());
+        state = new DepotState(context.env().spill(), context.env().hashKey());
         restores = new RestoreRules(this);
     }
 

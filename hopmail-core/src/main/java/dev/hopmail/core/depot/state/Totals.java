@@ -18,8 +18,8 @@ public final class Totals {
     private long failuresFootprint;
     private int unusual;
 
-    Totals(SpillDisk disk) {
-        mail = new MailStore(disk);
+    Totals(SpillDisk disk, long hashKey) {
+        mail = new MailStore(disk, hashKey);
     }
 
     /** Counts a resident as it is now, in place of how it was. */

@@ -31,7 +31,7 @@ class SpilledStateTest {
     private static final Name SENDER = Name.of("sender");
 
     private final MemorySpill disk = new MemorySpill();
-    private final DepotState state = new DepotState(disk.disk(SpillDisk.Sizes.withCache(MIB)));
+    private final DepotState state = new DepotState(disk.disk(SpillDisk.Sizes.withCache(MIB)), 0);
     private long mostHeap;
 
     @AfterEach
@@ -194,7 +194,7 @@ class SpilledStateTest {
         }
         state.remove(agent);
 
-        DepotState restored = new DepotState(new MemorySpill().disk(SpillDisk.Sizes.withCache(MIB)));
+        DepotState restored = new DepotState(new MemorySpill().disk(SpillDisk.Sizes.withCache(MIB)), 0);
         chunks.forEachRemaining(chunk -> {
             assertThat(chunk.length).isLessThan(MIB / 4);
             Chunks.unpack(DepotItem.class, chunk, restored::restore);
