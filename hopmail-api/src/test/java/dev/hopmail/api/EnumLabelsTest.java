@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.hopmail.api.json.Values;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -82,6 +85,68 @@ class EnumLabelsTest {
             assertThat(Payload.of(values.get(i)).as(values.get(i).getClass())).isEqualTo(values.get(i));
         }
         assertThat(POSITION.decode(state)).isEqualTo(Position.CLOSED);
+    }
+
+    enum Parsed {
+        OPEN,
+        CLOSED;
+
+        @JsonCreator
+        static Parsed of(String text) {
+            return text.equalsIgnoreCase(OPEN.toString()) ? OPEN : CLOSED;
+        }
+
+        @Override
+        public String toString() {
+            return Position.valueOf(name()).toString();
+        }
+    }
+
+    @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+    interface Signal {}
+
+    enum Typed implements Signal {
+        OPEN,
+        CLOSED;
+
+        @Override
+        public String toString() {
+            return Position.valueOf(name()).toString();
+        }
+    }
+
+    record Annotated(Parsed parsed, Typed typed) {}
+
+    record Formatted(
+            @JsonFormat(shape = JsonFormat.Shape.STRING) Position text,
+            @JsonFormat(shape = JsonFormat.Shape.ANY) Position any) {}
+
+    @Test
+    void anAnnotatedEnumIsReadAsItWasWritten() {
+        Annotated value = new Annotated(Parsed.OPEN, Typed.OPEN);
+        Payload written = Payload.of(value);
+        relabel("Off", "On");
+
+        assertThat(written.as(Annotated.class)).isEqualTo(value);
+        assertThat(new Payload("Parsed", "\"OFF\"".getBytes(UTF_8)).as(Parsed.class))
+                .isEqualTo(Parsed.OPEN);
+    }
+
+    @Test
+    void aFieldMayChooseItsFormat() {
+        Formatted value = new Formatted(Position.OPEN, Position.CLOSED);
+        Payload written = Payload.of(value);
+        relabel("Off", "On");
+
+        assertThat(written.as(Formatted.class)).isEqualTo(value);
+    }
+
+    @Test
+    void anEnumMayBeRenamedAsItsLabelsChange() {
+        byte[] written = Payload.of(Position.OPEN).bytes();
+        relabel("Off", "On");
+
+        assertThat(new Payload("Parsed", written).as(Parsed.class)).isEqualTo(Parsed.OPEN);
     }
 
     interface Breaker {

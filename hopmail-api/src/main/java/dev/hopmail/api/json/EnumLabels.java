@@ -1,11 +1,16 @@
 package dev.hopmail.api.json;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonKey;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -20,6 +25,7 @@ import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.jsontype.TypeSerializer;
@@ -31,8 +37,11 @@ final class EnumLabels {
     private final Map<String, Enum<?>> byName = new LinkedHashMap<>();
     private final Map<String, Enum<?>> byLabel = new HashMap<>();
     private final Map<Enum<?>, Long> marks = new HashMap<>();
+    /** Its annotations say what a text without a mark means. */
+    private final boolean customised;
 
     private EnumLabels(Class<?> type) {
+        customised = Mapping.isCustomised(type);
         for (Enum<?> constant : (Enum<?>[]) type.getEnumConstants()) {
             byName.put(constant.name(), constant);
             byLabel.put(constant.toString(), constant);
@@ -69,12 +78,21 @@ final class EnumLabels {
         Class<?> raw = declared.getRawClass();
         // A constant with a body has a class of its own.
         Class<?> type = raw.isAnonymousClass() ? raw.getSuperclass() : raw;
-        boolean plain = type.isEnum()
-                && !Kinds.inJdk(type)
-                && !Mapping.isCustomised(type)
-                && Arrays.stream(type.getDeclaredFields())
-                        .noneMatch(field -> field.isAnnotationPresent(JsonValue.class));
-        return plain ? new EnumLabels(type) : null;
+        return type.isEnum() && !Kinds.inJdk(type) && !choosesItsForm(type) ? new EnumLabels(type) : null;
+    }
+
+    private static boolean choosesItsForm(Class<?> type) {
+        return type.isAnnotationPresent(JsonSerialize.class)
+                || Stream.concat(Arrays.stream(type.getDeclaredFields()), Arrays.stream(type.getDeclaredMethods()))
+                        .anyMatch(member -> member.isAnnotationPresent(JsonValue.class)
+                                || member.isAnnotationPresent(JsonKey.class))
+                || Mapping.supertypes(type).anyMatch(EnumLabels::choosesItsForm);
+    }
+
+    private List<Enum<?>> marked(String text, LongPredicate present) {
+        return byName.values().stream()
+                .filter(constant -> present.test(EnumMarks.of(constant, text)))
+                .toList();
     }
 
     /** Gives null if the text is no constant's. */
@@ -85,11 +103,24 @@ final class EnumLabels {
             if (reading.enums().contains(marks.getOrDefault(labelled, 0L))) {
                 return labelled;
             }
-            for (Enum<?> constant : byName.values()) {
-                if (reading.enums().contains(EnumMarks.of(constant, text))) {
-                    return constant;
-                }
+            List<Enum<?>> meant = marked(text, reading.enums()::contains);
+            // This enum would have left a mark, so it has been renamed, or the writer had a copy of its own.
+            if (meant.isEmpty() && (labelled == null || marks.containsKey(labelled))) {
+                meant = marked(text, reading.enums()::containsOfAnyEnum);
             }
+            if (meant.size() > 1) {
+                return context.reportInputMismatch(
+                        meant.getFirst().getDeclaringClass(),
+                        "\"%s\" stood for both %s and %s in enums that had other names; give this one its old name",
+                        text,
+                        meant.getFirst().name(),
+                        meant.getLast().name());
+            } else if (!meant.isEmpty()) {
+                return meant.getFirst();
+            }
+        }
+        if (customised) {
+            return null;
         }
         Enum<?> named = byName.get(text);
         if (named != null && labelled != null && !named.equals(labelled)) {
@@ -146,6 +177,12 @@ final class EnumLabels {
         @Override
         protected ValueSerializer<Object> newDelegatingInstance(ValueSerializer<?> plain) {
             return new Marking(plain);
+        }
+
+        @Override
+        public @Nullable ValueSerializer<?> withFormatOverrides(SerializationConfig config, JsonFormat.Value format) {
+            ValueSerializer<?> changed = getDelegatee().withFormatOverrides(config, format);
+            return changed == null ? null : new Marking(changed);
         }
 
         @Override

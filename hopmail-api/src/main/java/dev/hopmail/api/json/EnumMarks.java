@@ -7,23 +7,29 @@ import java.util.TreeSet;
 import java.util.UUID;
 
 /**
- * Says which constant each enum's label in a value stands for, since a deploy or a locale may change labels. A mark is a
- * hash of the enum, the label and the constant's name. The marks follow the JSON as spacing, with a tab for each set bit,
- * so that other readers, and earlier releases, see only the labels.
+ * Says which constant each enum's label in a value stands for, since a deploy or a locale may change labels. A mark has a
+ * hash of the enum, and one of the label and the constant's name. The marks follow the JSON as spacing, with a tab for each
+ * set bit, so that other readers, and earlier releases, see only the labels.
  */
 public final class EnumMarks {
     // Each mark begins with these bits, which tell it from padding.
     private static final long PREFIX = 0b1011_0010;
     private static final int HASH_BITS = Long.SIZE - Byte.SIZE;
+    private static final long CONSTANT_MASK = (1L << 36) - 1;
+    private static final long ENUM_MASK = ((1L << HASH_BITS) - 1) & ~CONSTANT_MASK;
 
     private final Set<Long> marks = new TreeSet<>();
 
     EnumMarks() {}
 
     static long of(Enum<?> constant, String label) {
-        String meaning = constant.getDeclaringClass().getName() + "." + constant.name() + "=" + label;
-        UUID hash = UUID.nameUUIDFromBytes(meaning.getBytes(StandardCharsets.UTF_8));
-        return (PREFIX << HASH_BITS) | (hash.getLeastSignificantBits() & ((1L << HASH_BITS) - 1));
+        return (PREFIX << HASH_BITS)
+                | (hash(constant.getDeclaringClass().getName()) & ENUM_MASK)
+                | (hash(constant.name() + "=" + label) & CONSTANT_MASK);
+    }
+
+    private static long hash(String text) {
+        return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
     }
 
     static EnumMarks in(byte[] json) {
@@ -49,6 +55,11 @@ public final class EnumMarks {
 
     boolean contains(long mark) {
         return marks.contains(mark);
+    }
+
+    /** Whether any enum's constant of that name had that label. */
+    boolean containsOfAnyEnum(long mark) {
+        return marks.stream().anyMatch(each -> ((each ^ mark) & CONSTANT_MASK) == 0);
     }
 
     byte[] after(byte[] json) {
