@@ -7,6 +7,7 @@ import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.lock.CommandNote;
 import dev.hopmail.core.lock.Lock;
@@ -110,10 +111,30 @@ final class LockDesk {
                 state.locks.restoreOpen(state.map()));
     }
 
-    static void unlock(Decision decision, RosterRequest.Unlock order) {
-        List<Lock> chosen = decision.state.locks.all().stream()
-                .filter(lock -> lock.concerns(order.target()))
+    /** An unheard host may know of lost commands on a shared connector, so that lock is not yet merely unproved. */
+    private static List<Lock> chosen(RosterState state, Target order) {
+        List<Lock> concerned =
+                state.locks.all().stream().filter(lock -> lock.concerns(order)).toList();
+        List<String> unheard = state.locks.unheard(state.map());
+        if (!order.equals(Target.UNPROVED) || unheard.isEmpty() || concerned.isEmpty()) {
+            return concerned;
+        }
+        List<Lock> local = concerned.stream()
+                .filter(lock -> lock.target().connector().isEmpty())
                 .toList();
+        if (local.isEmpty()) {
+            throw new HopmailException(
+                    Problem.CONFLICT,
+                    Names.summary(unheard)
+                            + " may know of lost commands on a shared connector. Start them, or check its"
+                            + " devices and run: hopmail unlock --write-off --connector "
+                            + concerned.getFirst().target().connector());
+        }
+        return local;
+    }
+
+    static void unlock(Decision decision, RosterRequest.Unlock order) {
+        List<Lock> chosen = chosen(decision.state, order.target());
         boolean closing = order.target().equals(Target.ALL)
                 && order.writeOff()
                 && decision.state.locks.restoreOpen(decision.state.map());

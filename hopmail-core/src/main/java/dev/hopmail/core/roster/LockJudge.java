@@ -106,11 +106,17 @@ final class LockJudge {
 
     /**
      * Without a restore, as after a second upgrade, only hosts know that anything went back, and one's word must not lock a
-     * connector for all. And a connector that the host no longer shares does not keep it from those devices.
+     * connector for all. A connector that the host no longer shares does not keep it from those devices. One that has
+     * been unlocked cannot be locked again, since other hosts have heard that it is free.
      */
     private boolean hasOwnLock(Target lost) {
         return map.statedEra().restored()
-                && (lost.connector().isEmpty() || check.shared().contains(lost.connector()));
+                && (lost.connector().isEmpty() || (check.shared().contains(lost.connector()) && isLockable(lost)));
+    }
+
+    private boolean isLockable(Target shared) {
+        return locks.has(shared)
+                || !locks.yetToLock(List.of(shared.connector()), map).isEmpty();
     }
 
     private void hear(Claim latest) {

@@ -141,6 +141,28 @@ class UnprovedHostsTest extends RestoredGrid {
         assertRepeatIsWithheldAt("host-1");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLateHostsLossOnASharedConnectorIsListed(boolean unlockedByName) {
+        grid.shared = true;
+        grid.cluster.hosts().forEach(host -> host.machine().kill());
+        grid.cluster.hosts().forEach(host -> grid.restart(host.machine().name()));
+        grid.runSeconds(5);
+        Backup backup = loseATrip();
+        grid.kill("host-1");
+        restore(backup);
+
+        assertThatThrownBy(() -> unlock(Target.UNPROVED, true)).hasMessageContaining("host-1");
+        if (unlockedByName) {
+            unlock(Target.shared(GATEWAY), true);
+        }
+        grid.restart("host-1");
+        grid.runSeconds(10);
+
+        Target expected = unlockedByName ? Target.wholeHost("host-1") : Target.shared(GATEWAY);
+        assertThatThrownBy(() -> unlock(expected, false)).hasMessageContaining("1 command was lost");
+    }
+
     @Test
     void aLockedDeviceWhoseConnectorIsMadeShared() {
         restore(loseATrip());
