@@ -83,7 +83,13 @@ final class Archive {
      *
      * @param logs by group, as their leaders have them
      */
-    String objectionTo(Catalog.Id next, long founding, Map<Integer, Pedigree> logs) {
+    String objectionTo(String cluster, Catalog.Id next, long founding, Map<Integer, Pedigree> logs) {
+        for (Manifest earlier : manifests.values()) {
+            if (!earlier.cluster().equals(cluster)) {
+                return "the folder holds backups of " + earlier.cluster() + ", and this is " + cluster
+                        + ". Use another folder";
+            }
+        }
         List<Catalog.Id> cuts = catalog.cuts();
         if (cuts.isEmpty()) {
             return "";

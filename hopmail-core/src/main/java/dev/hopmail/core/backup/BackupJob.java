@@ -252,7 +252,8 @@ public final class BackupJob {
                         }
                         long founding = Objects.requireNonNull(answers.get(ClusterMap.ROSTER))
                                 .founding();
-                        objection = archive().objectionTo(new Catalog.Id(map.era(), number), founding, logs);
+                        objection = archive()
+                                .objectionTo(Manifest.nameOf(map), new Catalog.Id(map.era(), number), founding, logs);
                         if (objection.isEmpty()) {
                             then.accept(founding);
                         } else if (settings.every() == null) {
@@ -331,7 +332,7 @@ public final class BackupJob {
             through.forEach(
                     (group, index) -> parts.add(copyOf(group).part(index, Objects.requireNonNull(marks.get(group)))));
             return new Manifest(
-                    map.cluster(),
+                    Manifest.nameOf(map),
                     settings.authority(),
                     map.era(),
                     founding,

@@ -55,6 +55,11 @@ public record Manifest(
     /** The start of a file. A log may go on, for later cuts. */
     public record File(String name, long bytes, String sha256) {}
 
+    /** A drill has the name and the authority of the cluster in use. */
+    public static String nameOf(ClusterMap map) {
+        return map.cluster() + (map.drill() ? " (drill)" : "");
+    }
+
     public List<File> files() {
         return parts.stream()
                 .flatMap(part -> Stream.of(part.snapshot(), part.log()))

@@ -120,6 +120,16 @@ final class LastingBackupTest implements BackupJob.Listener {
     }
 
     @Test
+    void aClusterSharesNoFolderWithItsDrill() {
+        Manifest cut = rig.await(start(ONCE));
+        String drill = Manifest.nameOf(rig.cluster.topology().map().asDrill(true));
+        catalog.add(new Manifest(
+                drill, "ours", cut.era(), cut.founding(), cut.cut(), cut.format(), 0, false, cut.parts(), 0));
+
+        assertThatThrownBy(() -> rig.await(start(ONCE))).hasMessageContaining("(drill)");
+    }
+
+    @Test
     void aClusterOfAnEarlierEraHidesNoCutOfALaterOne() {
         Manifest cut = rig.await(start(ONCE));
         catalog.add(new Manifest(cut.cluster(), "ours", cut.era() + 1, 7, 0, cut.format(), 0, false, cut.parts(), 0));
