@@ -3,6 +3,7 @@ package dev.hopmail.core.cluster;
 import dev.hopmail.core.node.Identity;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -45,6 +46,14 @@ public final class Admissions {
     /** The entry that ends the hold. */
     public String admittingAll() {
         return ADMIT + era;
+    }
+
+    /** Whom that entry admits, in words, if it is an admission. */
+    public static Optional<String> admittedBy(String entry) {
+        int name = entry.indexOf(':', ADMIT.length()) + 1;
+        return entry.startsWith(ADMIT)
+                ? Optional.of(name == 0 ? "all clients" : entry.substring(name))
+                : Optional.empty();
     }
 
     public boolean holdsAny() {

@@ -4,6 +4,7 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.cluster.Admissions;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.node.Identity;
@@ -43,7 +44,9 @@ final class AccessChanges {
         }
         decision.records.addAll(LockDesk.bequests(state, List.of(entry)));
         decision.records.add(RosterRecord.Edited.ofRevoked(List.of(entry)));
-        decision.audit("revoke", entry, "");
+        Admissions.admittedBy(entry)
+                .ifPresentOrElse(
+                        client -> decision.audit("admit", client, ""), () -> decision.audit("revoke", entry, ""));
     }
 
     void allow(CreationGrant grant, boolean allowed) {

@@ -338,6 +338,9 @@ class RestoreTest {
         order("client:leaked");
         order(admissions.admittingAll());
         assertThat(List.of("leaked", "meters")).filteredOn(this::serves).containsExactly("meters");
+        assertThat(rig.await(rig.newClient().audit()))
+                .map(entry -> entry.action() + " " + entry.subject())
+                .containsSubsequence("admit scada", "revoke client:leaked", "admit all clients");
     }
 
     @Test
