@@ -63,7 +63,9 @@ public final class StatusCommand extends OperatorCommand {
     static String hostsAndAgents(List<ClusterStatus.Host> hosts) {
         long up = hosts.stream().filter(ClusterStatus.Host::up).count();
         long unknown = hosts.stream().filter(host -> !host.known()).count();
-        long agents = hosts.stream().mapToLong(ClusterStatus.Host::agents).sum();
+        long agents = hosts.stream()
+                .mapToLong(host -> (long) host.agents() + host.parked())
+                .sum();
         String counted = agents + (agents == 1 ? " agent" : " agents");
         if (unknown == 0) {
             return " and " + up + " of " + hosts.size() + " hosts up, " + counted;

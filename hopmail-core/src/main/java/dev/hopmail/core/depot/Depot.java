@@ -331,7 +331,8 @@ public final class Depot implements Service<DepotRecord> {
 
     @Override
     public long agents() {
-        return machine.rules.state.agents().size();
+        DepotState state = machine.rules.state;
+        return (long) state.agents().size() - state.totals.traits.ended();
     }
 
     /** For the simulator: checks, by a pass over every agent, that a leader has left no work undone. */

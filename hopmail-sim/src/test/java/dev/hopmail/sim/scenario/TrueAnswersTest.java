@@ -15,6 +15,7 @@ import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.client.Precondition;
+import dev.hopmail.core.depot.leader.query.Rejections;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.sim.world.SimMachine;
@@ -111,6 +112,29 @@ class TrueAnswersTest {
         assertThat(rig.await(rig.client.agents(new ServerRequest.ListAgents("", 10, "", "", "", null))))
                 .isEmpty();
         assertThat(rig.alerts()).isEmpty();
+        assertThat(rig.leaderOf(rig.depotOf("host-1"))
+                        .members()
+                        .get(rig.depotOf("host-1"))
+                        .service()
+                        .agents())
+                .isZero();
+    }
+
+    @Test
+    void anAgentThatRejectsMailInTwoDistrictsHasOneAlert() {
+        rig.on("bad", (turn, _) -> turn.reject("it makes no sense"));
+        for (String host : List.of("host-3", "host-5", "host-3")) {
+            rig.move("a", host);
+            rig.send("a", "bad");
+            rig.runSeconds(1);
+        }
+
+        assertThat(Rejections.merged(rig.depots().stream()
+                        .flatMap(depot -> depot.alerts().stream())
+                        .toList()))
+                .singleElement()
+                .satisfies(
+                        alert -> assertThat(alert.detail()).contains("3 messages in 2 districts", "it makes no sense"));
     }
 
     @Test

@@ -20,6 +20,8 @@ public final class Traits {
     public static final long STAYING = 16;
     /** It stays, and a drain has parked it. */
     public static final long PARKED = 32;
+    /** It is kept only until its lanes are swept. */
+    private static final long ENDED = 64;
     /** These flags may outlast their causes. */
     static final long MAY_LINGER = UNUSUAL | PAUSED | HOPPING;
 
@@ -36,6 +38,7 @@ public final class Traits {
 
     private final List<Label> labels = new ArrayList<>(List.of(new Label("")));
     private final Map<String, Integer> numbers = new HashMap<>(Map.of("", 0));
+    private int ended;
 
     public static boolean has(long traits, long anyOfFlags) {
         return (traits & anyOfFlags) != 0;
@@ -62,6 +65,10 @@ public final class Traits {
         return numberOf(host) < 0 ? 0 : labels.get(numberOf(host)).parked;
     }
 
+    public int ended() {
+        return ended;
+    }
+
     long of(Resident agent, boolean unusual) {
         return ((long) number(agent.host, host(agent.traits)) << Integer.SIZE)
                 | ((long) number(agent.type, type(agent.traits)) << Byte.SIZE)
@@ -69,6 +76,7 @@ public final class Traits {
                 | (agent.health.isPaused() ? PAUSED : 0)
                 | (agent.mailbox().closed() ? RETIRING : 0)
                 | (agent.wantedHost.isEmpty() ? 0 : HOPPING)
+                | (agent.ended ? ENDED : 0)
                 | (agent.staying ? STAYING : 0)
                 | (agent.staying && agent.parkedAtVersion != 0 ? PARKED : 0);
     }
@@ -83,6 +91,7 @@ public final class Traits {
     }
 
     void count(long traits, int sign) {
+        ended += has(traits, ENDED) ? sign : 0;
         if (has(traits, STAYING)) {
             Label host = labels.get(host(traits));
             host.staying += sign;

@@ -6,12 +6,21 @@ import dev.hopmail.core.group.GroupContext;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Counts rejected messages, and keeps an alert for each agent that has lately rejected any. */
 public final class Rejections {
     private static final long ALERT_NANOS = Duration.ofMinutes(5).toNanos();
     private static final int REASON_CHARS = 200;
+    private static final String KIND = "rejected";
+    /** Reads what {@link #addAlerts} writes. */
+    private static final Pattern DETAIL =
+            Pattern.compile("it has rejected (?:a message|(\\d+) messages, the last) (from .*)", Pattern.DOTALL);
 
     private record Run(long count, long lastNanos, String sender, String reason) {}
 
@@ -34,12 +43,39 @@ public final class Rejections {
         }
     }
 
+    /** Those alerts of many depots, with one in place of all that a hopping agent's rejections have raised. */
+    public static List<DepotStatus.Alert> merged(List<DepotStatus.Alert> alerts) {
+        Map<String, List<DepotStatus.Alert>> byAgent = alerts.stream()
+                .filter(alert -> alert.kind().equals(KIND))
+                .collect(Collectors.groupingBy(DepotStatus.Alert::subject, LinkedHashMap::new, Collectors.toList()));
+        return Stream.concat(
+                        alerts.stream().filter(alert -> !alert.kind().equals(KIND)),
+                        byAgent.values().stream().map(same -> same.size() == 1 ? same.getFirst() : sum(same)))
+                .toList();
+    }
+
+    private static DepotStatus.Alert sum(List<DepotStatus.Alert> same) {
+        long count = 0;
+        String example = "";
+        for (DepotStatus.Alert alert : same) {
+            Matcher detail = DETAIL.matcher(alert.detail());
+            if (detail.matches()) {
+                count += detail.group(1) == null ? 1 : Long.parseLong(detail.group(1));
+                example = detail.group(2);
+            }
+        }
+        return new DepotStatus.Alert(
+                KIND,
+                same.getFirst().subject(),
+                "it has rejected " + count + " messages in " + same.size() + " districts, one " + example);
+    }
+
     public void addAlerts(List<DepotStatus.Alert> alerts) {
         byAgent.values().removeIf(run -> context.env().nanos() - run.lastNanos() > ALERT_NANOS);
         byAgent.forEach((agent, run) -> {
             String reason = run.reason().lines().findFirst().orElse("");
             alerts.add(new DepotStatus.Alert(
-                    "rejected",
+                    KIND,
                     agent,
                     "it has rejected " + (run.count() == 1 ? "a message" : run.count() + " messages, the last")
                             + " from " + run.sender() + ": "
