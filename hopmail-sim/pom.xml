@@ -16,4 +16,16 @@
       <version>${project.version}</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- A simulated cluster has one thread. -->
+          <forkCount>0.25C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>
