@@ -15,6 +15,8 @@ MOST_RECORDS = 1_000
 LAST_POSITION = 2 ** 53 - 1
 # Time does not cure these, so the caller hears of them at once.
 NEEDS_AN_OPERATOR = ("denied", "unknown-agent", "unknown-type")
+# How many of a source's latest records an agent compares.
+LATEST_KEPT = 16
 MALFORMED = ("invalid", "too-large")
 
 
@@ -40,6 +42,36 @@ def _encode(record: Record) -> bytes:
     return encode(fields | fields_of(record.message))
 
 
+DeadLetter = tuple[Record, HopmailError]
+
+
+class _Replay:
+    """One agent's records that were too old to compare. They are duplicates if their run rises on through its latest.
+
+    The server judges that within a request, and this across requests.
+    """
+
+    def __init__(self) -> None:
+        self._held: list[int] = []
+        self._position = -1
+        self._matches = 0
+
+    def take(self, index: int, position: int, receipt: Json) -> list[int]:
+        """Gives the indexes of the records that this receipt has proved."""
+        duplicate = receipt.get("outcome") == "duplicate"
+        if position < self._position or not (duplicate or receipt.get("provable")):
+            self._held = []
+        if receipt.get("provable"):
+            self._held.append(index)
+        compared = duplicate and not receipt.get("detail")
+        self._matches = self._matches + (position > self._position) if compared else 0
+        self._position = position
+        if self._matches < LATEST_KEPT:
+            return []
+        proved, self._held = self._held, []
+        return proved
+
+
 class Source:
     """Sends records that take effect once, however often they are replayed. Safe for any thread.
 
@@ -54,7 +86,10 @@ class Source:
         self._waiting: collections.deque[tuple[Record, bytes]] = collections.deque()
         self._writer = threading.current_thread()
         # What each thread has yet to hear. A flush by one must not hide dead letters from the one that sent them.
-        self._dead: WeakKeyDictionary[threading.Thread, list[tuple[Record, HopmailError]]] = WeakKeyDictionary()
+        self._dead: WeakKeyDictionary[threading.Thread, list[DeadLetter]] = WeakKeyDictionary()
+        # The unacknowledged records of the call that is under way, by their index from its end.
+        self._failed: dict[int, DeadLetter] = {}
+        self._replays: dict[str, _Replay] = collections.defaultdict(_Replay)
 
     def send(self, agent: str, position: int, message: object, time: datetime.datetime | None = None) -> None:
         self.send_all([Record(agent, position, message, time)])
@@ -77,6 +112,10 @@ class Source:
             while self._waiting:
                 batch = first_batch((encoded for _, encoded in self._waiting), most)
                 most = min(2 * most, MOST_RECORDS) if self._settle(batch) else len(batch) // 2
+            for thread in {self._writer, threading.current_thread()}:
+                self._dead.setdefault(thread, []).extend(self._failed.values())
+            self._failed.clear()
+            self._replays.clear()
             if dead := self._dead.get(threading.current_thread()):
                 record, reason = dead[0]
                 error = DeadLetters("dead-letters", f"{len(dead)} of the records cannot be delivered; the first "
@@ -105,7 +144,10 @@ class Source:
             if receipt.get("outcome") not in ("saved", "duplicate"):
                 in_doubt = receipt.get("outcome") == "unknown"
                 reason = HopmailError(receipt["code"], receipt["detail"], receipt, in_doubt)
-                for thread in {self._writer, threading.current_thread()}:
-                    self._dead.setdefault(thread, []).append((record, reason))
+                self._failed[len(self._waiting)] = (record, reason)
+            # A malformed record never reached its agent, and so breaks no run.
+            if receipt.get("code") not in MALFORMED:
+                for proved in self._replays[record.agent].take(len(self._waiting), record.position, receipt):
+                    del self._failed[proved]
             self._waiting.popleft()
         return True

@@ -278,6 +278,17 @@ class ClientTest(unittest.TestCase):
         self.assertEqual([[each["agent"] for each in request.body["messages"]] for request in self.requests],
                          [["a", "@b", "c"], ["a"], ["@b", "c"], ["@b"], ["c"]])
 
+    def test_a_replay_is_proved_across_requests_only_by_all_the_latest_records(self):
+        old = {"outcome": "unknown", "code": "too-old", "detail": "why", "retry": False}
+        first = refusal(409, "too-old", retry=False, receipts=[old] + [old | {"provable": True}] * 999)
+        for matches, dead in ((16, 1), (15, 1_000)):
+            self.answers = [first, (200, {"receipts": [{"outcome": "duplicate"}] * matches})]
+            records = [Record("a", position, NOTE) for position in range(1_000 + matches)]
+
+            error = self.failure(DeadLetters, self.client.source("scada", 1).send_all, records)
+
+            self.assertEqual(len(error.records), dead)
+
     def test_a_source_of_an_old_era_stops_for_good(self):
         self.answers = [refusal(409, "went-back", retry=False, receipts=[{"code": "went-back"}])]
         source = self.client.source("scada", 1)

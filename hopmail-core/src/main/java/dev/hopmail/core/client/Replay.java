@@ -12,6 +12,10 @@ import java.util.function.Consumer;
  * started again, so it is held. It is a duplicate if its run rises on through all the latest records that the agent keeps.
  */
 final class Replay {
+    private static final long LONGEST_PROOF_NANOS = 30_000_000_000L;
+    private static final long LONGEST_EARNED_LULL_NANOS = 5_000_000_000L;
+    private static final long NANOS_A_RECORD = 1_000_000;
+
     private record Held(SourceEntry entry, Fate fate) {}
 
     private final Queue<Held> held = new ArrayDeque<>(0);
@@ -43,8 +47,10 @@ final class Replay {
         return !held.isEmpty();
     }
 
-    long heldSince() {
-        return heldSince;
+    /** How long to wait for the next record. A long run earns more time, and one that trickles must end some day. */
+    long lullNanos(long least, long now) {
+        long earned = held.size() * NANOS_A_RECORD;
+        return now - heldSince < LONGEST_PROOF_NANOS + earned ? Math.max(least, Math.min(earned, LONGEST_EARNED_LULL_NANOS)) : 0;
     }
 
     void endUnproven() {

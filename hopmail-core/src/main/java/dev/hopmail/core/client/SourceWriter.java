@@ -30,7 +30,6 @@ final class SourceWriter {
     private static final int BATCH_BYTES = 256 << 10;
     private static final long FIRST_PAUSE_NANOS = 20_000_000;
     private static final long LONGEST_PAUSE_NANOS = 2_000_000_000;
-    private static final long LONGEST_PROOF_NANOS = 30_000_000_000L;
 
     private final Env env;
     private final SourceWriters.Carrier carrier;
@@ -141,7 +140,7 @@ final class SourceWriter {
     private void awaitRestOfReplay() {
         if (replay.holdsAny()) {
             long before = batches;
-            env.schedule(env.nanos() - replay.heldSince() < LONGEST_PROOF_NANOS ? replayLullNanos : 0, () -> {
+            env.schedule(replay.lullNanos(replayLullNanos, env.nanos()), () -> {
                 if (batches == before && !busy) {
                     replay.endUnproven();
                     endIfIdle();

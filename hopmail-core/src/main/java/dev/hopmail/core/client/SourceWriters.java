@@ -72,6 +72,11 @@ public final class SourceWriters {
         replayLullNanos = lull.toNanos();
     }
 
+    /** Whether its record would have been a duplicate, had its run gone on through the latest that its agent keeps. */
+    public static boolean lacksOnlyRestOfReplay(Receipt receipt) {
+        return receipt.problem() == Problem.TOO_OLD && receipt.detail().contains(SourceEntry.UNPROVEN);
+    }
+
     /** Makes the caller of a retrying source wait for room. {@code pause} lets a moment pass, or says that this thread may not wait. */
     public void awaitRoomWith(BooleanSupplier pause) {
         this.pause = pause;

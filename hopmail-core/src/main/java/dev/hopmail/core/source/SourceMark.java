@@ -1,5 +1,6 @@
 package dev.hopmail.core.source;
 
+import java.util.Optional;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.node.Invariant;
 import java.nio.ByteBuffer;
@@ -16,6 +17,8 @@ import java.nio.ByteBuffer;
  * @param era the one in which the last record was saved
  * @param holes as {@link Holes} has them
  * @param forgottenMicros the latest time of any record from before the source was forgotten
+ * @param stretches as {@link Stretches} has them
+ * @param oldestMicros the earliest time of any record after the first ones, or none if that is not known
  */
 public record SourceMark(
         byte[] kept,
@@ -25,38 +28,46 @@ public record SourceMark(
         @Since(7) long lastMicros,
         @Since(7) long era,
         @Since(7) long[] holes,
-        @Since(7) long forgottenMicros) {
+        @Since(7) long forgottenMicros, @Since(7) byte[] stretches, @Since(7) long oldestMicros) {
     /** Below every position. */
     public static final long NONE = -1;
 
     public static final SourceMark EMPTY = emptySince(SourceLetter.NO_TIME);
     public static final int LATEST = 16;
 
-    private static final int FIRST = 8;
+    public static final int FIRST = 32;
+
+    /** Every mark is counted with at least so many records, which is part of the format of a parcel. */
+    private static final int LEAST_COUNTED = 24;
+
     private static final int ENTRY_BYTES = Long.BYTES + Integer.BYTES;
     private static final int OBJECT_BYTES = 160;
 
     private static SourceMark emptySince(long micros) {
         return new SourceMark(
-                new byte[0], false, SourceLetter.NO_TIME, false, SourceLetter.NO_TIME, 0, new long[0], micros);
+                new byte[0], false, SourceLetter.NO_TIME, false, SourceLetter.NO_TIME, 0, new long[0], micros, Stretches.NONE, SourceLetter.NO_TIME);
     }
 
     public long last() {
         return kept.length == 0 ? NONE : position(size() - 1);
     }
 
-    /** This mark once that letter has been saved. The first of an era may pass records that a restore has lost. */
-    public SourceMark with(SourceLetter letter, long savedIn) {
+    /**
+     * This mark once that letter has been saved. The first of an era may pass records that a restore has lost.
+     *
+     * @param first how many of the first records to keep, unless some are forgotten already
+     */
+    public SourceMark with(SourceLetter letter, long savedIn, int first) {
         Invariant.check(letter.position() > last(), "a source's position only rises");
-        boolean full = size() == FIRST + LATEST;
+        boolean full = gapped || size() == first + LATEST;
         ByteBuffer next = ByteBuffer.allocate(kept.length + (full ? 0 : ENTRY_BYTES));
         if (full) {
-            next.put(kept, 0, FIRST * ENTRY_BYTES).put(kept, (FIRST + 1) * ENTRY_BYTES, (LATEST - 1) * ENTRY_BYTES);
+            next.put(kept, 0, firstKept() * ENTRY_BYTES).put(kept, (firstKept() + 1) * ENTRY_BYTES, (LATEST - 1) * ENTRY_BYTES);
         } else {
             next.put(kept);
         }
         next.putLong(letter.position()).putInt(letter.digest());
-        boolean leavesHole = (letter.passesOne() || savedIn != era) && size() >= FIRST;
+        boolean leavesHole = (letter.passesOne() || savedIn != era) && size() > 0;
         return new SourceMark(
                 next.array(),
                 full,
@@ -65,11 +76,12 @@ public record SourceMark(
                 letter.micros() == SourceLetter.NO_TIME ? lastMicros : letter.micros(),
                 savedIn,
                 leavesHole ? Holes.with(holes, last(), letter.position()) : holes,
-                forgottenMicros);
+                forgottenMicros, Stretches.with(stretches, last(), letter.position()),
+ size() == first ? letter.micros() : Math.min(oldestMicros, letter.micros()));
     }
 
     public SourceMark afterReuse() {
-        return new SourceMark(kept, gapped, newestMicros, true, lastMicros, era, holes, forgottenMicros);
+        return new SourceMark(kept, gapped, newestMicros, true, lastMicros, era, holes, forgottenMicros, stretches, oldestMicros);
     }
 
     /** Whether a copy of one of its records could still be told from a new one once it is {@link #forgotten}. */
@@ -95,29 +107,57 @@ public record SourceMark(
     public Fate ofRepeat(SourceLetter letter) {
         if (mayBeForgotten(letter)) {
             return Fate.DOUBTFUL;
-        } else if (gapped && letter.position() > position(FIRST - 1) && letter.position() < position(FIRST)) {
-            return Holes.fateAt(holes, letter.position()).orElseGet(() -> ofUncompared(letter));
+        } else if (isBetweenKept(letter.position())) {
+            return ofLeftOut(letter.position()).orElseGet(() -> ofUncompared(letter));
         }
         int i = indexOf(letter.position());
         return i >= 0 && digest(i) == letter.digest() ? Fate.DUPLICATE : Fate.REUSED;
     }
 
+    private boolean isBetweenKept(long position) {
+        return gapped && position > position(firstKept() - 1) && position < position(firstKept());
+    }
+
+    private Optional<Fate> ofLeftOut(long position) {
+        return switch (Stretches.at(stretches, position)) {
+            case SAVED -> Optional.empty();
+            case LEFT_OUT -> Optional.of(Fate.REUSED);
+            case UNKNOWN -> Holes.fateAt(holes, position);
+        };
+    }
+
     private Fate ofUncompared(SourceLetter letter) {
-        if (letter.micros() > newestMicros) {
+        if (letter.micros() > newestMicros || letter.micros() < oldestMicros) {
             return Fate.REUSED;
         }
         boolean later = lastMicros != SourceLetter.NO_TIME && letter.micros() > lastMicros;
         return reused ? Fate.DOUBTFUL : later ? Fate.UNPROVEN : Fate.PRESUMED_DUPLICATE;
     }
 
-    /** Whether a letter that was never saved is from a counter that has started again, and was not merely left out. */
-    public boolean provesReuse(SourceLetter letter) {
-        return indexOf(letter.position()) >= 0 || letter.micros() > newestMicros;
+    /**
+     * Whether a letter that was never saved is taken to be from a counter that has started again, and not merely left out.
+     * A counter that serves many agents may fall between all the first positions of one.
+     */
+    public boolean showsReuse(SourceLetter letter) {
+        long position = letter.position();
+        boolean amongFirst = gapped && position > position(0) && position < position(firstKept() - 1);
+        return indexOf(position) >= 0
+                || letter.micros() > newestMicros
+                || (amongFirst && Holes.fateAt(holes, position).isEmpty());
     }
 
-    /** The most heap that it takes under that name. */
+    /** The heap that any mark is counted with under that name. */
     public static long footprint(String source) {
-        return OBJECT_BYTES + (FIRST + LATEST) * ENTRY_BYTES + 3L * source.length();
+        return OBJECT_BYTES + LEAST_COUNTED * ENTRY_BYTES + 3L * source.length();
+    }
+
+    /** The heap that this one takes beyond that. */
+    public long extraBytes() {
+        return Math.max(0L, kept.length - LEAST_COUNTED * ENTRY_BYTES) + stretches.length + (long) Long.BYTES * holes.length;
+    }
+
+    private int firstKept() {
+        return size() - LATEST;
     }
 
     private int indexOf(long position) {

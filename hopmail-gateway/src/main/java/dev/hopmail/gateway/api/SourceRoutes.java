@@ -54,13 +54,14 @@ final class SourceRoutes {
 
     private record Posted(long after, SourceRecord record) {}
 
-    /** As a {@link Verdict}. {@code retry} says that the record must be sent again before any later one. */
+    /** As a {@link Verdict}. {@code retry} says that the record must be sent again before any later one, and {@code provable} that a later request may show it to be a duplicate. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     record RecordReceipt(
             String agent,
             long position,
             Verdict.Outcome outcome,
             @Nullable Boolean retry,
+            @Nullable Boolean provable,
             @Nullable String code,
             @Nullable String detail) {
         static RecordReceipt of(SourceRecord record, Receipt receipt) {
@@ -70,7 +71,8 @@ final class SourceRoutes {
                     record.position(),
                     verdict.outcome(),
                     receipt.acknowledged() ? null : needsRetry(receipt),
-                    verdict.code(),
+SourceWriters.lacksOnlyRestOfReplay(receipt) ? true : null,
+ verdict.code(),
                     receipt.detail().isEmpty() ? null : receipt.detail());
         }
     }

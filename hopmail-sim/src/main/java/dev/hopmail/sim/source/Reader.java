@@ -72,7 +72,7 @@ final class Reader {
                 .orElse(SourceMark.NONE);
         var _ = post.send(after, record).thenAccept(receipt -> {
             if (Source.settles(receipt)) {
-                topic.settled(offset, era, receipt);
+                topic.settledInPart(offset, era, receipt);
                 unsettled.remove(offset);
             } else {
                 world.reach("source told " + receipt.problem());

@@ -67,6 +67,13 @@ public final class SourceSimulation {
         return this;
     }
 
+    /** Its records have no times. */
+    public SourceSimulation untimed() {
+        topic.timed = false;
+        device.timed = false;
+        return this;
+    }
+
     public Report run() {
         return Report.of(seed, world, () -> play(Plan.draw(dice))).replayedWith("--sources");
     }

@@ -1,5 +1,6 @@
 package dev.hopmail.sim.source;
 
+import dev.hopmail.core.client.SourceWriters;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
@@ -25,6 +26,7 @@ final class Topic {
     final List<Entry> entries = new ArrayList<>();
     final Map<String, Integer> counts = new TreeMap<>();
     Commit committed = new Commit(0, 0);
+    boolean timed = true;
 
     private final World world;
     /** Whether each settled record was acknowledged. */
@@ -41,7 +43,14 @@ final class Topic {
 
     SourceRecord record(int offset) {
         Entry entry = entries.get(offset);
-        return new SourceRecord(entry.agent(), offset, Instant.ofEpochMilli(1L + offset), Payload.of(entry), null);
+        return new SourceRecord(entry.agent(), offset, timed ? Instant.ofEpochMilli(1L + offset) : null, Payload.of(entry), null);
+    }
+
+    /** For a reader that waits for receipts, whose replay of records with no time may end before it proves them. */
+    void settledInPart(int offset, long era, Receipt receipt) {
+        if (timed || !SourceWriters.lacksOnlyRestOfReplay(receipt)) {
+            settled(offset, era, receipt);
+        }
     }
 
     void settled(int offset, long era, Receipt receipt) {

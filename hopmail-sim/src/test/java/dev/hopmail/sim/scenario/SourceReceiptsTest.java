@@ -1,5 +1,7 @@
 package dev.hopmail.sim.scenario;
 
+import java.util.ArrayList;
+import dev.hopmail.sim.world.World;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -165,5 +167,66 @@ class SourceReceiptsTest {
         rig.await(send(1));
         refuseForLackOfRoom(1);
         assertThat(rig.await(send(2)).status()).isEqualTo(Receipt.Status.SAVED);
+    }
+
+    @Test
+    void aRecordThatWasGivenUpByAClientThatThenEndedIsNoDuplicate() {
+        rig.create("a", "host-1");
+        sendAll(0, 50, this::send);
+        refuseForLackOfRoom(50);
+        source.giveUp("a");
+        source = rig.newClient().source("ops/log", rig.await(rig.client.era()));
+        sendAll(51, 900, this::send);
+        rig.move("a", "host-5");
+        assertThat(sendAll(0, 900, this::send)).allMatch(receipt -> receipt.acknowledged() == (receipt.number() != 50));
+        assertThat(calledRestarted()).isFalse();
+    }
+
+    @Test
+    void aPositionThatWasSkippedWithoutAWordIsNoDuplicate() {
+        rig.create("a", "host-1");
+        sendAll(0, 400, i -> send(3 * i));
+        assertThat(sendAll(900, 1_198, this::send))
+                .allMatch(receipt -> receipt.problem() == (receipt.number() % 3 == 0 ? null : Problem.NUMBER_REUSED));
+        assertThat(sendAll(0, 400, i -> send(3 * i))).allMatch(Receipt::acknowledged);
+    }
+
+    @Test
+    void aCounterAndAClockThatBothStartAgainGiveNoDuplicates() {
+        rig.create("a", "host-1");
+        sendAll(0, 200, this::send);
+        assertThat(sendAll(20, 100, i -> source.send("a", i, NOON.plusSeconds(i), "new")))
+                .noneMatch(Receipt::acknowledged);
+    }
+
+    @Test
+    void aRestartIsNoticedThoughItMeetsNoneOfTheFirstPositions() {
+        rig.create("a", "host-1");
+        sendAll(0, 40, i -> send(2 * i));
+        sendAll(80, 200, this::send);
+        assertThat(sendAll(0, 50, i -> source.send("a", 2L * i + 1, NOON.plusSeconds(2L * i), "new")))
+                .noneMatch(Receipt::acknowledged);
+    }
+
+    @Test
+    void aRecordFromAClockThatWasResetIsNoDuplicate() {
+        rig.create("a", "host-1");
+        sendAll(0, 200, this::send);
+        assertThat(rig.await(source.send("a", 100, Instant.ofEpochSecond(100), "new")).problem())
+                .isEqualTo(Problem.NUMBER_REUSED);
+    }
+
+    @Test
+    void aLongReplayWithNoTimesMayPauseBetweenItsPages() {
+        rig.create("a", "host-1");
+        sendAll(0, 1_500, i -> source.send("a", i, "x"));
+        List<CompletableFuture<Receipt>> replay = new ArrayList<>();
+        for (int position = 0; position < 1_500; position++) {
+            replay.add(source.send("a", position, "x"));
+            if (position % 500 == 499) {
+                rig.world.runFor(300 * World.MILLI);
+            }
+        }
+        assertThat(replay.stream().map(rig::await)).allMatch(Receipt::acknowledged);
     }
 }

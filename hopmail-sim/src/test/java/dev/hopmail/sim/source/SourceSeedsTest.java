@@ -23,4 +23,15 @@ class SourceSeedsTest {
                         "source told RETIRED",
                         "source told WENT_BACK");
     }
+
+    @Test
+    void recordsWithNoTimeDoSoTooAndAWholeReplayMakesNoDeadLetter() {
+        Tally tally = new Tally();
+        new Seeds(25, 30).run(2, seed -> new SourceSimulation(seed).untimed().run(), report -> {
+            tally.add(report);
+            return report.passed();
+        });
+        assertThat(tally.failures()).map(Report::describe).isEmpty();
+        assertThat(tally.paths()).containsKey("source told DUPLICATE");
+    }
 }

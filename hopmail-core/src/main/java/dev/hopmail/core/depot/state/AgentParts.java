@@ -141,7 +141,7 @@ final class AgentParts {
             annex.lanes().put(sender, last);
         });
         image.sources().forEach((source, mark) -> {
-            makeRoom(SourceMark.footprint(source));
+            makeRoom(SourceMark.footprint(source) + mark.extraBytes());
             annex.sources().put(source, mark);
         });
         sink.accept(part);

@@ -31,7 +31,7 @@ public final class SourceRules {
         for (SourceLetter letter : ingest.letters()) {
             if (mark.hasPassed(letter)) {
                 Fate fate = mark.ofRepeat(letter);
-                mark = fate == Fate.REUSED && (old || mark.provesReuse(letter)) ? mark.afterReuse() : mark;
+                mark = fate == Fate.REUSED && (old || mark.showsReuse(letter)) ? mark.afterReuse() : mark;
                 fates.add(fate);
             } else if (agent.mailbox().closed()) {
                 fates.add(Fate.RETIRED);
@@ -40,7 +40,7 @@ public final class SourceRules {
                 if (hindrance != null) {
                     break;
                 }
-                mark = mark.with(letter, ingest.era());
+                mark = mark.with(letter, ingest.era(), old ? Format6Marks.FIRST : SourceMark.FIRST);
                 long sent = letter.micros() == SourceLetter.NO_TIME
                         ? rules.micros
                         : Math.min(letter.micros(), rules.micros);
