@@ -170,7 +170,7 @@ class MqttBridgeTest {
         bridge = bridge("anew", options);
         yard.await("anew", () -> yard.text("anew").split("Bridging", -1).length > 2);
         publish("anew/a", events(0, 8, ""));
-        publish("anew/a", events(8, 20, "second life"));
+        publish("anew/a", events(32, 44, "second life"));
         publish("other/a", events(0, 1, ""));
         publish("anew/a", events(60, 61, ""));
         yard.awaitExactly("anew", "f-anew-a", 61);

@@ -1,10 +1,10 @@
 package dev.hopmail.sim.source;
 
-import dev.hopmail.core.client.SourceWriters;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.client.SourceRecord;
+import dev.hopmail.core.client.SourceWriters;
 import dev.hopmail.sim.check.Violation;
 import dev.hopmail.sim.world.World;
 import java.time.Instant;
@@ -43,7 +43,8 @@ final class Topic {
 
     SourceRecord record(int offset) {
         Entry entry = entries.get(offset);
-        return new SourceRecord(entry.agent(), offset, timed ? Instant.ofEpochMilli(1L + offset) : null, Payload.of(entry), null);
+        return new SourceRecord(
+                entry.agent(), offset, timed ? Instant.ofEpochMilli(1L + offset) : null, Payload.of(entry), null);
     }
 
     /** For a reader that waits for receipts, whose replay of records with no time may end before it proves them. */

@@ -1,7 +1,5 @@
 package dev.hopmail.sim.scenario;
 
-import java.util.ArrayList;
-import dev.hopmail.sim.world.World;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,7 +13,9 @@ import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.restore.Remains;
 import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.sim.load.Backups;
+import dev.hopmail.sim.world.World;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -55,17 +55,20 @@ class SourceReceiptsTest {
     @Test
     void aRecordThatWasGivenUpIsNeverADuplicate() {
         rig.create("a", "host-1");
-        for (int first = 0; first < 60; first += 10) {
+        sendAll(0, 30, this::send);
+        for (int first = 30; first < 90; first += 10) {
             sendAll(first, first + 9, this::send);
             refuseForLackOfRoom(first + 9);
             source.giveUp("a");
         }
-        sendAll(60, 90, this::send);
+        sendAll(90, 120, this::send);
+        // So many gaps follow that only the holes are left to go by.
+        sendAll(60, 260, i -> send(2 * i));
         rig.move("a", "host-5");
 
-        List<Receipt> replay = sendAll(0, 90, this::send);
+        List<Receipt> replay = sendAll(30, 120, this::send);
         assertThat(replay)
-                .filteredOn(receipt -> receipt.number() < 60 && receipt.number() % 10 == 9)
+                .filteredOn(receipt -> receipt.number() < 90 && receipt.number() % 10 == 9)
                 .noneMatch(Receipt::acknowledged);
         assertThat(replay.subList(30, 90)).filteredOn(Receipt::acknowledged).hasSize(57);
         assertThat(replay.get(15).status()).as("between holes that were merged").isEqualTo(Receipt.Status.UNKNOWN);
@@ -93,16 +96,16 @@ class SourceReceiptsTest {
     @Test
     void newRecordsWithNoTimeAreNotTakenForOldOnes() {
         rig.create("a", "host-1");
-        sendAll(0, 50, i -> source.send("a", i, "old" + i));
-        assertThat(sendAll(9, 20, i -> source.send("a", i, "new" + i)))
+        sendAll(0, 74, i -> source.send("a", i, "old" + i));
+        assertThat(sendAll(33, 44, i -> source.send("a", i, "new" + i)))
                 .extracting(Receipt::problem)
                 .containsOnly(Problem.TOO_OLD);
-        assertThat(sendAll(33, 36, i -> source.send("a", i, i == 33 ? "new" : "old" + i))
+        assertThat(sendAll(57, 60, i -> source.send("a", i, i == 57 ? "new" : "old" + i))
                         .getFirst()
                         .problem())
                 .as("though a few behind it match")
                 .isEqualTo(Problem.TOO_OLD);
-        assertThat(sendAll(9, 50, i -> source.send("a", i, "old" + i))).allMatch(Receipt::acknowledged);
+        assertThat(sendAll(33, 74, i -> source.send("a", i, "old" + i))).allMatch(Receipt::acknowledged);
     }
 
     @Test
@@ -110,10 +113,10 @@ class SourceReceiptsTest {
         rig.create("a", "host-1");
         IntFunction<CompletableFuture<Receipt>> old =
                 i -> i == 12 ? source.send("a", i, NOON.plusSeconds(9_000), "fast") : send(i);
-        sendAll(0, 50, old);
-        assertThat(rig.await(source.send("a", 20, NOON.plusSeconds(60), "new")).problem())
+        sendAll(0, 74, old);
+        assertThat(rig.await(source.send("a", 44, NOON.plusSeconds(84), "new")).problem())
                 .isEqualTo(Problem.TOO_OLD);
-        assertThat(sendAll(0, 50, old)).allMatch(Receipt::acknowledged);
+        assertThat(sendAll(0, 74, old)).allMatch(Receipt::acknowledged);
     }
 
     @Test
@@ -212,7 +215,8 @@ class SourceReceiptsTest {
     void aRecordFromAClockThatWasResetIsNoDuplicate() {
         rig.create("a", "host-1");
         sendAll(0, 200, this::send);
-        assertThat(rig.await(source.send("a", 100, Instant.ofEpochSecond(100), "new")).problem())
+        assertThat(rig.await(source.send("a", 100, Instant.ofEpochSecond(100), "new"))
+                        .problem())
                 .isEqualTo(Problem.NUMBER_REUSED);
     }
 
