@@ -50,7 +50,9 @@ final class Replay {
     /** How long to wait for the next record. A long run earns more time, and one that trickles must end some day. */
     long lullNanos(long least, long now) {
         long earned = held.size() * NANOS_A_RECORD;
-        return now - heldSince < LONGEST_PROOF_NANOS + earned ? Math.max(least, Math.min(earned, LONGEST_EARNED_LULL_NANOS)) : 0;
+        return now - heldSince < LONGEST_PROOF_NANOS + earned
+                ? Math.max(least, Math.min(earned, LONGEST_EARNED_LULL_NANOS))
+                : 0;
     }
 
     void endUnproven() {

@@ -22,7 +22,8 @@ final class SourceEntry {
      */
     record Id(long position, int digest, long after, String createAs, boolean patient) {}
 
-    static final String UNPROVEN = "cannot tell whether it had this record, since the replay stopped short of its latest";
+    static final String UNPROVEN =
+            "cannot tell whether it had this record, since the replay stopped short of its latest";
 
     final SourceRecord record;
     final SourceLetter letter;
@@ -107,8 +108,7 @@ final class SourceEntry {
                         "its position is too old for its content to be compared");
             case REUSED -> passed(Receipt.Status.REFUSED, Problem.NUMBER_REUSED, "never had this record");
             case UNPROVEN -> passed(Receipt.Status.UNKNOWN, Problem.TOO_OLD, UNPROVEN);
- case DOUBTFUL ->
-                passed(Receipt.Status.UNKNOWN, Problem.TOO_OLD, "cannot tell whether it had this record");
+            case DOUBTFUL -> passed(Receipt.Status.UNKNOWN, Problem.TOO_OLD, "cannot tell whether it had this record");
             case RETIRED ->
                 new Receipt(Receipt.Status.REFUSED, position(), Problem.RETIRED, record.agent() + " has retired");
         };

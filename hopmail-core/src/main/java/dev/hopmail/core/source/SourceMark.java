@@ -1,9 +1,9 @@
 package dev.hopmail.core.source;
 
-import java.util.Optional;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.node.Invariant;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 
 /**
  * What an agent remembers of one source. A counter that starts again meets the first records, and a replay the latest, so
@@ -28,7 +28,9 @@ public record SourceMark(
         @Since(7) long lastMicros,
         @Since(7) long era,
         @Since(7) long[] holes,
-        @Since(7) long forgottenMicros, @Since(7) byte[] stretches, @Since(7) long oldestMicros) {
+        @Since(7) long forgottenMicros,
+        @Since(7) byte[] stretches,
+        @Since(7) long oldestMicros) {
     /** Below every position. */
     public static final long NONE = -1;
 
@@ -45,7 +47,16 @@ public record SourceMark(
 
     private static SourceMark emptySince(long micros) {
         return new SourceMark(
-                new byte[0], false, SourceLetter.NO_TIME, false, SourceLetter.NO_TIME, 0, new long[0], micros, Stretches.NONE, SourceLetter.NO_TIME);
+                new byte[0],
+                false,
+                SourceLetter.NO_TIME,
+                false,
+                SourceLetter.NO_TIME,
+                0,
+                new long[0],
+                micros,
+                Stretches.NONE,
+                SourceLetter.NO_TIME);
     }
 
     public long last() {
@@ -62,7 +73,8 @@ public record SourceMark(
         boolean full = gapped || size() == first + LATEST;
         ByteBuffer next = ByteBuffer.allocate(kept.length + (full ? 0 : ENTRY_BYTES));
         if (full) {
-            next.put(kept, 0, firstKept() * ENTRY_BYTES).put(kept, (firstKept() + 1) * ENTRY_BYTES, (LATEST - 1) * ENTRY_BYTES);
+            next.put(kept, 0, firstKept() * ENTRY_BYTES)
+                    .put(kept, (firstKept() + 1) * ENTRY_BYTES, (LATEST - 1) * ENTRY_BYTES);
         } else {
             next.put(kept);
         }
@@ -76,12 +88,14 @@ public record SourceMark(
                 letter.micros() == SourceLetter.NO_TIME ? lastMicros : letter.micros(),
                 savedIn,
                 leavesHole ? Holes.with(holes, last(), letter.position()) : holes,
-                forgottenMicros, Stretches.with(stretches, last(), letter.position()),
- size() == first ? letter.micros() : Math.min(oldestMicros, letter.micros()));
+                forgottenMicros,
+                Stretches.with(stretches, last(), letter.position()),
+                size() == first ? letter.micros() : Math.min(oldestMicros, letter.micros()));
     }
 
     public SourceMark afterReuse() {
-        return new SourceMark(kept, gapped, newestMicros, true, lastMicros, era, holes, forgottenMicros, stretches, oldestMicros);
+        return new SourceMark(
+                kept, gapped, newestMicros, true, lastMicros, era, holes, forgottenMicros, stretches, oldestMicros);
     }
 
     /** Whether a copy of one of its records could still be told from a new one once it is {@link #forgotten}. */
@@ -153,7 +167,9 @@ public record SourceMark(
 
     /** The heap that this one takes beyond that. */
     public long extraBytes() {
-        return Math.max(0L, kept.length - LEAST_COUNTED * ENTRY_BYTES) + stretches.length + (long) Long.BYTES * holes.length;
+        return Math.max(0L, kept.length - LEAST_COUNTED * ENTRY_BYTES)
+                + stretches.length
+                + (long) Long.BYTES * holes.length;
     }
 
     private int firstKept() {

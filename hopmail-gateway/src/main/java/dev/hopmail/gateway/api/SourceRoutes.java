@@ -71,8 +71,8 @@ final class SourceRoutes {
                     record.position(),
                     verdict.outcome(),
                     receipt.acknowledged() ? null : needsRetry(receipt),
-SourceWriters.lacksOnlyRestOfReplay(receipt) ? true : null,
- verdict.code(),
+                    SourceWriters.lacksOnlyRestOfReplay(receipt) ? true : null,
+                    verdict.code(),
                     receipt.detail().isEmpty() ? null : receipt.detail());
         }
     }

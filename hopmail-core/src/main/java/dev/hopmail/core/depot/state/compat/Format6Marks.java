@@ -11,6 +11,15 @@ public final class Format6Marks {
     /** Leaves out all that format 6 cannot hold. */
     public static SourceMark of(SourceMark mark) {
         return new SourceMark(
-                mark.kept(), mark.gapped(), mark.newestMicros(), mark.reused(), 0, 0, SourceMark.EMPTY.holes(), 0, SourceMark.EMPTY.stretches(), 0);
+                mark.kept(),
+                mark.gapped(),
+                mark.newestMicros(),
+                mark.reused(),
+                0,
+                0,
+                SourceMark.EMPTY.holes(),
+                0,
+                SourceMark.EMPTY.stretches(),
+                0);
     }
 }
