@@ -1,13 +1,18 @@
-# An event that two hosts report acts twice
+# An event that two hosts reported acted twice
 
-**Found by** a model, testing 0.5.0. **It is not fixed.**
+**Found by** a model, testing 0.5.0.
 
 **How it showed.** A relay reported one trip to a host and then to its standby, and the agent had two.
 
 **Cause.** A source's name begins with its host's, and a device's name is only what one connector calls it.
 
-**What was considered.** The depot could take an event for a duplicate if another host's source with the same connector and device has one with the same number, time and content.
-Two substations may each have a `relay-7`, and both may report one fault as their first event in the same second. That would turn a double into a loss with a false receipt, and it would cover only the latest 16 events.
-A sound fix needs the connector's word that two hosts see one device, and a grant to send under that name.
+**Fix.** The depot compares a host's event with other hosts' sources of the same connector's and device's name. One that equals theirs in number, time and content is not saved.
+It is `too-old` and not `duplicate`, since two substations may each have a `relay-7`. That match is remembered, and from then on covers events that are too old to compare.
+Before any match, the depot asks the host for all that waits behind such an event, and looks for one there. Sources that differ under one number are two devices, and are not compared.
 
-**Test.** `faults/sources/event-from-two-hosts-acts-twice` fails.
+**Not taken.** One source for each device's name would merge devices that 0.5.0 kept apart. Refusing whatever fits another host's range of numbers and times would shut out a new device for good.
+So events with no time still act twice, and so do old ones that a standby sends one by one before any has matched.
+
+**Test.** `SourcesTest.aBacklogThatADeviceReports…` and `devicesThatOnlyShareAName…`
+
+**Cost.** Level 7. Each call of a host scans its agent's sources. An event that may be another host's old one waits 1 s.

@@ -10,6 +10,8 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Source;
 import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SourcesTest {
@@ -67,5 +69,44 @@ class SourcesTest {
                         .problem())
                 .isEqualTo(Problem.NUMBER_REUSED);
         assertThat(cluster.get("f-12", HEARD)).hasValue("@host-1/rtu/r1 0;");
+    }
+
+    private List<Receipt> report(String host, int from, int until, String text) {
+        cluster.allow(host, Feeder.class);
+        Source events = relay.events(host, "r1").creating("Feeder");
+        return IntStream.range(from, until)
+                .mapToObj(number -> events.send("f-12", number, Instant.ofEpochSecond(1L + number), text))
+                .toList()
+                .stream()
+                .map(cluster::deliver)
+                .toList();
+    }
+
+    private long heard() {
+        return cluster.get("f-12", HEARD)
+                .orElseThrow()
+                .chars()
+                .filter(each -> each == ';')
+                .count();
+    }
+
+    @Test
+    void aBacklogThatADeviceReportsToItsStandbyTooTakesEffectOnce() {
+        report("host-1", 0, 400, "trip");
+        assertThat(report("host-2", 50, 410, "trip"))
+                .allMatch(receipt -> receipt.problem() == (receipt.number() < 400 ? Problem.TOO_OLD : null));
+        report("host-1", 405, 415, "trip");
+        assertThat(report("host-1", 402, 403, "trip")).allMatch(receipt -> receipt.status() == Receipt.Status.UNKNOWN);
+        report("host-3", 100, 101, "trip");
+        assertThat(heard()).isEqualTo(415);
+    }
+
+    @Test
+    void devicesThatOnlyShareANameLoseNothing() {
+        report("host-1", 0, 100, "trip");
+        report("host-2", 0, 1, "close");
+        report("host-2", 1, 5, "trip");
+        report("host-3", 50, 60, "close");
+        assertThat(heard()).isEqualTo(115);
     }
 }

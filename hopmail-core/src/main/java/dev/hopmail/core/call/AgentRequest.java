@@ -5,6 +5,7 @@ import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.mail.Digests;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.source.Glimpse;
 import dev.hopmail.core.source.SourceLetter;
 import dev.hopmail.core.source.SourceMark;
 import java.util.List;
@@ -185,18 +186,36 @@ public sealed interface AgentRequest extends Request {
      * @param after a position that must have been saved first, or {@link SourceMark#NONE}
      * @param createAs the type with which to create the agent if its name is free, or empty
      * @param byAdmin whether it needs no grant for that. The leader that takes the call sets it
+     * @param byHost whether they are a device's events. That leader sets it too
+     * @param ahead all that waits at the host, these letters too, if the depot has asked for that with a conflict
      */
     @Tag(20)
-    record Ingest(String source, long era, long after, String createAs, boolean byAdmin, List<SourceLetter> letters)
+    record Ingest(
+            String source,
+            long era,
+            long after,
+            String createAs,
+            boolean byAdmin,
+            List<SourceLetter> letters,
+            @Since(Ingest.NAMESAKES_LEVEL) boolean byHost,
+            @Since(Ingest.NAMESAKES_LEVEL) List<Glimpse> ahead)
             implements Op {
         public static final int MOST_LETTERS = 256;
 
-        public Ingest by(Identity caller) {
-            return new Ingest(source, era, after, createAs, caller.may(Identity.Role.ADMIN), letters);
+        private static final int NAMESAKES_LEVEL = 7;
+
+        public Ingest(
+                String source, long era, long after, String createAs, boolean byAdmin, List<SourceLetter> letters) {
+            this(source, era, after, createAs, byAdmin, letters, false, List.of());
+        }
+
+        public Ingest by(Identity caller, int level) {
+            boolean host = caller.role() == Identity.Role.HOST && level >= NAMESAKES_LEVEL;
+            return new Ingest(source, era, after, createAs, caller.may(Identity.Role.ADMIN), letters, host, ahead);
         }
 
         public int bytes() {
-            int bytes = 0;
+            int bytes = Glimpse.BYTES * ahead.size();
             for (SourceLetter letter : letters) {
                 bytes += letter.bytes();
             }

@@ -109,6 +109,13 @@ final class SourceEntry {
             case REUSED -> passed(Receipt.Status.REFUSED, Problem.NUMBER_REUSED, "never had this record");
             case UNPROVEN -> passed(Receipt.Status.UNKNOWN, Problem.TOO_OLD, UNPROVEN);
             case DOUBTFUL -> passed(Receipt.Status.UNKNOWN, Problem.TOO_OLD, "cannot tell whether it had this record");
+            case REPORTED_ELSEWHERE ->
+                new Receipt(
+                        Receipt.Status.UNKNOWN,
+                        position(),
+                        Problem.TOO_OLD,
+                        record.agent()
+                                + " seems to have had this event from another host; if theirs are two devices, give them different names");
             case RETIRED ->
                 new Receipt(Receipt.Status.REFUSED, position(), Problem.RETIRED, record.agent() + " has retired");
         };

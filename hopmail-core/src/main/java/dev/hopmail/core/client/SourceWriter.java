@@ -10,6 +10,7 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.source.Fate;
+import dev.hopmail.core.source.Glimpse;
 import dev.hopmail.core.source.SourceLetter;
 import dev.hopmail.core.source.SourceMark;
 import java.util.ArrayList;
@@ -30,6 +31,8 @@ final class SourceWriter {
     private static final int BATCH_BYTES = 256 << 10;
     private static final long FIRST_PAUSE_NANOS = 20_000_000;
     private static final long LONGEST_PAUSE_NANOS = 2_000_000_000;
+    /** In which a device that has turned to this host hands over its backlog. */
+    private static final long GATHERING_NANOS = 1_000_000_000;
 
     private final Env env;
     private final SourceWriters.Carrier carrier;
@@ -45,6 +48,7 @@ final class SourceWriter {
 
     private final Replay replay = new Replay();
     private boolean busy;
+    private boolean showsAhead;
     private boolean agentUnknown;
     private long batches;
     private long pauseNanos = FIRST_PAUSE_NANOS;
@@ -125,6 +129,7 @@ final class SourceWriter {
         batches++;
         if (queue.isEmpty()) {
             busy = false;
+            showsAhead = false;
             awaitRestOfReplay();
             endIfIdle();
             return;
@@ -133,8 +138,22 @@ final class SourceWriter {
         var _ = carrier.carry(
                         key.agent(),
                         new AgentRequest.Ingest(
-                                key.source(), key.era(), first.after(), first.createAs(), false, nextLetters()))
+                                key.source(),
+                                key.era(),
+                                first.after(),
+                                first.createAs(),
+                                false,
+                                nextLetters(),
+                                false,
+                                showsAhead ? glimpses() : List.of()))
                 .whenComplete(this::answered);
+    }
+
+    private List<Glimpse> glimpses() {
+        return queue.stream()
+                .limit(Glimpse.MOST)
+                .map(entry -> new Glimpse(entry.position(), entry.letter.digest()))
+                .toList();
     }
 
     private void awaitRestOfReplay() {
@@ -187,7 +206,7 @@ final class SourceWriter {
             SourceEntry entry = queue.removeFirst();
             owed.remove(entry.position());
             // A doubtful record may be from before the source was forgotten, and then says nothing of lower positions.
-            if (fate != Fate.DOUBTFUL) {
+            if (fate != Fate.DOUBTFUL && fate != Fate.REPORTED_ELSEWHERE) {
                 owed.headSet(entry.position()).clear();
                 givenUp.headSet(entry.position(), true).clear();
             }
@@ -197,6 +216,9 @@ final class SourceWriter {
         if (hindrance == null) {
             pauseNanos = FIRST_PAUSE_NANOS;
             sendBatch();
+        } else if (hindrance.problem() == Problem.CONFLICT) {
+            showsAhead = true;
+            env.schedule(GATHERING_NANOS, this::sendBatch);
         } else {
             failed(new HopmailException(hindrance.problem(), hindrance.detail()));
         }

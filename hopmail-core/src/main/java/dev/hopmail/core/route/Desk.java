@@ -47,7 +47,9 @@ public final class Desk {
             link.send(CallFrame.Return.of(id, refusal));
             return null;
         }
-        AgentRequest.Op op = request.op() instanceof AgentRequest.Ingest ingest ? ingest.by(caller) : request.op();
+        AgentRequest.Op op = request.op() instanceof AgentRequest.Ingest ingest
+                ? ingest.by(caller, context.env().levels().current())
+                : request.op();
         return Envelope.of(request.agent(), request.seek(), new Body.Query(ticket(link, id, caller), op));
     }
 

@@ -16,5 +16,8 @@ public enum Fate {
     RETIRED,
     /** Its position is no longer remembered, and its time is later than the last record's, though not the newest. */
     @Since(value = 7, earlier = "DOUBTFUL")
-    UNPROVEN
+    UNPROVEN,
+    /** It was not saved, since another host seems to have reported it for the same device. */
+    @Since(value = 7, earlier = "DOUBTFUL")
+    REPORTED_ELSEWHERE
 }

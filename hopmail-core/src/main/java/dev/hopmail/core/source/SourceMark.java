@@ -4,6 +4,7 @@ import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.node.Invariant;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * What an agent remembers of one source. A counter that starts again meets the first records, and a replay the latest, so
@@ -19,6 +20,7 @@ import java.util.Optional;
  * @param forgottenMicros the latest time of any record from before the source was forgotten
  * @param stretches as {@link Stretches} has them
  * @param oldestMicros the earliest time of any record after the first ones, or none if that is not known
+ * @param echoed whether another host has reported one of its events too
  */
 public record SourceMark(
         byte[] kept,
@@ -30,7 +32,8 @@ public record SourceMark(
         @Since(7) long[] holes,
         @Since(7) long forgottenMicros,
         @Since(7) byte[] stretches,
-        @Since(7) long oldestMicros) {
+        @Since(7) long oldestMicros,
+        @Since(7) boolean echoed) {
     /** Below every position. */
     public static final long NONE = -1;
 
@@ -56,7 +59,8 @@ public record SourceMark(
                 new long[0],
                 micros,
                 Stretches.NONE,
-                SourceLetter.NO_TIME);
+                SourceLetter.NO_TIME,
+                false);
     }
 
     public long last() {
@@ -90,12 +94,55 @@ public record SourceMark(
                 leavesHole ? Holes.with(holes, last(), letter.position()) : holes,
                 forgottenMicros,
                 Stretches.with(stretches, last(), letter.position()),
-                size() == first ? letter.micros() : Math.min(oldestMicros, letter.micros()));
+                size() == first ? letter.micros() : Math.min(oldestMicros, letter.micros()),
+                echoed);
     }
 
     public SourceMark afterReuse() {
         return new SourceMark(
-                kept, gapped, newestMicros, true, lastMicros, era, holes, forgottenMicros, stretches, oldestMicros);
+                kept,
+                gapped,
+                newestMicros,
+                true,
+                lastMicros,
+                era,
+                holes,
+                forgottenMicros,
+                stretches,
+                oldestMicros,
+                echoed);
+    }
+
+    public SourceMark afterEcho() {
+        return new SourceMark(
+                kept,
+                gapped,
+                newestMicros,
+                reused,
+                lastMicros,
+                era,
+                holes,
+                forgottenMicros,
+                stretches,
+                oldestMicros,
+                true);
+    }
+
+    /** Whether it keeps that very record. */
+    public boolean keeps(long position, int digest) {
+        int i = indexOf(position);
+        return i >= 0 && digest(i) == digest;
+    }
+
+    /** Whether the two keep different records under one position. */
+    public boolean contradicts(SourceMark other) {
+        return IntStream.range(0, size())
+                .anyMatch(i -> other.indexOf(position(i)) >= 0 && !other.keeps(position(i), digest(i)));
+    }
+
+    /** Whether a record that it no longer keeps may have had that position. */
+    public boolean mayHaveDropped(long position) {
+        return isBetweenKept(position) && ofLeftOut(position).orElse(Fate.DOUBTFUL) != Fate.REUSED;
     }
 
     /** Whether a copy of one of its records could still be told from a new one once it is {@link #forgotten}. */
@@ -124,8 +171,7 @@ public record SourceMark(
         } else if (isBetweenKept(letter.position())) {
             return ofLeftOut(letter.position()).orElseGet(() -> ofUncompared(letter));
         }
-        int i = indexOf(letter.position());
-        return i >= 0 && digest(i) == letter.digest() ? Fate.DUPLICATE : Fate.REUSED;
+        return keeps(letter.position(), letter.digest()) ? Fate.DUPLICATE : Fate.REUSED;
     }
 
     private boolean isBetweenKept(long position) {

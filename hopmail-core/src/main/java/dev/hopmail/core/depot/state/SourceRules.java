@@ -28,15 +28,20 @@ public final class SourceRules {
         String sender = "@" + ingest.source();
         List<Fate> fates = new ArrayList<>(ingest.letters().size());
         ServerAnswer.Refused hindrance = null;
+        Namesakes namesakes = new Namesakes(agent, ingest, mark);
         for (SourceLetter letter : ingest.letters()) {
-            if (mark.hasPassed(letter)) {
-                Fate fate = mark.ofRepeat(letter);
+            Fate fate = mark.hasPassed(letter) ? mark.ofRepeat(letter) : null;
+            if ((fate == null || fate == Fate.REUSED) && namesakes.haveHad(letter)) {
+                fates.add(Fate.REPORTED_ELSEWHERE);
+            } else if (fate != null) {
                 mark = fate == Fate.REUSED && (old || mark.showsReuse(letter)) ? mark.afterReuse() : mark;
                 fates.add(fate);
             } else if (agent.mailbox().closed()) {
                 fates.add(Fate.RETIRED);
             } else {
-                hindrance = hindrance(agent, ingest, mark, caller);
+                hindrance = namesakes.needLaterEvents(letter, mark)
+                        ? new ServerAnswer.Refused(Problem.CONFLICT, "another host may have reported this event")
+                        : hindrance(agent, ingest, mark, caller);
                 if (hindrance != null) {
                     break;
                 }

@@ -20,6 +20,7 @@ public final class Format6Marks {
                 SourceMark.EMPTY.holes(),
                 0,
                 SourceMark.EMPTY.stretches(),
-                0);
+                0,
+                false);
     }
 }
