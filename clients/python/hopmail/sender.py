@@ -54,6 +54,7 @@ class _Lane:
         self.mail = _Mail(0)
         # What ended mail that had outlived its call. It is kept, since nothing says which flush is that caller's.
         self.failure: HopmailError | None = None
+        self.failure_told = False
         self._transport = transport
         self._opening = encode({"agent": agent, "sender": sender})
         self._opening_headers = {"Idempotency-Key": uuid.uuid4().hex}
@@ -195,6 +196,7 @@ class Sender:
                 lane.settle()
         for lane in lanes:
             if failure := lane.failure:
+                lane.failure_told = True
                 detail = f"unsettled mail to {lane.agent} failed: {failure.detail}"
                 error = HopmailError(failure.code, detail, failure.problem, in_doubt=True)
                 error.saved = failure.saved if len(lanes) == 1 else 0
@@ -202,7 +204,7 @@ class Sender:
 
     def close(self) -> None:
         """Flushes and closes its lanes. Their next openings go on from their last numbers."""
-        self._settle([lane for lane in self._all_lanes() if not lane.failure])
+        self._settle([lane for lane in self._all_lanes() if not lane.failure_told])
         for lane in self._all_lanes():
             try:
                 if lane.path:

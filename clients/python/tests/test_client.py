@@ -174,6 +174,20 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(sender.send("alive", NOTE).number, 6)
         sender.close()
 
+    def test_close_tells_of_a_failure_that_other_unsettled_mail_has_hidden(self):
+        self.answers = [OPENED, OPENED]
+        sender = self.connect(timeout=2).sender()
+        for agent in ("gone", "slow"):
+            sender.last_number(agent)
+        for agent in ("gone", "slow"):
+            self.failure(Unsettled, sender.send, agent, NOTE)
+        self.answers = [refusal(410, "retired", retry=False, outcome="not-saved", number=5)]
+        self.failure(Unsettled, sender.close)
+        self.answers = [DONE] * 4
+
+        self.assertEqual(self.failure(HopmailError, sender.close).code, "retired")
+        sender.close()
+
     def test_what_an_overloaded_mailbox_took_counts_as_saved(self):
         self.answers = [OPENED, refusal(429, "overloaded", retry=True, outcome="not-saved", number=7),
                         refusal(403, "denied", retry=False, outcome="not-saved")]
