@@ -187,7 +187,7 @@ public record AgentImage(
             }
         }
         for (String source : sources.keySet()) {
-            bytes += SourceMark.footprint(source);
+            bytes += SourceMark.footprint(source) + sources.get(source).extraBytes();
         }
         for (Effects.Pending effect : effects.pending()) {
             bytes += Effects.footprint(effect);

@@ -302,14 +302,13 @@ public final class Resident extends AgentHeader {
 
     void markSource(String source, SourceMark mark) {
         sources = sources.isEmpty() ? new LinkedHashMap<>(2) : sources;
-        if (sources.put(source, mark) == null) {
-            keptBytes += SourceMark.footprint(source);
-        }
+        SourceMark before = sources.put(source, mark);
+        keptBytes += mark.extraBytes() + (before == null ? SourceMark.footprint(source) : -before.extraBytes());
     }
 
     void forgetSource(String source) {
-        sources.remove(source);
-        keptBytes -= SourceMark.footprint(source);
+        SourceMark mark = Objects.requireNonNull(sources.remove(source));
+        keptBytes -= SourceMark.footprint(source) + mark.extraBytes();
     }
 
     void closeLane(String sender) {
