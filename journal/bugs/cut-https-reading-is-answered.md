@@ -6,7 +6,7 @@
 
 **Cause.** Netty ends a body without a length at any close, and `HttpPost` did not ask whether TLS's `close_notify` had come.
 
-**Fix.** Without it such a read is retried, unless the body is JSON other than a bare number, which shows its own end. That keeps small servers working that never send `close_notify`. Over plain HTTP a death looks like an ordinary close, so nothing changed there.
+**Fix.** Without it such a read is retried, unless the body is JSON other than a bare number, which shows its own end. That keeps small servers working that never send `close_notify`. [Plain HTTP](cut-plain-reading-is-answered.md) has the same rule.
 
 **Test.** `WebhookTlsTest`.
 

@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
@@ -160,7 +161,7 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
             answer.add(content.content(), why -> fail(": " + why));
         }
         if (part instanceof LastHttpContent && !answer.interim()) {
-            if (context.pipeline().get(SslHandler.class) != null && !closeNotified) {
+            if (!closeNotified) {
                 answer.lacksCloseNotify();
             }
             end(null);
@@ -183,7 +184,17 @@ final class HttpPost extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!answer.begun() && refusesCertificate(cause.getCause())) {
+            sent = false;
+        }
         fail(": " + cause);
+    }
+
+    /** In TLS 1.3 a client writes before it hears that its handshake has failed. The JDK names an alert only in its message. */
+    private static boolean refusesCertificate(@Nullable Throwable cause) {
+        return cause instanceof SSLHandshakeException
+                && String.valueOf(cause.getMessage())
+                        .matches(".*Received fatal alert: (certificate_\\w+|\\w+_certificate|unknown_ca)");
     }
 
     private void fail(String how) {

@@ -72,7 +72,7 @@ final class WebhookAnswer {
         body.add(ByteBufUtil.getBytes(content, content.readerIndex(), taken), onLoss);
     }
 
-    /** Under TLS, only that shows that a body without a length is whole (RFC 9112, 9.8). */
+    /** Only that shows that a body without a length is whole (RFC 9112, 9.8). Without TLS, a death looks like any close. */
     void lacksCloseNotify() {
         endUnproved =
                 !headers.contains("Content-Length") && !headers.containsValue("Transfer-Encoding", "chunked", true);
@@ -95,6 +95,10 @@ final class WebhookAnswer {
     /** Whether another answer follows, as after 100 Continue. */
     boolean interim() {
         return status / 100 == 1;
+    }
+
+    boolean begun() {
+        return status != 0;
     }
 
     boolean done() {

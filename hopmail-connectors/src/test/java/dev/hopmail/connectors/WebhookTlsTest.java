@@ -2,7 +2,9 @@ package dev.hopmail.connectors;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Payload;
 import java.io.IOException;
@@ -14,18 +16,24 @@ import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class WebhookTlsTest {
     private static final String PASSWORD = "secret";
+    private static final Connector.Command COMMAND = new Connector.Command("id", "crew", 1, "meter", Payload.of(true));
+    private static KeyManagerFactory keys;
     private static SSLContext usual;
     private static SSLContext tls;
 
@@ -38,7 +46,7 @@ class WebhookTlsTest {
         command.addAll(List.of("-keystore", file.toString(), "-storepass", PASSWORD));
         assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
         KeyStore store = KeyStore.getInstance(file.toFile(), PASSWORD.toCharArray());
-        KeyManagerFactory keys = KeyManagerFactory.getInstance("PKIX");
+        keys = KeyManagerFactory.getInstance("PKIX");
         keys.init(store, PASSWORD.toCharArray());
         TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
         trust.init(store);
@@ -66,20 +74,10 @@ class WebhookTlsTest {
     void aReadingCountsOnlyIfSomethingShowsItsEnd(String answer, boolean closeNotify, String expected)
             throws IOException {
         try (ServerSocket endpoint = new ServerSocket(0, 8, InetAddress.ofLiteral("127.0.0.1"))) {
-            String url = "https://127.0.0.1:" + endpoint.getLocalPort();
-            CompletableFuture<Connector.Value> value = Connectors.open(
-                            Map.of("hook.url", url, "hook.read_url", url + "/read", "hook.timeout_ms", "30000"))
-                    .get("hook")
-                    .read(new Connector.Command("id", "crew", 1, "meter", Payload.of(true)));
+            CompletableFuture<Connector.Value> value = hook("https", endpoint).read(COMMAND);
             try (Socket line = endpoint.accept();
                     Socket secure = tls.getSocketFactory().createSocket(line, null, false)) {
-                for (int read = 0; read != '}'; read = secure.getInputStream().read()) {
-                    assertThat(read).isNotNegative();
-                }
-                secure.getOutputStream()
-                        .write(("HTTP/1.0 200 OK|Content-Type: " + answer)
-                                .replace("|", "\r\n")
-                                .getBytes(US_ASCII));
+                answer(secure, answer);
                 (closeNotify ? secure : line).shutdownOutput();
 
                 assertThat(value.handle((said, _) -> said == null
@@ -91,5 +89,59 @@ class WebhookTlsTest {
                         .isEqualTo(expected);
             }
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"||23, true", "|Content-Length: 2||23, false", "||[23], false"})
+    void withoutTlsAClosedConnectionShowsNoEnd(String answer, boolean retried) throws IOException {
+        try (ServerSocket endpoint = new ServerSocket(0, 8, InetAddress.ofLiteral("127.0.0.1"))) {
+            CompletableFuture<Connector.Value> value = hook("http", endpoint).read(COMMAND);
+            try (Socket line = endpoint.accept()) {
+                answer(line, "application/json" + answer);
+                line.shutdownOutput();
+
+                assertThat(value.handle((said, _) -> said == null).join()).isEqualTo(retried);
+            }
+        }
+    }
+
+    @Test
+    void anEndpointThatDemandsAnotherCertificateWasSentNothing() throws Exception {
+        SSLContext distrustful = SSLContext.getInstance("TLSv1.3");
+        distrustful.init(keys.getKeyManagers(), null, null);
+        try (ServerSocket endpoint = new ServerSocket(0, 8, InetAddress.ofLiteral("127.0.0.1"))) {
+            CompletableFuture<Connector.Result> result = hook("https", endpoint).perform(COMMAND);
+            try (Socket line = endpoint.accept();
+                    SSLSocket secure =
+                            (SSLSocket) distrustful.getSocketFactory().createSocket(line, null, false)) {
+                secure.setNeedClientAuth(true);
+                assertThatThrownBy(secure::startHandshake).isInstanceOf(SSLHandshakeException.class);
+
+                assertThatThrownBy(result::join)
+                        .cause()
+                        .isInstanceOfSatisfying(
+                                AttemptException.class,
+                                failure -> assertThat(failure.reach())
+                                        .as(failure.getMessage())
+                                        .isEqualTo(AttemptException.Reach.NOT_SENT));
+            }
+        }
+    }
+
+    private static Connector hook(String scheme, ServerSocket endpoint) {
+        String url = scheme + "://127.0.0.1:" + endpoint.getLocalPort();
+        return Objects.requireNonNull(
+                Connectors.open(Map.of("hook.url", url, "hook.read_url", url + "/read", "hook.timeout_ms", "30000"))
+                        .get("hook"));
+    }
+
+    private static void answer(Socket line, String answer) throws IOException {
+        for (int read = 0; read != '}'; read = line.getInputStream().read()) {
+            assertThat(read).isNotNegative();
+        }
+        line.getOutputStream()
+                .write(("HTTP/1.0 200 OK|Content-Type: " + answer)
+                        .replace("|", "\r\n")
+                        .getBytes(US_ASCII));
     }
 }
