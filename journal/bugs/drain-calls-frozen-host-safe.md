@@ -6,10 +6,10 @@
 
 **Cause.** A drain counted only agents, and the agent had been moved away with its unknown outcome.
 
-**Fix.** Each depot's status names the hosts that have not answered for a command, also for agents that have just left. Such a host is not safe, and has a `drain-waits` alert. Nor is one that is down while any depot is silent.
+**Fix.** Each depot's status names the hosts that have not answered for a command, also for agents that have just left. Such a host is not safe, and has a `drain-waits` alert. Nor is any while a depot is silent, since that may know of a frozen twin.
 
-**Test.** `DrainSafetyTest.someDepotNamesAFrozenHostUntilItHasAnsweredForItsCommand` and `ClusterStatusTest.aHostThatMayStillSendACommandIsNotSafe`.
+**Test.** `DrainSafetyTest.someDepotNamesAFrozenHostUntilItHasAnsweredForItsCommand`, `ClusterStatusTest.aHostThatMayStillSendACommandIsNotSafe` and `aRunningHostIsNotSafeWhileAnotherDepotIsSilent`.
 
-**Cost.** A field of level 7. A host that died in mid-command can be drained and removed only once the command is resolved.
+**Cost.** A field of level 7. A host that died in mid-command can be drained and removed only once the command is resolved. No drain ends while any depot has no leader.
 
-**What is left.** The late write itself: a check and a write are two steps, so only the device can refuse it. A host that is up is called safe while another depot is silent, though that may know of a frozen twin. A command that was retried elsewhere and confirmed is forgotten, since its device stores its id.
+**What is left.** The late write itself: a check and a write are two steps, so only the device can refuse it. A command that was retried elsewhere and confirmed is forgotten, since its device stores its id.

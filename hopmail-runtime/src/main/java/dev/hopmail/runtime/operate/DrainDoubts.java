@@ -32,9 +32,10 @@ final class DrainDoubts {
                     "it may still send a command of " + command.agent() + ". Wait for it to answer, or make sure that"
                             + " it is off and resolve that command; see: hopmail inspect " + command.agent());
         }
-        return up || silentDepot == null
+        // Also if it is up, since the process that was given the command may be another.
+        return silentDepot == null
                 ? Optional.empty()
-                : alert(host, "it is down, and " + silentDepot + " cannot say whether it still has a command");
+                : alert(host, silentDepot + " cannot say whether it still has a command");
     }
 
     private static Optional<DepotStatus.Alert> alert(String host, String why) {

@@ -116,6 +116,24 @@ class ClusterStatusTest {
     }
 
     @Test
+    void aRunningHostIsNotSafeWhileAnotherDepotIsSilent() {
+        ClusterMap twoDepots = new ClusterMap(
+                "grid",
+                2,
+                MAP.servers(),
+                List.of(MAP.groups().getFirst(), new ClusterMap.Group(2, ClusterMap.Kind.DEPOT, SERVERS)),
+                MAP.hosts(),
+                List.of(),
+                0);
+
+        ClusterStatus status =
+                ClusterStatus.of(twoDepots, List.of(leader(true), follower("b"), follower("c")), Set.of());
+
+        assertThat(status.drainProgress(List.of("host")).done()).isFalse();
+        assertThat(status.alerts()).anyMatch(alert -> alert.kind().equals("drain-waits"));
+    }
+
+    @Test
     void membersThatFollowTheirLeaderAreHealthy() {
         assertThat(status(leader(true), follower("b"), follower("c")).healthy()).isTrue();
     }
