@@ -180,7 +180,7 @@ class SteadyClockTest {
                 .forEach(server -> server.machine().skewClock(0));
         grid.runSeconds(12);
         grid.failure = null;
-        grid.runSeconds(30);
+        grid.runSeconds(49);
 
         assertThat(grid.statuses()).containsExactly(EXPIRED);
         assertThat(grid.operated).isEmpty();
