@@ -35,15 +35,14 @@ final class EffectClock implements InstantSource {
 
     /**
      * Whether the effect's deadline has come since it was recorded, by the host's own clock alone. That is the right one if
-     * the servers are slow. A deadline was presumably counted from theirs if it had passed that already, or if it lies whole
-     * milliseconds after its turn, whose time is in microseconds.
+     * the servers are slow. A deadline that it had passed already was presumably counted from theirs.
      */
     boolean disputed() {
         long own = env.micros();
         long allowed = effect.deadlineMicros() - effect.recordedMicros();
         long ahead = own - clock.latestMicros();
         return effect.deadlineMicros() != 0
-                && allowed % 1_000 != 0
+                && !effect.countedFromItsTurn()
                 && allowed >= ahead
                 && own > effect.deadlineMicros() + DepotClock.TOLERANCE_MICROS
                 && !instant().isAfter(effect.deadline());

@@ -159,6 +159,11 @@ public sealed interface Action {
                     + (predatesBinding() ? "" : "-" + HexFormat.of().toHexDigits(nonce));
         }
 
+        /** Whether its deadline lies whole milliseconds after its turn. That time has microseconds, so few from outside do. */
+        public boolean countedFromItsTurn() {
+            return (deadlineMicros - recordedMicros) % 1_000 == 0;
+        }
+
         public @Nullable Instant deadline() {
             return deadlineMicros == 0 ? null : Instant.EPOCH.plus(deadlineMicros, ChronoUnit.MICROS);
         }

@@ -1,6 +1,7 @@
 package dev.hopmail.sim.scenario;
 
 import static dev.hopmail.api.Outcome.Status.CONFIRMED;
+import static dev.hopmail.api.Outcome.Status.REFUSED;
 import static dev.hopmail.api.Outcome.Status.UNKNOWN;
 import static dev.hopmail.sim.scenario.ExpectedFailure.rightBehaviour;
 import static dev.hopmail.sim.scenario.Substations.GATEWAY;
@@ -8,7 +9,9 @@ import static dev.hopmail.sim.scenario.Substations.UNIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.AttemptException;
+import dev.hopmail.api.Connector;
 import dev.hopmail.api.Effect;
+import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.time.Instant;
@@ -61,6 +64,35 @@ class KnownCommandIssuesTest {
         closeWithin(30);
         grid.runSeconds(5);
 
+        grid.failure = null;
+        grid.runSeconds(30);
+
+        rightBehaviour(() -> assertThat(grid.statuses()).containsExactly(CONFIRMED));
+    }
+
+    @KnownIssue
+    void aRefusalThatDiesWithItsHostIsStillARefusal() {
+        grid.nextAttempt = _ -> CompletableFuture.completedFuture(new Connector.Result(false, "interlocked"));
+        grid.cluster.network().tap((_, _, frame, _) -> !(frame instanceof HostFrame.Performed));
+        grid.run(turn -> turn.effect(Effect.of(UNIT, "breaker", "close")));
+        grid.awaitAttempt();
+
+        grid.kill("host-1");
+        grid.runSeconds(15);
+
+        assertThat(grid.statuses()).hasSize(1);
+        rightBehaviour(() -> assertThat(grid.statuses()).containsExactly(REFUSED));
+    }
+
+    @KnownIssue
+    void aCommandOutlastsAJumpOfEveryClock() {
+        grid.failure = AttemptException.notSent("no connection");
+        closeWithin(60);
+        grid.runSeconds(1);
+        grid.cluster.machines().forEach(machine -> machine.skewClock(120_000_000));
+        grid.runSeconds(5);
+
+        grid.cluster.machines().forEach(machine -> machine.skewClock(0));
         grid.failure = null;
         grid.runSeconds(30);
 

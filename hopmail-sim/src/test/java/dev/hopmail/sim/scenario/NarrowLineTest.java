@@ -8,6 +8,7 @@ import dev.hopmail.client.Receipt;
 import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.cluster.SimHost;
@@ -149,5 +150,19 @@ final class NarrowLineTest {
         assertThat(rig.world.await(receipt, 10 * World.SECOND)).matches(Receipt::acknowledged);
         rig.runSeconds(10);
         assertThat(largeCalls).hasSize(1);
+    }
+
+    @Test
+    void aTurnWhosePartsComeASecondApartDeposesNoLeader() {
+        Rig rig = new Rig(2, 1, Tuning.DEFAULT);
+        rig.create("meter", "host-1");
+        rig.on("save", (turn, _) -> turn.set(StateKey.bytes("recording"), new byte[300_000]));
+        rig.runSeconds(2);
+        var _ = rig.network.bandwidth(List.of(rig.machine("host-1")), 96_000);
+
+        var saved = rig.sender.ask("meter", "save");
+        rig.runSeconds(29);
+
+        assertThat(saved).isCompleted();
     }
 }

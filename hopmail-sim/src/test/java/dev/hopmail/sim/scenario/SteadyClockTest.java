@@ -169,6 +169,31 @@ class SteadyClockTest {
     }
 
     /** To every node this looks just like right clocks of which most jump ahead, so those must end a command too. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "server-1 server-2",
+                "server-2 server-3",
+                "server-1 server-2 server-3",
+                "server-1 host-1",
+                "server-2 host-1"
+            })
+    void aCommandWaitsWhileSomeClocksAreAheadOfItsDeadline(String ahead) {
+        closeWithin(60);
+        grid.cluster.machines().stream()
+                .filter(machine -> ahead.contains(machine.name()))
+                .forEach(machine -> machine.skewClock(120_000_000));
+        grid.runSeconds(12);
+        grid.failure = null;
+        grid.runSeconds(20);
+        assertThat(grid.operated).isEmpty();
+
+        setClocks(0);
+        grid.runSeconds(25);
+
+        assertThat(grid.statuses()).as("%s", grid.outcomes).containsExactly(CONFIRMED);
+    }
+
     @Test
     void aDeadlineFromOutsideHoldsOnceMostSlowClocksAreMended() {
         setClocks(-120);

@@ -494,4 +494,22 @@ class WrongClockTest {
 
         assertThat(grid.statuses()).containsExactly(CONFIRMED);
     }
+
+    @KnownIssue
+    void lanesAreSweptAfterALeadersClockWasFarAhead() {
+        Rig rig = Rig.brisk();
+        rig.create("a", "host-1");
+        rig.create("b", "host-3");
+        rig.on("write", (turn, _) -> turn.send("b", "hello"));
+        SimMachine leader = rig.leaderOf(rig.depotOf("host-1")).machine();
+        leader.skewClock(24 * HOUR_MICROS);
+        rig.send("a", "write");
+        rig.awaitDiary("b", 1);
+
+        leader.skewClock(0);
+        rig.runSeconds(90);
+
+        int lanes = rig.inspect("b").lanes();
+        ExpectedFailure.rightBehaviour(() -> assertThat(lanes).isZero());
+    }
 }

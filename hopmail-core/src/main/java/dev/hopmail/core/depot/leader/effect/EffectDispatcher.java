@@ -17,6 +17,7 @@ import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.depot.state.Stranded;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Invariant;
+import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import java.util.HashMap;
@@ -253,8 +254,25 @@ public final class EffectDispatcher implements Reviewer {
                 wakeIn(agent, progress, Math.min(leftMicros + 1, LONGEST_SLEEP_NANOS / 1_000) * 1_000);
                 return;
             }
-            abandon(agent, effect, true, HostFrame.Performed.DEADLINE_PASSED);
+            if (mayHaveTimeLeft(agent, effect)) {
+                wakeIn(agent, progress, LONGEST_SLEEP_NANOS);
+            } else {
+                abandon(agent, effect, true, HostFrame.Performed.DEADLINE_PASSED);
+            }
         }
+    }
+
+    /**
+     * Whether both its age and some wall clock say that a command has not had the time that its turn gave it. The clocks that show
+     * its deadline may then be the wrong ones, so it is neither sent nor ended.
+     */
+    private boolean mayHaveTimeLeft(Resident agent, Effects.Pending effect) {
+        Action.Act act = effect.act();
+        long end = act.deadlineMicros() - LAST_CALL_MICROS;
+        return !act.read()
+                && act.countedFromItsTurn()
+                && effect.ageMicros(context.steady()).stream().anyMatch(age -> act.recordedMicros() + age < end)
+                && uplinks.earliestMicros(agent.host) < end;
     }
 
     /** Not only each device's oldest: one that waited its turn could act on some later visit to its host. */
@@ -391,19 +409,22 @@ public final class EffectDispatcher implements Reviewer {
 
     private void unsent(Resident agent, Effects.Pending effect, HostFrame.Performed.Result result, String reason) {
         Progress.of(agent).enter(effect.number(), new Phase.Ending());
-        performed(
-                agent,
-                new HostFrame.Performed(
-                        agent.name,
-                        agent.arrivedAs,
-                        effect.number(),
-                        effect.attempts().made(),
-                        result,
-                        AttemptException.Reach.NOT_SENT,
-                        true,
-                        0,
-                        reason,
-                        Payload.EMPTY));
+        performed(agent, notSent(agent, effect.number(), effect.attempts().made(), result, reason));
+    }
+
+    private static HostFrame.Performed notSent(
+            Resident agent, long effect, int attempt, HostFrame.Performed.Result result, String reason) {
+        return new HostFrame.Performed(
+                agent.name,
+                agent.arrivedAs,
+                effect,
+                attempt,
+                result,
+                AttemptException.Reach.NOT_SENT,
+                true,
+                0,
+                reason,
+                Payload.EMPTY);
     }
 
     private void perform(Resident agent, Effects.Pending effect, boolean recall) {
@@ -447,7 +468,15 @@ public final class EffectDispatcher implements Reviewer {
         // Spread out, or a gateway that comes back would get every agent's command at once.
         long wait = backOff - context.env().random().nextLong(backOff / 4);
         context.propose(new DepotRecord.EndAttempt(
-                attempt, Math.clamp(attempt.retryAfterMicros(), wait, LONGEST_ASKED_WAIT_MICROS)));
+                attempt.result() == HostFrame.Performed.Result.LATE && mayHaveTimeLeft(agent, effect)
+                        ? notSent(
+                                agent,
+                                attempt.number(),
+                                attempt.attempt(),
+                                HostFrame.Performed.Result.PUT_OFF,
+                                "some clocks are past its deadline, and others are not")
+                        : attempt,
+                Math.clamp(attempt.retryAfterMicros(), wait, LONGEST_ASKED_WAIT_MICROS)));
     }
 
     /** Another may follow. */

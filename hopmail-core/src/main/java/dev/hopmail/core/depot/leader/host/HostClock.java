@@ -26,4 +26,8 @@ record HostClock(long ownLeadMicros, long turnLeadMicros) {
                 Math.abs(lead - ownLeadMicros) > AGREEING_MICROS && Math.abs(lead - turnLeadMicros) > AGREEING_MICROS;
         return alone ? own - lead + turnLeadMicros : own;
     }
+
+    long earliestMicros(Env env) {
+        return Math.min(env.micros(), env.nanos() / 1_000 + Math.min(ownLeadMicros, turnLeadMicros));
+    }
 }

@@ -65,6 +65,8 @@ public final class Uplinks {
         private boolean resting;
         /** The tick of its last beat, or of the last answer that stood in for one. */
         private long beatAt;
+        /** The tick at which part of a large frame last came. */
+        private long partAt = Integer.MIN_VALUE;
         /** When another process was last refused under its name. */
         private long rivalTick = Integer.MIN_VALUE;
         /** It has been heard since, so the other is not merely its successor. */
@@ -193,6 +195,12 @@ public final class Uplinks {
         return clock == null ? 0 : clock.soundMicros(context.env());
     }
 
+    /** The earliest time that this member or that host knows any clock to show. It is 0 until the host has said. */
+    public long earliestMicros(String host) {
+        HostClock clock = clocks.get(host);
+        return clock == null ? 0 : clock.earliestMicros(context.env());
+    }
+
     /** A host must hear of a deploy before it is sent an agent of a new type, so that cannot wait for its next beat. Nor should a move. */
     public void topologyChanged() {
         for (ClusterMap.Host host : context.topology().movingHosts()) {
@@ -240,6 +248,7 @@ public final class Uplinks {
         Uplink uplink = on(link);
         if (uplink != null) {
             uplink.heard();
+            uplink.partAt = ticks;
         }
     }
 
@@ -296,8 +305,11 @@ public final class Uplinks {
         return byHost.values();
     }
 
+    /** On a thin line a large frame's parts are further apart than beats, and under a new leader it would begin again. */
     public int heardLately() {
-        return (int) byHost.values().stream().filter(Uplink::isHeard).count();
+        return (int) byHost.values().stream()
+                .filter(uplink -> uplink.isHeard() || (uplink.open && ticks - uplink.partAt <= 2 * HEARD_TICKS))
+                .count();
     }
 
     List<Uplink> heard() {
