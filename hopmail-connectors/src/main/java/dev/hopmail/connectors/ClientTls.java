@@ -6,6 +6,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import java.net.IDN;
 import java.security.NoSuchAlgorithmException;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -68,16 +69,27 @@ final class ClientTls {
         return handler;
     }
 
+    /**
+     * A resumed session checks no certificate. Only a whole handshake can show a renewed one. An issuer that had expired before
+     * the session began was not needed for it.
+     */
+    private static void checkExpiries(SSLSession session) throws SSLPeerUnverifiedException {
+        Certificate[] chain = session.getPeerCertificates();
+        for (int i = 0; i < chain.length; i++) {
+            Instant expiry = ((X509Certificate) chain[i]).getNotAfter().toInstant();
+            if (expiry.isBefore(Instant.now()) && (i == 0 || expiry.toEpochMilli() >= session.getCreationTime())) {
+                session.invalidate();
+                throw new SSLPeerUnverifiedException(
+                        "its " + (i == 0 ? "" : "issuer's ") + "certificate expired at " + expiry);
+            }
+        }
+    }
+
     /** After the handshake, and before anything is sent. */
     void checkPeer(SslHandler handler) throws SSLPeerUnverifiedException, CertificateParsingException {
         SSLSession session = handler.engine().getSession();
         X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
-        Instant expiry = certificate.getNotAfter().toInstant();
-        // A resumed session checks no certificate. Only a whole handshake can show a renewed one.
-        if (expiry.isBefore(Instant.now())) {
-            session.invalidate();
-            throw new SSLPeerUnverifiedException("its certificate expired at " + expiry);
-        }
+        checkExpiries(session);
         if (matchedByJdk) {
             return;
         }

@@ -44,6 +44,13 @@ final class AccessChanges {
         }
         decision.records.addAll(LockDesk.bequests(state, List.of(entry)));
         decision.records.add(RosterRecord.Edited.ofRevoked(List.of(entry)));
+        if (Admissions.admittedBy(entry).isEmpty()) {
+            // These may be for that identity, so they expire now.
+            state.tokens.values().stream()
+                    .filter(token -> new TokenSubject(token.subject()).isShortened() && token.expiresMicros() > 0)
+                    .forEach(token -> decision.records.add(
+                            new RosterRecord.Token(token.ticket(), token.subject(), new byte[0], 0, 0)));
+        }
         Admissions.admittedBy(entry)
                 .ifPresentOrElse(
                         client -> decision.audit("admit", client, ""), () -> decision.audit("revoke", entry, ""));
@@ -101,7 +108,8 @@ final class AccessChanges {
         RosterRecord.Token token = state.tokens.get(decision.caller);
         if (token == null || token.expiresMicros() < decision.micros) {
             throw new HopmailException(
-                    Problem.DENIED, "this token has expired or is not from this cluster; ask for a new one");
+                    Problem.DENIED,
+                    "this token has expired, has been cancelled or is not from this cluster; ask for a new one");
         }
         TokenSubject subject = new TokenSubject(token.subject());
         if (attempt == 0 || (token.attempt() != 0 && token.attempt() != attempt)) {

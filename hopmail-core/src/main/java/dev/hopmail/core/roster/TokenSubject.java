@@ -25,6 +25,10 @@ public record TokenSubject(String text) {
         return Names.summary(entries().map(TokenSubject::nameIn).toList());
     }
 
+    boolean isShortened() {
+        return text.matches(".* and \\d+ more");
+    }
+
     void requireNoneRevoked(ClusterMap map) {
         Set<String> holders = entries().collect(Collectors.toSet());
         for (String revoked : map.revoked()) {

@@ -84,6 +84,17 @@ class RosterTest {
     }
 
     @Test
+    void aRevocationCancelsEachTokenThatDoesNotNameAllItsIdentities() {
+        leader.ask(new RosterRequest.PutToken("join-1", "a, b, c, d and 2 more", new byte[] {7}, 10));
+        leader.ask(new RosterRequest.Revoke("client:f"));
+        leader.ask(new RosterRequest.PutToken("join-2", "a, b, c, d and 2 more", new byte[] {7}, 10));
+
+        assertThat(refusal(leader.relay("join-1", new SupervisorRequest.Redeem(5))))
+                .contains("cancelled");
+        assertThat(leader.relay("join-2", new SupervisorRequest.Redeem(5))).isInstanceOf(RosterAnswer.Joined.class);
+    }
+
+    @Test
     void aRefusalKeepsLittleOfALongName() {
         assertThat(refusal(leader.ask(new RosterRequest.Drain(List.of("x".repeat(1 << 20)), true)))
                         .length())
