@@ -1,5 +1,7 @@
 # Whom to blame for a host's death
 
+This is the reasoning behind the rule of 0.5.0, which holds up to level 6. [The last section](#from-060-evidence) has what replaced it.
+
 Two aims conflict: one agent ends few hosts, and an innocent agent is never paused. Take two runs.
 
 1. A handler ends its host: it halts the JVM, reboots the machine, or opens the breaker that feeds it.
@@ -7,7 +9,7 @@ Two aims conflict: one agent ends few hosts, and an innocent agent is never paus
 
 The depot gets the same frames in both, and the host comes back with the same disk. So any rule treats them alike. It pauses
 some innocent agent, or lets some killer go on, and can only choose where. The line is at four deaths, of which two come during the announced turn of [one input](bugs/deaths-add-up-across-inputs.md). A handler
-that calls `System.exit` leaves evidence, and is paused at the first. `KnownBlameIssuesTest` has a case on each side of the line.
+that calls `System.exit` leaves evidence, and is paused at the first.
 
 | Considered | Why not |
 |---|---|
@@ -33,5 +35,20 @@ heard of that input before it ran, and of none behind it. So whichever entry run
 | Announce from the third death on | Every killer ends one more host, and the same cost comes one death later |
 
 Nothing stays stuck. Each entry that passes counts, whatever mail arrives meanwhile, and a further death adds none
-(`BlameTest.furtherLossesDoNotKeepAnAgentWithABacklogSuspectedForLonger`). A timer that was due clears by firing. If mail cancels it or keeps putting it off, it lapses ten minutes
+(`BlameBeforeUpgradeTest.furtherLossesDoNotKeepAnAgentWithABacklogSuspectedForLonger`). A timer that was due clears by firing. If mail cancels it or keeps putting it off, it lapses ten minutes
 after the last death, and until then every turn is announced.
+
+## From 0.6.0: evidence
+
+The two runs above need not leave the same disk. `Runtime.halt` runs the C library's exit handlers, and the JVM runs a command on a full heap or a native crash. A kill and a power cut run nothing.
+So a host notes its running handlers and attempts in memory that a shell can copy at that moment, and its next process reports them. Only such a report can pause an agent.
+
+A report takes a restart, and a killer ends a host every 50 ms. So the third loss in a row makes the agent wait 5 s. If a report has come by then, it runs announced and alone among suspects, and a crash in that turn pauses it.
+A handler that reboots its machine, or has the kernel kill its process, still looks like a power cut. Its waits grow, and an alert names it.
+
+| Considered | Why not |
+|---|---|
+| Take a process that ended without a reboot as evidence | `kill -9` looks the same |
+| Note running handlers in a mapped file | A slow or full disk would stall turns |
+| Pause as before, and resume after a while | A true killer would go on ending hosts |
+| Let the waits grow without limit | An innocent agent would stand still for hours after a long spell of faults |

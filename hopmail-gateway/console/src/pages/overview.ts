@@ -13,6 +13,7 @@ const ALERTS_SHOWN = 50;
 const HOST_ALERTS = ["host-down", "clock-skew", "code-late", "duplicate-host", "move-waits", "unseated", "parked"];
 const AGENT_ALERTS = [
   "paused",
+  "lost-hosts",
   "rejected",
   "unknown-receiver",
   "unknown-effect",

@@ -4,6 +4,7 @@ import dev.hopmail.api.Connector;
 import dev.hopmail.connectors.Connectors;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.host.BlackBox;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.runtime.MachineMemory;
@@ -12,6 +13,7 @@ import dev.hopmail.runtime.cluster.ClusterFile;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.KnownServers;
 import dev.hopmail.runtime.host.BuiltInCode;
+import dev.hopmail.runtime.host.CrashFile;
 import dev.hopmail.runtime.host.HostLock;
 import dev.hopmail.runtime.host.HostProcess;
 import dev.hopmail.runtime.net.Network;
@@ -109,7 +111,8 @@ public final class HostCommand implements Callable<Integer> {
                 network,
                 known.addresses(),
                 process.folder.folder().data(process.name).resolve("bundles"));
-        HostProcess host = HostProcess.start(network, known.addresses(), code, devices, health, lock, tuning);
+        BlackBox box = CrashFile.open(process.folder.folder().data(process.name));
+        HostProcess host = HostProcess.start(network, known.addresses(), code, devices, health, lock, box, tuning);
         host.describe(profile);
         ShutdownDrain drain = new ShutdownDrain(network, known.addresses(), host::agents, host::performing);
         StrayDrains strays = new StrayDrains(drain, host::inSession);

@@ -252,7 +252,7 @@ final class HomeLeader {
             case Body.Query query ->
                 desk.answer(query.ticket(), RetiredAnswers.to(query.op(), agent, lanes), Place.UNKNOWN);
             case Body.Bar bar -> barredWhole(envelope, bar);
-            case Body.Response _, Body.Mark _, Body.Barred _, Body.SlowDown _ -> {}
+            case Body.Response _, Body.Mark _, Body.Barred _, Body.SlowDown _, Body.Crashed _ -> {}
         }
     }
 

@@ -14,6 +14,7 @@ import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
 import dev.hopmail.core.node.Tuning;
+import dev.hopmail.core.uplink.Crash;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ public final class Host implements Node {
     private static final int OFFERED_AT_ONCE = 16;
     // With fewer, a beat that waited for company would mostly cost a wake-up and save no packet.
     private static final int SOME_TURNS_A_BEAT = 10;
+    private static final int BEATS_TO_TELL_OF_CRASH = 128;
 
     private final Env env;
     private final DepotLinks depotLinks;
@@ -74,6 +76,7 @@ public final class Host implements Node {
     private int seated;
     private int turnsThisBeat;
     private int turnsLastBeat;
+    private int beatsSinceCrashTold;
 
     private volatile boolean inSession;
     private volatile int agents;
@@ -98,6 +101,7 @@ public final class Host implements Node {
             Confirmations confirmations,
             Seen seen,
             CommandStore commands,
+            BlackBox box,
             Tuning tuning) {
         this.env = env;
         BytePool pool = Lodging.poolOf(handlers);
@@ -110,7 +114,7 @@ public final class Host implements Node {
         this.lodging = new Lodging(env, handlers, this::send, this::loaded, pool);
         TurnRoom room = new TurnRoom(env, handlers, pool, lodging, this::finishedTurnBytes);
         this.workshop = new Workshop(
-                env, depotLinks.clock(), name, code, depotLinks.choice(), connectors, fleet, room, this::level);
+                env, depotLinks.clock(), name, code, depotLinks.choice(), connectors, fleet, room, this::level, box);
         this.scheduler = new Scheduler(workshop, handlers, guests, new Front(), window, tuning);
         this.interlock = new Interlock(workshop, commands, this::inSession);
         this.performer = new Performer(workshop, endedBoots, confirmations, mandates, interlock, readings, this::send);
@@ -199,6 +203,7 @@ public final class Host implements Node {
                     scheduler.checkHandlers();
                     lodging.beat();
                     tellOfCanary();
+                    tellOfCrash();
                 }));
     }
 
@@ -396,6 +401,16 @@ public final class Host implements Node {
         Canary trying = workshop.choice().trying();
         if (trying != null && level() >= Canary.LEVEL) {
             send(new HostFrame.Trying(trying));
+        }
+    }
+
+    /** At ever longer intervals, since an agent's depot may be out of reach for a while. */
+    private void tellOfCrash() {
+        if (inSession
+                && level() >= Crash.LEVEL
+                && beatsSinceCrashTold < BEATS_TO_TELL_OF_CRASH
+                && Integer.bitCount(++beatsSinceCrashTold) == 1) {
+            workshop.box().lastCrash().forEach(this::send);
         }
     }
 

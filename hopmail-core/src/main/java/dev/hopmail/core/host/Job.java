@@ -74,6 +74,9 @@ final class Job implements Handlers.Task {
     /** Whether it was given room before it started. */
     boolean expected;
 
+    /** Whether it runs alone among the {@link Suspects}. */
+    boolean alone;
+
     /** Whether its turns keep the means to be undone. */
     final boolean undoable;
 
@@ -166,6 +169,13 @@ final class Job implements Handlers.Task {
     public void run() {
         Step step = steps.first();
         LiveTurn turn = new LiveTurn(this, step, workshop, Objects.requireNonNull(draft));
+        int noted = workshop.box()
+                .handlerBegins(
+                        workshop.salt(),
+                        guest.name,
+                        step.input(),
+                        alone,
+                        workshop.choice().blamed());
         try {
             try {
                 turn.run(instance());
@@ -183,6 +193,7 @@ final class Job implements Handlers.Task {
             mishap = mishap(turn, step, thrown);
             return;
         } finally {
+            workshop.box().ended(noted);
             workshop.code().leave();
         }
         unsent = turn;

@@ -62,6 +62,7 @@ final class Performer {
     private final String host;
     private final Map<String, Connector> connectors;
     private final long boot;
+    private final BlackBox box;
     private final List<Long> endedBoots;
     private final Confirmations confirmations;
     private final Consumer<HostFrame> uplink;
@@ -90,6 +91,7 @@ final class Performer {
         this.host = workshop.host();
         this.connectors = workshop.connectors();
         this.boot = workshop.salt();
+        this.box = workshop.box();
         this.endedBoots = endedBoots;
         this.confirmations = confirmations;
         this.uplink = uplink;
@@ -257,9 +259,11 @@ final class Performer {
 
     private void hand(
             Attempt attempt, Connector.Command command, Supplier<CompletableFuture<Ending>> call, Runnable afterwards) {
+        int noted = box.attemptBegins(boot, command.agent());
         var _ = CompletableFuture.completedFuture(command)
                 .thenCompose(_ -> call.get())
                 .whenComplete((ending, thrown) -> env.execute(() -> {
+                    box.ended(noted);
                     finish(attempt, command, thrown == null ? ending : failure(command, thrown));
                     afterwards.run();
                 }));

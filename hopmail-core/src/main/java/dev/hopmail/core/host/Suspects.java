@@ -49,6 +49,7 @@ final class Suspects {
                     return;
                 }
                 alone = job.guest.caution == Caution.ALONE;
+                job.alone = alone;
                 announced.put(job.guest.attachment, job);
                 announce.accept(job);
             } else {

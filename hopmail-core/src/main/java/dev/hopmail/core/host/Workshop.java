@@ -22,6 +22,7 @@ record Workshop(
         FleetView fleet,
         TurnRoom room,
         IntSupplier level,
+        BlackBox box,
         ActionDrafts drafts,
         long salt) {
     Workshop(
@@ -33,7 +34,8 @@ record Workshop(
             Map<String, Connector> connectors,
             FleetView fleet,
             TurnRoom room,
-            IntSupplier level) {
+            IntSupplier level,
+            BlackBox box) {
         this(
                 env,
                 clock,
@@ -44,6 +46,7 @@ record Workshop(
                 fleet,
                 room,
                 level,
+                box,
                 new ActionDrafts(),
                 env.random().nextLong());
     }

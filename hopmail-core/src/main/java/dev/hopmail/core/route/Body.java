@@ -1,9 +1,11 @@
 package dev.hopmail.core.route;
 
 import dev.hopmail.core.call.AgentRequest;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Spawn;
+import dev.hopmail.core.uplink.Crash;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -118,4 +120,9 @@ public sealed interface Body {
      */
     @Tag(21)
     record SlowDown(String receiver, int reach) implements Body {}
+
+    /** That host's process ended itself while the addressee was at work. */
+    @Tag(25)
+    @Since(Crash.LEVEL)
+    record Crashed(String host, Crash crash) implements Body {}
 }

@@ -40,7 +40,7 @@ public record Envelope(String to, long seek, Via via, int legs, int forwards, bo
         return switch (body) {
             case Body.Response response -> response.verdict() == Body.Verdict.SAVED;
             case Body.AskMark _, Body.Mark _, Body.Bar _, Body.Barred _ -> true;
-            case Body.Awaited _, Body.Query _, Body.RoomRequest _, Body.SlowDown _ -> false;
+            case Body.Awaited _, Body.Query _, Body.RoomRequest _, Body.SlowDown _, Body.Crashed _ -> false;
         };
     }
 

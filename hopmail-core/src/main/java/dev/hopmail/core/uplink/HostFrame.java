@@ -223,6 +223,11 @@ public sealed interface HostFrame extends Frame {
     @Tag(141)
     record AttemptsEnded(DepotFrame.AskAttempts question, boolean acted) implements HostFrame {}
 
+    /** The host's last process ended itself while that agent was at work. Nothing answers, so it is repeated. */
+    @Tag(105)
+    @Since(Crash.LEVEL)
+    record Crashed(String agent, Crash crash) implements HostFrame {}
+
     @Tag(91)
     record Loaded(long attachment) implements HostFrame, Control {}
 

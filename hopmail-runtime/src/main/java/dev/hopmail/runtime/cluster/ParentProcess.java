@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.cluster;
 
+import dev.hopmail.runtime.net.Halt;
 import dev.hopmail.runtime.net.ProcessHooks;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -34,6 +35,7 @@ public final class ParentProcess {
             } catch (IOException | RuntimeException e) {
                 LoggerFactory.getLogger(ParentProcess.class).error("stopping: cannot follow the parent's orders", e);
             }
+            Halt.orderly();
             Runtime.getRuntime().halt(1);
         });
     }

@@ -2,6 +2,7 @@ package dev.hopmail.runtime.fault;
 
 import dev.hopmail.runtime.TestTools;
 import dev.hopmail.runtime.cluster.ParentProcess;
+import dev.hopmail.runtime.net.Halt;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +47,7 @@ public final class ControlChannel implements TestTools.FaultSource {
             case Order.Reboot _ -> faults.disk().reboot();
             case Order.PowerCut _ -> {
                 faults.disk().cutPower();
+                Halt.orderly();
                 Runtime.getRuntime().halt(KILLED);
             }
         }

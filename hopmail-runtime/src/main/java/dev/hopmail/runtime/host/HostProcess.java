@@ -3,6 +3,7 @@ package dev.hopmail.runtime.host;
 import dev.hopmail.api.Connector;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.cluster.HostProfile;
+import dev.hopmail.core.host.BlackBox;
 import dev.hopmail.core.host.Code;
 import dev.hopmail.core.host.CommandStore;
 import dev.hopmail.core.host.Confirmations;
@@ -34,6 +35,7 @@ public final class HostProcess implements AutoCloseable {
     private final List<String> seeds;
     private final Code code;
     private final HostLock lock;
+    private final BlackBox box;
     private final Seen seen;
     private final Tuning tuning;
     private final HostEra savedEra;
@@ -65,6 +67,7 @@ public final class HostProcess implements AutoCloseable {
             Map<String, Connector> connectors,
             @Nullable String healthAddress,
             HostLock lock,
+            BlackBox box,
             Tuning tuning) {
         Identity identity = network.credentials().identity();
         if (identity.role() != Identity.Role.HOST) {
@@ -76,6 +79,7 @@ public final class HostProcess implements AutoCloseable {
         this.seeds = seeds;
         this.code = code;
         this.lock = lock;
+        this.box = box;
         this.tuning = tuning;
         endedBoots = new CopyOnWriteArrayList<>(lock.ended());
         savedEra = new HostEra(lock.folder(), network.credentials().owner());
@@ -115,6 +119,7 @@ public final class HostProcess implements AutoCloseable {
                 confirmed == null ? Confirmations.NONE : confirmed.confirmations(),
                 seen,
                 commands,
+                box,
                 tuning);
         lock.note(host.boot());
         var _ = host.ready().thenRun(() -> ready.complete(null));
@@ -155,7 +160,7 @@ public final class HostProcess implements AutoCloseable {
             Code code,
             Map<String, Connector> connectors,
             @Nullable String healthAddress) {
-        return start(network, seeds, code, connectors, healthAddress, HostLock.NONE, Tuning.DEFAULT);
+        return start(network, seeds, code, connectors, healthAddress, HostLock.NONE, BlackBox.none(), Tuning.DEFAULT);
     }
 
     public static HostProcess start(
@@ -165,8 +170,9 @@ public final class HostProcess implements AutoCloseable {
             Map<String, Connector> connectors,
             @Nullable String healthAddress,
             HostLock lock,
+            BlackBox box,
             Tuning tuning) {
-        return new HostProcess(network, seeds, code, connectors, healthAddress, lock, tuning);
+        return new HostProcess(network, seeds, code, connectors, healthAddress, lock, box, tuning);
     }
 
     /** Completes once its depot has first accepted it. */

@@ -10,7 +10,18 @@ public final class Halt {
     /** EX_TEMPFAIL, which service managers take as a reason to restart. */
     public static final int RESTART_STATUS = 75;
 
+    private static volatile Runnable onOrderlyEnd = () -> {};
+
     private Halt() {}
+
+    public static void onOrderlyEnd(Runnable action) {
+        onOrderlyEnd = action;
+    }
+
+    /** This process is about to end because it was told to, so that is no crash. */
+    public static void orderly() {
+        onOrderlyEnd.run();
+    }
 
     public static void because(Throwable bug) {
         try {

@@ -124,6 +124,7 @@ public final class ShutdownDrain {
 
     /** A hung disk must not keep the process from ending. */
     private void stopHost() {
+        Halt.orderly();
         try {
             var _ = Thread.ofPlatform().daemon().name("stop").start(stopHost).join(STOP_TIMEOUT);
         } catch (InterruptedException e) {

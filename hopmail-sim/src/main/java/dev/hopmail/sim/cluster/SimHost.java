@@ -3,6 +3,7 @@ package dev.hopmail.sim.cluster;
 import dev.hopmail.api.Agent;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.HostProfile;
+import dev.hopmail.core.host.BlackBox;
 import dev.hopmail.core.host.Code;
 import dev.hopmail.core.host.CommandStore;
 import dev.hopmail.core.host.Confirmations;
@@ -12,11 +13,13 @@ import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.world.Fiber;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.SimNode;
 import dev.hopmail.sim.world.SimProcess;
 import dev.hopmail.sim.world.World;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** A host: the production node, with handlers that run as simulated threads. */
 public final class SimHost {
     private static final long ATTEMPT_NANOS = 10 * World.SECOND;
+    private static final int BOX_BYTES = BlackBox.BYTES / 32;
 
     private final SimCluster cluster;
     private final Software software;
@@ -38,6 +42,8 @@ public final class SimHost {
 
     private final List<String> confirmed = new ArrayList<>();
     private final Map<Integer, Seen.Kept> seen = new TreeMap<>();
+    private ByteBuffer box = ByteBuffer.allocate(0);
+    private List<HostFrame.Crashed> lastCrash = List.of();
     private Era era = Era.NONE;
     private boolean blockingAllowed;
     private CompletableFuture<?> codeFetched = CompletableFuture.completedFuture(null);
@@ -79,6 +85,7 @@ public final class SimHost {
         era = Era.NONE;
         boots.clear();
         confirmed.clear();
+        lastCrash = List.of();
     }
 
     public boolean ready() {
@@ -135,6 +142,14 @@ public final class SimHost {
         Fiber.sleep(3_600 * World.SECOND);
     }
 
+    /** Its process ends itself, as on {@code Runtime.halt} or a full heap. Unlike a kill, that leaves evidence. */
+    public void crash() {
+        if (machine.up()) {
+            lastCrash = BlackBox.read(box);
+            machine.kill();
+        }
+    }
+
     /** Starts another process under its name, on another machine. */
     public SimHost duplicate() {
         SimHost second =
@@ -164,6 +179,7 @@ public final class SimHost {
 
     private void begin(SimProcess process, List<Long> ended, CommandStore store) {
         SimNode node = process.newNode(Link.SUPERVISOR);
+        box = ByteBuffer.allocate(BOX_BYTES);
         host = new Host(
                 node,
                 machine.name(),
@@ -175,7 +191,9 @@ public final class SimHost {
                 new Confirmations(Set.copyOf(confirmed), confirmed::add),
                 Seen.in(seen),
                 store,
+                new BlackBox(box, lastCrash),
                 cluster.shape().tuning());
+        lastCrash = List.of();
         boots.add(host.boot());
         node.run(host);
         HostProfile profile = software.profiles().getOrDefault(machine.name(), bareProfile);

@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.leader;
 
+import dev.hopmail.core.depot.leader.host.Rests;
+import dev.hopmail.core.uplink.Crash;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
@@ -203,7 +205,7 @@ public final class DepotLeader implements DepotEvents {
         reviews = new Reviews(
                 context.env(),
                 List.of(departures, effects),
-                List.of(new HopWaits(context.env()), recalls, roomRequests, inquiries));
+                List.of(new HopWaits(context.env()), new Rests(context), recalls, roomRequests, inquiries));
         rounds = new AgentScan(context.env(), state, survey, this::heldUp);
         revokedLanes = new RevokedLanes(context, state.totals.directory);
     }
@@ -396,7 +398,12 @@ public final class DepotLeader implements DepotEvents {
             case Body.Probe probe -> mailroom.probe(agent, envelope, probe);
             case Body.RoomRequest request -> roomRequests.take(agent, envelope, request);
             case Body.SlowDown word -> outboxes.backpressure().take(agent, word);
-
+            case Body.Crashed(String host, Crash crash) -> {
+                // A host has no word on an agent that it has not had.
+                if (!agent.health.deaths().knows(crash) && agent.trail().stream().anyMatch(hop -> hop.host().equals(host))) {
+                    context.propose(new DepotRecord.Accept(envelope));
+                }
+            }
             case Body.Bar _, Body.Barred _ -> context.propose(new DepotRecord.Accept(envelope));
             case Body.Query query -> {
                 if (query.op() instanceof AgentRequest.Post post && inquiries.obstacle(agent, post) == null) {
@@ -473,6 +480,7 @@ public final class DepotLeader implements DepotEvents {
                     context.propose(new DepotRecord.Start(starting));
                 }
             }
+            case HostFrame.Crashed(String agent, Crash crash) -> router.send(agent, new Body.Crashed(session.host, crash));
             case HostFrame.AttemptsEnded answer -> openAttempts.answered(session.host, answer);
             case HostFrame.Performed attempt -> {
                 Resident agent = state.agent(attempt.agent());

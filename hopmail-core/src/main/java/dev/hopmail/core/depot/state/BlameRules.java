@@ -1,6 +1,8 @@
 package dev.hopmail.core.depot.state;
 
 import dev.hopmail.core.depot.state.compat.OldRule;
+import dev.hopmail.core.mail.OutsideLane;
+import dev.hopmail.core.uplink.Crash;
 import dev.hopmail.core.uplink.Input;
 import java.util.List;
 
@@ -15,26 +17,94 @@ final class BlameRules {
             return;
         }
         Suspicion suspicion = agent.attachment == 0 ? null : Suspicion.of(agent, rules.micros, hostAheadMicros);
-        if (suspicion != null) {
+        if (suspicion == null) {
+            return;
+        }
+        if (rules.follows(OldRule.LOSSES_PAUSE)) {
             Health after = rules.follows(OldRule.STRIKES_ACROSS_INPUTS)
                     ? agent.health.afterHostLossCountingAnyInput()
-                    : agent.health.afterHostLoss();
+                    : agent.health.afterHostLossWithoutEvidence();
             agent.health = after.suspecting(suspicion);
             rules.state.harm.countIfPaused(rules, agent);
+            return;
+        }
+        Deaths deaths = agent.health.deaths();
+        // Its work may not have passed only because it waits for room.
+        boolean afresh = !deaths.implicated() && Suspicion.lapsed(agent.health, rules.micros);
+        agent.health = agent.health.afterLoss((afresh ? deaths.afterHeadway() : deaths).afterLoss(), suspicion);
+    }
+
+    static void endRest(Rules rules, DepotRecord.EndRest end) {
+        Resident agent = rules.state.agent(end.agent());
+        if (agent != null && agent.health.isResting()) {
+            rules.state.edit(agent);
+            agent.health = agent.health.with(agent.health.deaths().rested());
+            rules.reattach(agent);
+            rules.state.recount(agent);
         }
     }
 
-    /** Before the effect is tried again. Its agent would otherwise carry it to host after host. */
-    static void attemptLost(Rules rules, Resident agent, Holders before, Effects.Pending effect) {
-        Holders holders = effect.attempts().holders();
-        if (holders.mayEndHosts() && holders.open().size() > before.open().size()) {
-            agent.health = agent.health.pausedFor("its host was lost "
-                    + holders.open().size() + " times while "
-                    + effect.act().connector() + " performed " + effect.act().id(agent.name, effect.number())
-                    + " on " + effect.act().device() + "; withdraw that, or resume the agent to try it again");
-            rules.detach(agent);
-            rules.state.recount(agent);
+    /** A host has started again, and says that its last process ended itself while this agent was at work. */
+    static void crashed(Rules rules, Resident agent, Crash crash) {
+        if (agent.ended || agent.health.deaths().knows(crash)) {
+            return;
         }
+        Deaths deaths = agent.health.deaths().after(crash, rules.micros);
+        agent.health = agent.health.with(deaths);
+        if (crash.input() != null && !agent.health.isPaused()) {
+            Input input = asSaved(agent, crash.input());
+            if ((crash.singledOut() && agent.has(input)) || (crash.onlyHandler() && deaths.handlersEndHosts())) {
+                agent.health = agent.health
+                        .afterEndingHost(input, "its host died again and again, of a halt, a crash or a full heap")
+                        .blaming(crash.canary());
+                rules.state.harm.countIfPaused(rules, agent);
+                rules.detach(agent);
+                rules.events.failed(agent);
+            }
+        }
+        if (crash.attempt() && deaths.attemptsEndHosts() && !agent.health.isPaused()) {
+            agent.effects
+                    .headStream()
+                    .filter(effect ->
+                            !effect.unknown() && effect.attempts().holders().mayEndHosts())
+                    .findFirst()
+                    .ifPresent(effect -> pauseFor(rules, agent, effect));
+        }
+    }
+
+    /** A client's message may run before it is saved, under its lane's number negated. Its post is ahead in the log. */
+    static Input asSaved(Resident agent, Input input) {
+        OutsideLane lane = input.kind() == Input.Kind.ENTRY
+                        && input.seq() < 0
+                        && !input.key().isEmpty()
+                ? agent.outside.get(input.key().substring(1))
+                : null;
+        OutsideLane.Slot slot = lane == null ? null : lane.slot(-input.seq());
+        return slot == null ? input : new Input(Input.Kind.ENTRY, input.key(), slot.entry());
+    }
+
+    /** Gives the effect as it is to be tried again. Its agent must not carry it to host after host. */
+    static Effects.Pending attemptLost(Rules rules, Resident agent, Holders before, Effects.Pending effect) {
+        Effects.Attempts attempts = effect.attempts();
+        int lost = attempts.holders().open().size();
+        if (!attempts.holders().mayEndHosts() || lost <= before.open().size()) {
+            return effect;
+        }
+        if (rules.follows(OldRule.LOSSES_PAUSE)
+                || agent.health.deaths().at(rules.micros).attemptsEndHosts()) {
+            pauseFor(rules, agent, effect);
+            return effect;
+        }
+        return effect.with(false, attempts.putOff(attempts.error(), rules.micros, Deaths.restMicros(lost)));
+    }
+
+    private static void pauseFor(Rules rules, Resident agent, Effects.Pending effect) {
+        agent.health = agent.health.pausedFor("its host was lost "
+                + effect.attempts().holders().open().size() + " times while "
+                + effect.act().connector() + " performed " + effect.act().id(agent.name, effect.number())
+                + " on " + effect.act().device() + "; withdraw that, or resume the agent to try it again");
+        rules.detach(agent);
+        rules.state.recount(agent);
     }
 
     static void pardon(Rules rules, DepotRecord.Pardon pardon) {
@@ -75,7 +145,12 @@ final class BlameRules {
             }
             Suspicion before = agent.health.suspicion();
             Suspicion left = before == null ? null : before.afterTurn(agent, input, rules.micros);
+            Deaths deaths = agent.health.deaths().at(rules.micros);
             agent.health = agent.health.suspecting(left).afterTurn(input, left == null && suspects.isEmpty());
+            deaths = left == null ? deaths.afterHeadway() : deaths;
+            if (!deaths.equals(agent.health.deaths())) {
+                agent.health = agent.health.with(deaths);
+            }
         }
         // A timer that failed may since have been cancelled by another turn.
         Input failed = agent.health.failed();

@@ -380,7 +380,7 @@ public final class ClientRules {
     }
 
     private void resume(Resident agent) {
-        if (agent.health.isPaused()) {
+        if (!agent.health.mayRun()) {
             agent.health = agent.health.resumed();
             rules.reattach(agent);
         }

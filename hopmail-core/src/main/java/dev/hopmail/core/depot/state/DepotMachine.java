@@ -77,6 +77,7 @@ public final class DepotMachine {
             case DepotRecord.Attach attach -> turns.attach(attach);
             case DepotRecord.Pardon pardon -> BlameRules.pardon(rules, pardon);
             case DepotRecord.Tried tried -> rules.state.harm.tried(tried);
+            case DepotRecord.EndRest end -> BlameRules.endRest(rules, end);
             case DepotRecord.Park park -> hops.park(park);
             case DepotRecord.SetRing ring -> turns.setRing(ring);
             case DepotRecord.Depart depart -> hops.depart(depart);

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.uplink.Crash;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.HopFailure;
 import dev.hopmail.api.Outcome;
@@ -178,6 +179,11 @@ public sealed interface DepotRecord {
     @Tag(88)
     @Since(Canary.HARM_LEVEL)
     record Tried(Canary step, long turns) implements DepotRecord {}
+
+    /** An agent that has lost several hosts in a row may run again. */
+    @Tag(85)
+    @Since(Crash.LEVEL)
+    record EndRest(String agent) implements DepotRecord {}
 
     /** Gives an agent its place in a ring that is to drain, or ends that. */
     @Tag(57)

@@ -75,7 +75,7 @@ final class EffectRules {
             case LOST -> {
                 Effects.Pending lost = effect.with(false, before.lost(detail));
                 if (attempt.repeatable() && before.withdrawnBy().isEmpty()) {
-                    BlameRules.attemptLost(rules, agent, before.holders(), lost);
+                    lost = BlameRules.attemptLost(rules, agent, before.holders(), lost);
                 }
                 retryOrEnd(agent, lost, attempt);
             }

@@ -3,6 +3,7 @@ package dev.hopmail.core.depot.state;
 import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.uplink.Caution;
+import dev.hopmail.core.uplink.Crash;
 import dev.hopmail.core.uplink.Input;
 import java.util.List;
 import java.util.stream.Stream;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param awaited the turn that an operator has retried, until it has passed or is gone
  * @param struck the inputs of those turns, each until it has passed or is gone
  * @param canary the id of the latest that was in force at a turn that failed or is announced, or 0
+ * @param hosts null if no death counts against it. From format 7 it takes the place of {@code losses}, {@code strikes} and
+ *     {@code struck}, which then only fall
  */
 public record Health(
         String paused,
@@ -31,8 +34,9 @@ public record Health(
         @Since(4) @Nullable Suspicion suspicion,
         @Since(4) @Nullable Input awaited,
         @Since(5) List<Input> struck,
-        @Since(Canary.LEVEL) long canary) {
-    static final Health FINE = new Health("", 0, null, 0, null, 0, null, null, List.of(), 0);
+        @Since(Canary.LEVEL) long canary,
+        @Since(Crash.LEVEL) @Nullable Deaths hosts) {
+    static final Health FINE = new Health("", 0, null, 0, null, 0, null, null, List.of(), 0, null);
 
     private static final String ORDER = "paused by ";
     private static final int MAX_ATTEMPTS = 3;
@@ -44,6 +48,7 @@ public record Health(
         // One bad broadcast gives thousands of agents the same stack trace.
         paused = paused.isEmpty() ? "" : paused.intern();
         canary = failed == null && starting == null ? 0 : canary;
+        hosts = Deaths.NONE.equals(hosts) ? null : hosts;
     }
 
     public @SuppressWarnings("ReferenceEquality") // Nearly every agent has the constant, which then need not be read.
@@ -53,11 +58,55 @@ public record Health(
                         && failed == null
                         && awaited == null
                         && starting == null
+                        && hosts == null
                         && (attempts | losses | strikes) == 0);
     }
 
     public boolean isPaused() {
         return !paused.isEmpty();
+    }
+
+    /** Whether it waits to run again, since it has lost several hosts in a row. */
+    public boolean isResting() {
+        return hosts != null && hosts.resting();
+    }
+
+    public boolean mayRun() {
+        return !isPaused() && !isResting();
+    }
+
+    /** How long it rests after its last loss. */
+    public long restMicros() {
+        return Deaths.restMicros(deaths().losses());
+    }
+
+    public long restEndMicros() {
+        return suspicion == null ? 0 : suspicion.micros() + restMicros();
+    }
+
+    public Deaths deaths() {
+        return hosts == null ? Deaths.NONE : hosts;
+    }
+
+    Health with(Deaths deaths) {
+        return new Health(
+                paused, attempts, failed, losses, starting, strikes, suspicion, awaited, struck, canary, deaths);
+    }
+
+    /** The input of an announced turn is kept, so that an operator can skip it. */
+    Health afterLoss(Deaths deaths, Suspicion inputs) {
+        return new Health(
+                paused,
+                attempts,
+                starting == null ? failed : starting,
+                0,
+                null,
+                0,
+                inputs,
+                awaited,
+                List.of(),
+                canary,
+                deaths);
     }
 
     /** Why it is paused, without the stack trace. */
@@ -72,12 +121,15 @@ public record Health(
     }
 
     public boolean careful() {
-        return losses >= SUSPECT_LOSSES;
+        return caution() != Caution.NONE;
     }
 
     /** One that the next death would pause runs alone. */
     public Caution caution() {
-        return !careful() ? Caution.NONE : strikes == 0 ? Caution.ANNOUNCED : Caution.ALONE;
+        if (losses >= SUSPECT_LOSSES) {
+            return strikes == 0 ? Caution.ANNOUNCED : Caution.ALONE;
+        }
+        return hosts == null ? Caution.NONE : hosts.caution();
     }
 
     /** A canary stays to blame for its share of the attempts, though the last may come after its end. */
@@ -86,11 +138,12 @@ public record Health(
     }
 
     private Health under(long canaryId) {
-        return new Health(paused, attempts, failed, losses, starting, strikes, suspicion, awaited, struck, canaryId);
+        return new Health(
+                paused, attempts, failed, losses, starting, strikes, suspicion, awaited, struck, canaryId, hosts);
     }
 
     Health suspecting(@Nullable Suspicion inputs) {
-        return new Health(paused, attempts, failed, losses, starting, strikes, inputs, awaited, struck, canary);
+        return new Health(paused, attempts, failed, losses, starting, strikes, inputs, awaited, struck, canary, hosts);
     }
 
     /** {@code headway} means that whatever might have killed a host has now been handled. */
@@ -109,7 +162,8 @@ public record Health(
                 suspicion,
                 awaited,
                 struck,
-                canary);
+                canary,
+                hosts);
     }
 
     Health afterFailure(Input input, String error) {
@@ -117,25 +171,25 @@ public record Health(
         int count = attempts + 1;
         String why =
                 count < MAX_ATTEMPTS ? "" : "failed " + count + " times, last on " + input.describe() + ": " + error;
-        return new Health(why, count, input, losses, null, strikes, suspicion, awaited, struck, canary);
+        return new Health(why, count, input, losses, null, strikes, suspicion, awaited, struck, canary, hosts);
     }
 
     /** Another attempt would end another host. */
     Health afterEndingHost(Input input, String error) {
         String why = "ended its host while it handled " + input.describe() + ": " + error;
-        return new Health(why, attempts + 1, input, losses, null, strikes, suspicion, awaited, struck, canary);
+        return new Health(why, attempts + 1, input, losses, null, strikes, suspicion, awaited, struck, canary, hosts);
     }
 
     /** Null when the announced turn no longer runs. */
     Health afterStarting(@Nullable Input input) {
-        return new Health(paused, attempts, failed, losses, input, strikes, suspicion, awaited, struck, canary);
+        return new Health(paused, attempts, failed, losses, input, strikes, suspicion, awaited, struck, canary, hosts);
     }
 
     /**
      * A second death during the same input pauses it. Deaths that merely met it at work do not add up, since each input
      * is cleared as it passes. But a killer may begin with another input each time, so only a few may be left unpassed.
      */
-    Health afterHostLoss() {
+    Health afterHostLossWithoutEvidence() {
         if (starting == null || suspects().contains(starting)) {
             return afterHostLossCountingAnyInput();
         }
@@ -145,7 +199,8 @@ public record Health(
                 ? paused
                 : "its host died while it handled each of " + all.size() + " different inputs, last "
                         + starting.describe();
-        return new Health(why, attempts, starting, losses + 1, null, all.size(), suspicion, awaited, all, canary);
+        return new Health(
+                why, attempts, starting, losses + 1, null, all.size(), suspicion, awaited, all, canary, hosts);
     }
 
     /** The inputs during which a host has died. Before format 5 only the last was kept. */
@@ -156,18 +211,20 @@ public record Health(
     /** Those are the only inputs that are still suspected. */
     Health withSuspects(List<Input> inputs) {
         return new Health(
-                paused, attempts, failed, losses, starting, inputs.size(), suspicion, awaited, inputs, canary);
+                paused, attempts, failed, losses, starting, inputs.size(), suspicion, awaited, inputs, canary, hosts);
     }
 
     Health afterHostLossCountingAnyInput() {
         if (starting == null) {
-            return new Health(paused, attempts, failed, losses + 1, null, strikes, suspicion, awaited, struck, canary);
+            return new Health(
+                    paused, attempts, failed, losses + 1, null, strikes, suspicion, awaited, struck, canary, hosts);
         }
         String why = strikes + 1 < MAX_STRIKES
                 ? paused
                 : "its host died " + (struck.isEmpty() ? strikes + 1 : MAX_STRIKES) + " times while it handled "
                         + starting.describe();
-        return new Health(why, attempts, starting, losses + 1, null, strikes + 1, suspicion, awaited, struck, canary);
+        return new Health(
+                why, attempts, starting, losses + 1, null, strikes + 1, suspicion, awaited, struck, canary, hosts);
     }
 
     Health pausedBy(String operator) {
@@ -178,24 +235,24 @@ public record Health(
     Health pausedFor(String why) {
         return isPaused()
                 ? under(0)
-                : new Health(why, attempts, failed, losses, null, strikes, suspicion, awaited, struck, 0);
+                : new Health(why, attempts, failed, losses, null, strikes, suspicion, awaited, struck, 0, hosts);
     }
 
     /** A suspected killer stays suspected, so that resuming it risks as few hosts as possible. */
     Health resumed() {
-        return withoutFailure().awaiting(null);
+        return withoutFailure().awaiting(null).with(deaths().forgiven());
     }
 
     Health withoutFailure() {
-        return new Health("", 0, null, losses, null, 0, suspicion, awaited, List.of(), 0);
+        return new Health("", 0, null, losses, null, 0, suspicion, awaited, List.of(), 0, hosts);
     }
 
     /** As {@link #resumed}, but {@code failed} stays until its turn has passed. */
     Health retried() {
-        return new Health("", 0, failed, losses, null, 0, suspicion, null, List.of(), 0);
+        return new Health("", 0, failed, losses, null, 0, suspicion, null, List.of(), 0, deaths().forgiven());
     }
 
     Health awaiting(@Nullable Input input) {
-        return new Health(paused, attempts, failed, losses, starting, strikes, suspicion, input, struck, canary);
+        return new Health(paused, attempts, failed, losses, starting, strikes, suspicion, input, struck, canary, hosts);
     }
 }

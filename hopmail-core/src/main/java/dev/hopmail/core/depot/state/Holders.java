@@ -19,9 +19,6 @@ public record Holders(@Nullable Holder latest, List<Holder> open, String confirm
     /** Stands for whichever were given it in the future that a restore took back. No host answers for it. */
     static final Holder UNRECORDED = new Holder("a host from before the restore", 0);
 
-    /** As many as one of a handler's inputs may end. */
-    private static final int MOST_LOST = 4;
-
     /** One process of a host, by the number in its beats. */
     public record Holder(String host, long boot) {}
 
@@ -57,7 +54,7 @@ public record Holders(@Nullable Holder latest, List<Holder> open, String confirm
 
     /** Whether so many were lost during its attempts that its connector may be what ends them. */
     public boolean mayEndHosts() {
-        return open.size() >= MOST_LOST;
+        return open.size() >= Deaths.MOST_HOSTS;
     }
 
     /** Why nobody can say that it has not acted and never will, or null. */

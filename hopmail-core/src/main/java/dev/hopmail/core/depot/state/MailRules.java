@@ -41,6 +41,7 @@ final class MailRules {
                 rules.events.barred(agent, bar);
             }
             case Body.Barred barred -> RecallRules.finish(rules, agent, barred);
+            case Body.Crashed word -> BlameRules.crashed(rules, agent, word.crash());
             case Body.AskMark _, Body.Probe _, Body.RoomRequest _, Body.SlowDown _ -> {}
         }
         rules.state.recount(agent);

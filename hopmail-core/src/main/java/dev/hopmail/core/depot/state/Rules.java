@@ -104,7 +104,7 @@ public final class Rules {
     void reattach(Resident agent) {
         UnboundAgents.review(this, agent);
         detach(agent);
-        if (!agent.ended && !agent.health.isPaused()) {
+        if (!agent.ended && agent.health.mayRun()) {
             state.attach(agent);
             events.attached(agent);
         }

@@ -22,12 +22,16 @@ public record Suspicion(long micros, int entries, List<String> timers) {
     private static final int MOST_TIMERS = 64;
     /** A timer that mail keeps putting off, or has cancelled, may never run. */
     private static final long LAPSE_MICROS = 600_000_000;
+    /** The same if no crash speaks against it, or a watchdog timer would let losses add up that are minutes apart. */
+    private static final long BRIEF_LAPSE_MICROS = 2_000_000;
 
     /** Null if the agent had nothing to run. */
     static @Nullable Suspicion of(Resident agent, long micros, long hostAheadMicros) {
         List<String> timers = timersDue(agent, micros + hostAheadMicros);
-        // A suspect runs only the turn that it has announced, so a further loss casts no doubt on the mail behind it.
-        Suspicion earlier = agent.health.careful() ? agent.health.suspicion() : null;
+        // What ends host after host was there for the earlier losses too, so a further one casts no doubt on later
+        // mail.
+        Suspicion earlier =
+                agent.health.careful() || agent.health.deaths().losses() > 1 ? agent.health.suspicion() : null;
         int entries = Math.min(agent.mailbox().size(), earlier == null ? MOST_ENTRIES : Math.max(1, earlier.entries()));
         return entries == 0 && timers.isEmpty() && agent.arrival == null && agent.health.starting() == null
                 ? null
@@ -55,9 +59,25 @@ public record Suspicion(long micros, int entries, List<String> timers) {
         List<String> timersLeft = input.kind() == Input.Kind.TIMER
                 ? timers.stream().filter(name -> !name.equals(input.key())).toList()
                 : timers;
-        boolean timersCleared = timersLeft.isEmpty() || nowMicros - micros > LAPSE_MICROS;
+        boolean timersCleared = timersLeft.isEmpty() || timersLapsed(agent, timersLeft, nowMicros);
         return entriesLeft == 0 && timersCleared && agent.arrival == null
                 ? null
                 : new Suspicion(micros, entriesLeft, timersLeft);
+    }
+
+    private static boolean timersLapsed(Resident agent, List<String> timers, long nowMicros) {
+        Health health = agent.health;
+        if (health.deaths().losses() > 0 && !health.deaths().implicated()) {
+            return nowMicros - health.restEndMicros() > BRIEF_LAPSE_MICROS
+                    && timers.stream()
+                            .map(agent.memory()::timer)
+                            .noneMatch(timer -> timer != null && timer.dueMicros() <= nowMicros);
+        }
+        return lapsed(health, nowMicros);
+    }
+
+    /** Whether it has had a host for so long since its last loss that the next has another cause. */
+    static boolean lapsed(Health health, long nowMicros) {
+        return nowMicros - health.restEndMicros() > LAPSE_MICROS;
     }
 }

@@ -65,7 +65,7 @@ final class Crowding {
     private boolean isOver(Resident agent, Wait wait) {
         return !(agent.session instanceof AgentSession stay)
                 || agent.ended
-                || agent.health.isPaused()
+                || !agent.health.mayRun()
                 || stay.parked
                 || (stay.loaded && wait.due <= ticks);
     }

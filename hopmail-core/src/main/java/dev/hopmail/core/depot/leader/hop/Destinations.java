@@ -240,7 +240,7 @@ final class Destinations {
             @Override
             public boolean arrived() {
                 return agent.session == null
-                        || (agent.incarnation > from && (agent.arrival == null || agent.health.isPaused()));
+                        || (agent.incarnation > from && (agent.arrival == null || !agent.health.mayRun()));
             }
 
             @Override

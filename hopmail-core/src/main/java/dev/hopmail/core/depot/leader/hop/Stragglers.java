@@ -103,7 +103,7 @@ final class Stragglers {
                 && agent.arrival != null
                 && !agent.ended
                 && !agent.staying
-                && !agent.health.isPaused()
+                && agent.health.mayRun()
                 && !EffectDispatcher.holdsDrain(agent);
     }
 

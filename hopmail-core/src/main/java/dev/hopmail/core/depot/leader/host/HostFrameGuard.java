@@ -6,6 +6,7 @@ import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.depot.state.Totals;
 import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.Crash;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
@@ -55,6 +56,13 @@ public final class HostFrameGuard {
                         attempt.value());
             case HostFrame.AttemptsEnded(DepotFrame.AskAttempts asked, boolean _) ->
                 asked.agent().length() + asked.id().length() <= TEXT_CHARS ? frame : null;
+            case HostFrame.Crashed(String agent, Crash crash) ->
+                !agent.isEmpty()
+                                && agent.length() <= Limits.NAME_CHARS
+                                && (crash.input() == null || possible(crash.input()))
+                                && level >= Crash.LEVEL
+                        ? frame
+                        : null;
             // Nothing of the rest is logged.
             default -> frame;
         };

@@ -37,6 +37,8 @@ public final class HostSession {
     public boolean ready;
     /** Whether this leader has ever answered an offer of it. Until then none of its agents is loaded. */
     boolean everReady;
+    /** Of the process whose offer it answered last. */
+    long readyBoot;
     /** Declared failed, until its next session. */
     public boolean down;
     /** Not heard since this member started. It may only be booting, so its agents wait, but no more are sent. */

@@ -142,8 +142,10 @@ public final class HostSessions {
         if (session.uplink != uplink || !uplink.open || session.ready || !session.welcomed) {
             return;
         }
-        boolean lost = session.down;
-        if (lost) {
+        // A process that comes back was only frozen or cut off, so no agent has ended it.
+        boolean lost = session.everReady ? session.readyBoot != uplink.boot : session.down;
+        session.readyBoot = uplink.boot;
+        if (session.down) {
             context.event("host-up", session.host, "it has returned");
         }
         session.ready = true;

@@ -41,7 +41,7 @@ public final class MailboxRoom {
     }
 
     static boolean isAbsent(Resident agent, AgentSession stay) {
-        return agent.health.isPaused() || stay.parked || stay.host == null || !stay.host.inSession();
+        return !agent.health.mayRun() || stay.parked || stay.host == null || !stay.host.inSession();
     }
 
     /** New mail may take three quarters of the room that handling frees, so a backlog drains even under overload. */

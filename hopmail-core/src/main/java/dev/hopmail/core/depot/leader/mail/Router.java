@@ -158,7 +158,7 @@ public final class Router {
     }
 
     /** Starts an envelope that needs no credit. */
-    void send(String agent, Body body) {
+    public void send(String agent, Body body) {
         Name name = Name.of(agent);
         Place place = bestPlace(name, Place.UNKNOWN);
         send(byHome(name, place, false) ? context.topology().homeOf(agent) : place.depot(), agent, place, body);

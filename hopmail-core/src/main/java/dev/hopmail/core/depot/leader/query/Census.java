@@ -18,6 +18,7 @@ import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.mail.StoredEntry;
+import dev.hopmail.core.uplink.Input;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -147,6 +148,16 @@ public final class Census {
     private static void addAlerts(Resident agent, List<DepotStatus.Alert> alerts) {
         if (agent.health.isPaused() && !agent.ended) {
             alerts.add(new DepotStatus.Alert("paused", agent.name, agent.health.reason()));
+        }
+        if (agent.health.isResting() && !agent.health.isPaused() && !agent.ended) {
+            Input last = agent.health.failed();
+            alerts.add(new DepotStatus.Alert(
+                    "lost-hosts",
+                    agent.name,
+                    "it has lost " + agent.health.deaths().losses() + " hosts in a row"
+                            + (last == null ? "" : ", last on " + last.describe())
+                            + ", so it waits " + agent.health.restMicros() / 1_000_000
+                            + " s in case it is what ends them; resume it to end the wait"));
         }
         HoldAlerts.addForAgent(agent, alerts);
         EffectAlerts.add(agent, alerts);

@@ -1,0 +1,101 @@
+package dev.hopmail.core.depot.state;
+
+import dev.hopmail.core.uplink.Caution;
+import dev.hopmail.core.uplink.Crash;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What hosts' deaths say of an agent. A loss may be a power cut, so it only makes the agent wait. A crash, in which a
+ * process ended itself while the agent was at work, is evidence, and can pause it.
+ *
+ * @param losses of hosts under it, since the work that it had then has passed
+ * @param resting it may not run yet, after the last of those
+ * @param implicated its handler was running in a crash among them
+ * @param crashes the latest, whatever has passed since
+ */
+public record Deaths(int losses, boolean resting, boolean implicated, List<Witnessed> crashes) {
+    static final Deaths NONE = new Deaths(0, false, false, List.of());
+
+    /** How many hosts an agent may end. */
+    static final int MOST_HOSTS = 4;
+
+    /** Time for the hosts that it has lost to start again, and say whether they crashed. */
+    private static final long FIRST_REST_MICROS = 5_000_000;
+
+    private static final long LONGEST_REST_MICROS = 600_000_000;
+    private static final long CRASHES_KEPT_MICROS = 3_600_000_000L;
+    private static final int CRASHES_KEPT = 2 * MOST_HOSTS;
+
+    /** A {@link Crash}, with when it was heard of. */
+    public record Witnessed(long boot, long micros, boolean onlyHandler, boolean attempt) {}
+
+    /** How long work waits after that many hosts were lost under it. */
+    public static long restMicros(int losses) {
+        int rests = losses - (MOST_HOSTS - 1);
+        return rests < 0 ? 0 : (long) Math.min(FIRST_REST_MICROS * StrictMath.pow(3, rests), LONGEST_REST_MICROS);
+    }
+
+    /** Announcing costs a commit for each turn, so it begins a loss later if nothing speaks against the agent. */
+    Caution caution() {
+        if (implicated && losses >= MOST_HOSTS - 1) {
+            return Caution.ALONE;
+        }
+        return losses >= MOST_HOSTS ? Caution.ANNOUNCED : Caution.NONE;
+    }
+
+    public boolean knows(Crash crash) {
+        return crashes.stream().anyMatch(known -> known.boot() == crash.boot());
+    }
+
+    boolean handlersEndHosts() {
+        return crashes.stream().filter(Witnessed::onlyHandler).count() >= MOST_HOSTS;
+    }
+
+    /** One may be chance, since attempts are never run alone. */
+    boolean attemptsEndHosts() {
+        return crashes.stream().filter(Witnessed::attempt).count() > 1;
+    }
+
+    Deaths afterLoss() {
+        return new Deaths(losses + 1, restMicros(losses + 1) > 0, implicated, crashes);
+    }
+
+    Deaths after(Crash crash, long micros) {
+        List<Witnessed> kept = at(micros).crashes;
+        return new Deaths(
+                losses,
+                resting,
+                implicated || crash.input() != null,
+                Stream.concat(
+                                kept.stream().skip(Math.max(0, kept.size() + 1 - CRASHES_KEPT)),
+                                Stream.of(new Witnessed(crash.boot(), micros, crash.onlyHandler(), crash.attempt())))
+                        .toList());
+    }
+
+    Deaths rested() {
+        return new Deaths(losses, false, implicated, crashes);
+    }
+
+    Deaths afterHeadway() {
+        return new Deaths(0, false, false, crashes);
+    }
+
+    /** Without its crashes, if the last is long ago. */
+    Deaths at(long micros) {
+        return crashes.isEmpty() || micros - crashes.getLast().micros() < CRASHES_KEPT_MICROS
+                ? this
+                : new Deaths(losses, resting, implicated, List.of());
+    }
+
+    /** An operator has dealt with it, so a host that reports late must not pause it again. */
+    Deaths forgiven() {
+        return new Deaths(
+                losses,
+                false,
+                implicated,
+                crashes.stream()
+                        .map(old -> new Witnessed(old.boot(), old.micros(), false, old.attempt()))
+                        .toList());
+    }
+}
