@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Failure;
+import dev.hopmail.core.node.Release;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.cluster.SimHost;
@@ -21,16 +22,31 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A host's death counts against the input that caused it, and against no other. */
 class BlameTest {
-    private final Rig rig = new Rig(8, 4, Tuning.DEFAULT);
-    private final List<String> killed = new ArrayList<>();
+    final Rig rig = new Rig(
+            3, 3, 8, 4, Tuning.DEFAULT, cluster -> cluster.machines().forEach(machine -> machine.install(release())));
+    final List<String> killed = new ArrayList<>();
 
-    private void kill(SimHost host) {
+    Release release() {
+        return Release.CURRENT;
+    }
+
+    /** As its handler would. */
+    private void crash(SimHost host) {
+        end(host, host::crash);
+    }
+
+    /** From outside. */
+    void kill(SimHost host) {
+        end(host, host.machine()::kill);
+    }
+
+    private void end(SimHost host, Runnable how) {
         // A sleeping handler outlives its simulated process.
         if (!host.machine().up()) {
             return;
         }
         killed.add(host.machine().name());
-        host.machine().kill();
+        how.run();
         rig.world.after(World.SECOND, () -> rig.cluster.restart(host.machine()));
     }
 
@@ -48,7 +64,7 @@ class BlameTest {
         rig.runSeconds(1);
     }
 
-    private void createToStay(String agent) {
+    void createToStay(String agent) {
         rig.on("arrival", (turn, _) -> turn.stay());
         rig.create(agent, "host-1");
     }
@@ -66,7 +82,7 @@ class BlameTest {
         });
         rig.on("timer report", (_, host) -> {
             Fiber.sleep(200 * World.MILLI);
-            kill(host);
+            crash(host);
         });
         rig.send("bad", "begin");
 
@@ -92,7 +108,7 @@ class BlameTest {
         rig.on("begin", (turn, _) -> turn.setTimer("report", Duration.ofSeconds(1)));
         rig.on("timer report", (_, host) -> {
             Fiber.sleep(200 * World.MILLI);
-            kill(host);
+            crash(host);
         });
         rig.allowBlocking();
 
@@ -119,36 +135,10 @@ class BlameTest {
     }
 
     @Test
-    void furtherLossesDoNotKeepAnAgentWithABacklogSuspectedForLonger() {
-        rig.allowBlocking();
-        createToStay("busy");
-        rig.on("job", (_, _) -> Fiber.sleep(World.MILLI));
-        rig.await(rig.client.pause("busy"));
-        Stream.generate(() -> rig.sender.send("busy", "job"))
-                .limit(3_000)
-                .toList()
-                .forEach(rig::await);
-        AtomicInteger announced = new AtomicInteger();
-        rig.network.tap((_, _, frame, _) -> announced.addAndGet(frame instanceof HostFrame.Starting ? 1 : 0) >= 0);
-        rig.await(rig.client.resume("busy"));
-
-        for (int loss = 0; loss < 3; loss++) {
-            int handled = announced.get();
-            rig.until(() -> killed.size() < 2 || announced.get() > handled + 150);
-            kill(rig.cluster.host("host-1"));
-            rig.runSeconds(1.05);
-            rig.until(rig.cluster.host("host-1")::ready);
-        }
-        rig.until(() -> rig.inspect("busy").mailbox() == 0);
-
-        assertThat(announced).hasValueBetween(150, 260);
-    }
-
-    @Test
     void aKillerDeepInABacklogEndsNoMoreHostsThanOneAtItsHead() {
         rig.allowBlocking();
         createToStay("bad");
-        rig.on("deadly", (_, host) -> kill(host));
+        rig.on("deadly", (_, host) -> crash(host));
         rig.await(rig.client.pause("bad"));
         Stream.concat(Stream.generate(() -> "job").limit(250), Stream.of("deadly"))
                 .map(text -> rig.sender.send("bad", text))
@@ -263,7 +253,7 @@ class BlameTest {
         rig.on("work", (_, _) -> Fiber.sleep(5 * World.SECOND));
         rig.on("poison", (_, host) -> {
             Fiber.sleep(World.SECOND);
-            kill(host);
+            crash(host);
         });
         rig.send("good", "work");
         rig.send("bad", "poison");
@@ -289,7 +279,7 @@ class BlameTest {
         rig.on("poison", (_, host) -> {
             Fiber.sleep(World.SECOND);
             if (killed.size() < 3) {
-                kill(host);
+                crash(host);
             }
         });
         rig.send("good", "begin");
@@ -313,12 +303,12 @@ class BlameTest {
         rig.create("bad", "host-1");
         rig.on("poison", (_, host) -> {
             Fiber.sleep(200 * World.MILLI);
-            kill(host);
+            crash(host);
         });
         rig.on("arrival", (_, host) -> {
             if (killed.size() % 2 == 1) {
                 Fiber.sleep(200 * World.MILLI);
-                kill(host);
+                crash(host);
             }
         });
         rig.send("bad", "poison");
@@ -340,13 +330,14 @@ class BlameTest {
         for (int i = 0; i < timers; i++) {
             rig.on("timer poll-" + i, (_, host) -> {
                 Fiber.sleep(200 * World.MILLI);
-                kill(host);
+                crash(host);
             });
         }
         rig.create("bad", "host-1");
         rig.until(() -> paused("bad") || killed.size() > 8);
 
         assertThat(killed).hasSizeLessThanOrEqualTo(7);
-        assertThat(rig.inspect("bad").problem()).contains("4 different inputs");
+        assertThat(rig.inspect("bad").problem())
+                .contains(release().equals(Release.CURRENT) ? "its host died again and again" : "4 different inputs");
     }
 }

@@ -222,7 +222,7 @@ class CanaryTest {
     @Test
     void aCandidateThatKillsHostsIsWithdrawn() {
         canaries.start(BRIEF, Map.of(Rig.TYPE, host -> (_, _) -> {
-            host.machine().kill();
+            host.crash();
             rig.world.after(10 * World.SECOND, () -> rig.cluster.restart(host.machine()));
         }));
         rig.runSeconds(1);

@@ -68,7 +68,7 @@ class MisbehavingAgentsTest {
         AtomicInteger kills = new AtomicInteger();
         expectPauseThenSkip((_, host) -> {
             kills.incrementAndGet();
-            host.machine().kill();
+            host.crash();
             rig.world.after(World.SECOND, () -> rig.cluster.restart(host.machine()));
         });
         assertThat(kills.get()).isLessThanOrEqualTo(5);

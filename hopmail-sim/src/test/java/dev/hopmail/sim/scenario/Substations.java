@@ -254,7 +254,7 @@ final class Substations {
         }
 
         private <T> CompletableFuture<T> endHost() {
-            world.after(0, () -> kill(host));
+            world.after(0, () -> cluster.host(host).crash());
             world.after(World.SECOND, () -> restart(host));
             return new CompletableFuture<>();
         }
