@@ -1,7 +1,5 @@
 package dev.hopmail.core.depot.leader;
 
-import dev.hopmail.core.depot.leader.host.Rests;
-import dev.hopmail.core.uplink.Crash;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
@@ -34,8 +32,10 @@ import dev.hopmail.core.depot.leader.host.HostFrameGuard;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.leader.host.LargeRoom;
+import dev.hopmail.core.depot.leader.host.MailboxRoom;
 import dev.hopmail.core.depot.leader.host.MemoryGuard;
 import dev.hopmail.core.depot.leader.host.PooledEnvelope;
+import dev.hopmail.core.depot.leader.host.Rests;
 import dev.hopmail.core.depot.leader.host.Uplinks;
 import dev.hopmail.core.depot.leader.host.WindDown;
 import dev.hopmail.core.depot.leader.host.WorkReports;
@@ -90,6 +90,7 @@ import dev.hopmail.core.route.Place;
 import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.route.Ticket;
 import dev.hopmail.core.store.Name;
+import dev.hopmail.core.uplink.Crash;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
@@ -400,7 +401,8 @@ public final class DepotLeader implements DepotEvents {
             case Body.SlowDown word -> outboxes.backpressure().take(agent, word);
             case Body.Crashed(String host, Crash crash) -> {
                 // A host has no word on an agent that it has not had.
-                if (!agent.health.deaths().knows(crash) && agent.trail().stream().anyMatch(hop -> hop.host().equals(host))) {
+                if (!agent.health.deaths().knows(crash)
+                        && agent.trail().stream().anyMatch(hop -> hop.host().equals(host))) {
                     context.propose(new DepotRecord.Accept(envelope));
                 }
             }
@@ -480,7 +482,8 @@ public final class DepotLeader implements DepotEvents {
                     context.propose(new DepotRecord.Start(starting));
                 }
             }
-            case HostFrame.Crashed(String agent, Crash crash) -> router.send(agent, new Body.Crashed(session.host, crash));
+            case HostFrame.Crashed(String agent, Crash crash) ->
+                router.send(agent, new Body.Crashed(session.host, crash));
             case HostFrame.AttemptsEnded answer -> openAttempts.answered(session.host, answer);
             case HostFrame.Performed attempt -> {
                 Resident agent = state.agent(attempt.agent());
@@ -688,6 +691,7 @@ public final class DepotLeader implements DepotEvents {
     public void pieceTaken(int source, long number, @Nullable Resident landed) {
         context.send(source, new ParcelFrame.Have(number, state.inbound.have(new Parcel.Id(source, number))));
         if (landed != null) {
+            MailboxRoom.landed(landed, context.env());
             outboxes.adopt(landed);
             router.landed(landed);
             sweeper.landed(landed);

@@ -1,8 +1,11 @@
 package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.api.Limits;
+import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.mail.StoredEntry;
+import dev.hopmail.core.node.Env;
+import java.util.List;
 
 /**
  * The cap on a mailbox, by which an agent that is too slow slows its senders. Mail that gathers while the agent is absent says
@@ -14,6 +17,11 @@ public final class MailboxRoom {
 
     static final long UNMEASURED = -1;
 
+    private static final long CAP_WHILE_LADEN = CAP / 32;
+    private static final int LADEN_MOVES = 4;
+    /** One that stays this long has stopped carrying. */
+    private static final long LADEN_NANOS = 10_000_000_000L;
+
     private MailboxRoom() {}
 
     /** One measure for both caps: that on messages, and that on bytes. */
@@ -21,23 +29,49 @@ public final class MailboxRoom {
         return Math.max(messages * Limits.QUEUE_BYTES, bytes * Limits.MAILBOX_MESSAGES);
     }
 
-    public static boolean isFull(Resident agent) {
-        return agent.mailbox().halfFull() && free(agent) <= 0;
+    /**
+     * A move between depots copies the mailbox, so an agent that has to keep moving gets slower the further behind it is, and
+     * might never catch up. So one that has carried a message through several moves is laden, and new mail waits with its senders.
+     */
+    public static void landed(Resident agent, Env env) {
+        List<AgentInfo.Hop> trail = agent.trail();
+        if (agent.mailbox().size() > 0
+                && trail.size() > LADEN_MOVES
+                && agent.mailbox().oldestMicros()
+                        < trail.get(trail.size() - LADEN_MOVES).micros()) {
+            AgentSession stay = AgentSession.of(agent);
+            stay.laden = true;
+            env.schedule(LADEN_NANOS, () -> stay.laden = false);
+        }
     }
 
-    /** What is left of {@link #CAP}. */
+    public static long cap(Resident agent) {
+        return AgentSession.of(agent).laden ? CAP_WHILE_LADEN : CAP;
+    }
+
+    /** Quicker than {@link #isFull}. */
+    public static boolean mayBeFull(Resident agent) {
+        return agent.mailbox().halfFull() || AgentSession.of(agent).laden;
+    }
+
+    public static boolean isFull(Resident agent) {
+        return mayBeFull(agent) && free(agent) <= 0;
+    }
+
+    /** What is left of its {@link #cap}. */
     public static long free(Resident agent) {
         AgentSession stay = AgentSession.of(agent);
         long fill = fill(agent.mailbox().size(), agent.mailbox().bytes());
         if (isAbsent(agent, stay)) {
             stay.excusedFill = fill;
+            return CAP;
         } else if (stay.excusedFill == UNMEASURED) {
             // No more than this, or a slow agent would gain a cap with each hop.
             stay.excusedFill = Math.max(0, fill - CAP);
         } else {
             stay.excusedFill = Math.min(stay.excusedFill, fill);
         }
-        return CAP - fill + stay.excusedFill;
+        return stay.laden ? CAP_WHILE_LADEN - fill : CAP - fill + stay.excusedFill;
     }
 
     static boolean isAbsent(Resident agent, AgentSession stay) {

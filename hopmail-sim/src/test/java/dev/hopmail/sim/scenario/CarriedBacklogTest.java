@@ -1,0 +1,63 @@
+package dev.hopmail.sim.scenario;
+
+import static dev.hopmail.sim.scenario.Substations.CREW;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.api.Effect;
+import dev.hopmail.api.StateKey;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.SimMachine;
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A backlog makes each hop dearer. That must not keep an agent behind a load that it can bear. */
+class CarriedBacklogTest {
+    private static final StateKey<Integer> COUNT = StateKey.of("count", Integer.class);
+
+    private final Substations grid = new Substations(1, 2);
+
+    private int count(String agent) {
+        return grid.await(grid.client.peek(agent)).get(COUNT).orElse(0);
+    }
+
+    /** It gets 200 messages a second, and every fortieth needs a command in the other district. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 15})
+    void anAgentWithErrandsCatchesUpAfterAnAbsenceOf(int seconds) {
+        grid.cluster
+                .network()
+                .bandwidth(
+                        grid.cluster.servers().stream().map(SimServer::machine).toList(), 8_000_000);
+        int job = grid.script(turn -> {
+            int count = turn.get(COUNT, 0) + 1;
+            turn.set(COUNT, count);
+            if (count % 40 == 0) {
+                String host = count % 80 == 0 ? "host-1" : "host-3";
+                turn.hop(host);
+                turn.effect(Effect.of(Substations.GATEWAY, "breaker", "open").at(host));
+            }
+        });
+        long beganMillis = SimMachine.trueMicros(grid.world) / 1_000;
+        grid.on("timer", turn -> {
+            // By the clock, so that holding its timer does not lighten the load.
+            int due = (int) (turn.now().toEpochMilli() - beganMillis) / 5;
+            for (int i = turn.get(COUNT, 0); i < due; i++) {
+                turn.send(CREW, job);
+            }
+            turn.set(COUNT, due);
+            turn.setTimer("feed", Duration.ofMillis(100));
+        });
+        grid.await(grid.client.pause(CREW));
+        grid.await(grid.client.create(
+                "feeder", "Crew", "host-5", grid.script(turn -> turn.setTimer("feed", Duration.ZERO))));
+        grid.runSeconds(seconds);
+        grid.await(grid.client.resume(CREW));
+
+        grid.runSeconds(5 + 3 * seconds);
+
+        int sent = count("feeder");
+        assertThat(sent).as("the load went on").isGreaterThan(190 * (5 + 4 * seconds));
+        assertThat(sent - count(CREW)).as("messages not handled").isLessThan(100);
+    }
+}
