@@ -168,7 +168,7 @@ public final class In {
     }
 
     /** Reads a count of items, each of which may take many times its bytes once decoded. */
-    int readItemCount() {
+    public int readItemCount() {
         int count = readCount();
         itemsLeft -= count;
         if (itemsLeft < 0) {

@@ -59,7 +59,7 @@ final class ByteQueue {
         return huge;
     }
 
-    private void shrink(int capacity) {
+    void shrink(int capacity) {
         Out smaller = new Out(capacity);
         smaller.writeRaw(out.array(), start, size());
         out = smaller;

@@ -10,6 +10,7 @@ import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.FrameBytes;
+import dev.hopmail.core.uplink.HostFrame;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FrameReader {
     private static final byte[] NO_BYTES = {};
+    private static final int OFFER =
+            HostFrame.Offer.class.getAnnotation(Tag.class).value();
 
     private final ByteQueue records = new ByteQueue();
     private final ByteQueue fragments = new ByteQueue();
@@ -142,7 +145,9 @@ public final class FrameReader {
             undecoded.in().useFormat(format);
             return undecoded.at(bytes, from, length);
         }
-        in.limitItems(mostItems.getAsInt());
+        // An offer has two numbers for each agent. Few attachments are short, so a number takes two bytes on average.
+        boolean offer = length > 0 && bytes[from] == OFFER;
+        in.limitItems((long) mostItems.getAsInt() + (offer ? length / 2 : 0));
         return decode(Wire.FRAMES, bytes, from, length, format);
     }
 
@@ -212,6 +217,19 @@ public final class FrameReader {
         boolean saw = sawReceipt;
         sawReceipt = false;
         return saw;
+    }
+
+    /** What it has allocated for frames that come in fragments. */
+    public int bufferBytes() {
+        return fragments.array().length;
+    }
+
+    /** Gives that back at once, unless a frame is unfinished. */
+    public void dropIdleBuffer() {
+        if (fragments.size() == 0) {
+            fragments.shrink(0);
+            forgetLastFrame();
+        }
     }
 
     /** Gives back memory that has not been needed since the last call. */

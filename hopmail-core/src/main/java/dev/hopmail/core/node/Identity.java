@@ -17,7 +17,7 @@ public record Identity(Role role, String name) {
 
         /** The most items in all lists of one frame. A client's longest are a fleet's hosts, in a map. */
         public int mostFrameItems() {
-            return this == SERVER || this == HOST ? Integer.MAX_VALUE : 1 << 17;
+            return this == SERVER ? Integer.MAX_VALUE : 1 << 17;
         }
 
         /** The largest frame that a peer in this role has any reason to send. */

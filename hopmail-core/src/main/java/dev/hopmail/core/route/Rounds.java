@@ -57,7 +57,7 @@ public final class Rounds {
 
         @Override
         public Rounds read(In in) {
-            int count = in.readCount();
+            int count = in.readItemCount();
             Rounds list = new Rounds(count);
             for (long round = 0; count > 0; count--) {
                 round += in.readLong();

@@ -39,6 +39,9 @@ public final class ActionReader {
     /** Actions of an earlier format have other layouts, and must be decoded. */
     public static final int FIRST_FORMAT = 5;
 
+    /** In the lists of a turn's actions, which only a forged creation has. */
+    private static final int MOST_ITEMS = 1 << 10;
+
     static final Codec<Action> ACTIONS = Codec.of(Action.class);
     static final Kind[] KINDS = Kind.values();
 
@@ -61,6 +64,7 @@ public final class ActionReader {
     /** Starts on a range that begins with a count of actions. */
     public void open(byte[] bytes, int from, int length) {
         in.reset(bytes, from, length);
+        in.limitItems(MOST_ITEMS);
         left = in.readCount();
     }
 

@@ -143,6 +143,8 @@ public final class TurnLimits {
     /** Checks all that does not depend on the agent's state. */
     public static void check(Actions.Encoded actions) {
         if (!actions.plainAndSmall()) {
+            // First, since each action takes many times its bytes once decoded.
+            checkTotal((long) ACTION_BYTES * actions.count() - CLOSING_BYTES);
             check(actions.list());
         }
     }

@@ -3,6 +3,7 @@ package dev.hopmail.runtime.net;
 import dev.hopmail.core.cluster.Admissions;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.link.Exchange;
+import dev.hopmail.core.node.BytePool;
 import dev.hopmail.core.node.Eras;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Levels;
@@ -52,6 +53,7 @@ public final class Network implements AutoCloseable {
     private final Map<Integer, NodeLoop> routes = new ConcurrentHashMap<>();
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
     private final Set<String> recentWarnings = new HashSet<>();
+    private final BytePool hostBuffers = BytePool.unlimited();
     private final Exchange exchange;
     private final Eras eras;
     private final Levels levels = new Levels(Release.CURRENT);
@@ -179,6 +181,10 @@ public final class Network implements AutoCloseable {
 
     public Levels levels() {
         return levels;
+    }
+
+    HostBuffers buffersOf(String host) {
+        return new HostBuffers(hostBuffers.account(host));
     }
 
     public Eras eras() {

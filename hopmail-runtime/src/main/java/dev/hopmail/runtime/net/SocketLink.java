@@ -48,6 +48,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
     private final int peerGroup;
     private final SocketWriter writer;
     private final boolean dialled;
+    private final @Nullable HostBuffers hostBuffers;
     // Its node's, when it was dialled or accepted.
     private final Era era;
     private Greeting.@Nullable Welcome welcome;
@@ -78,6 +79,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
         this.era = loop.era();
         this.conduit = new Conduit.Direct(connection, this);
         this.dialled = phase == Phase.DIALLING;
+        this.hostBuffers = peer.role() == Identity.Role.HOST ? network.buffersOf(peer.name()) : null;
         this.writer = new SocketWriter(queue, loop.buffers, this::transmit);
         connection.giveTo(this, loop.buffers);
     }
@@ -211,6 +213,9 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
         if (phase != Phase.ENDED) {
             phase = Phase.ENDED;
             loop.forget(this);
+            if (hostBuffers != null) {
+                hostBuffers.release();
+            }
             conduit.close();
             connection.close();
         }
@@ -303,6 +308,9 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
             if (phase == Phase.OPEN) {
                 readFrames();
                 reader.keepRest();
+            }
+            if (phase == Phase.OPEN && hostBuffers != null && !hostBuffers.charge(reader)) {
+                refuse("its host has too many links, or too many large frames on their way");
             }
         } catch (Throwable bug) {
             // Netty would catch it and carry on, with the node half changed.

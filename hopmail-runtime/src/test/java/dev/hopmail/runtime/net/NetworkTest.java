@@ -382,6 +382,40 @@ final class NetworkTest {
         host.expect(2);
     }
 
+    @Test
+    void oneHostsUnfinishedFramesShareALimit() throws Exception {
+        Link healthy = openLink();
+        byte[] fragment = ByteBuffer.allocate(2 + 16_384)
+                .putShort((short) (0x8000 | 16_384))
+                .array();
+        List<Raw> links = new ArrayList<>();
+        assertThatThrownBy(() -> {
+                    while (links.size() < 10) {
+                        links.add(greet(hostKeys(), Frame.VERSION));
+                        OutputStream out = links.getLast().socket().getOutputStream();
+                        out.write(firstFragment(Role.HOST.mostFrameBytes()));
+                        for (int i = 0; i < 1_400; i++) {
+                            out.write(fragment);
+                        }
+                    }
+                })
+                .isInstanceOf(IOException.class);
+        assertThat(links).hasSizeGreaterThan(2);
+        for (Raw link : links) {
+            link.close();
+        }
+        host.send(healthy, 2, "");
+        host.expect(2);
+    }
+
+    @Test
+    void framesThatHaveArrivedTakeNoneOfThatLimit() throws Exception {
+        for (int number = 2; number < 16; number++) {
+            host.send(openLink(), number, "x".repeat(7 << 20));
+            host.expect(number);
+        }
+    }
+
     /** What a peer's TLS writes, changed on its way to the socket. */
     private interface Wiring {
         void pass(byte[] cipher, OutputStream socket) throws IOException;
