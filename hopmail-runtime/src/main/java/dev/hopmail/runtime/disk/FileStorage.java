@@ -107,12 +107,12 @@ public final class FileStorage implements Closeable {
         folder.write(folder.identity().in(era));
     }
 
-    /** Notes a higher era. The next opening switches to it if a folder is staged, and otherwise must not serve. */
-    public void noteNext(Era next) {
-        // With a full disk it is known until this process ends, and is heard again from peers.
+    /** Notes a higher era, and says whether the disk took that. The next opening switches to it if a folder is staged, and otherwise must not serve. */
+    public boolean noteNext(Era next) {
         attempt(
                 "note the cluster's new era",
                 () -> folder.write(folder.identity().before(next)));
+        return folder.identity().next().number() >= next.number();
     }
 
     /** As {@link SpillFolder#open}. It is closed with this. */

@@ -35,6 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ServerProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ServerProcess.class);
+    private static final long NOTE_RETRY_MILLIS = 2_000;
 
     private final Network network;
     private final Eras eras;
@@ -47,6 +48,7 @@ public final class ServerProcess implements AutoCloseable {
     private @Nullable NodeLoop supervisor;
     private boolean listening;
     private long stoppedFor;
+    private boolean noting;
 
     /**
      * How to run a server.
@@ -199,7 +201,7 @@ public final class ServerProcess implements AutoCloseable {
         following.set(false);
         FileStorage files = storage;
         Era next = eras.highest();
-        if (files == null || !eras.superseded()) {
+        if (files == null || noting || !eras.superseded()) {
             return;
         }
         Eras.Step step = eras.stepTo(next, files.blank());
@@ -215,10 +217,27 @@ public final class ServerProcess implements AutoCloseable {
                 LOG.warn("{} has no data of era {}, so it sets its own aside and joins empty", name, next.number());
                 EraFolders.stageEmpty(settings.data(), next.number());
             }
-            files.noteNext(next);
-            files.close();
-            open();
+            if (noteOnceWritable(files, next)) {
+                files.close();
+                open();
+            }
         }
+    }
+
+    /** No peer may be left to name the era again. Gives false if the server is closed first. */
+    private synchronized boolean noteOnceWritable(FileStorage files, Era next) throws IOException {
+        noting = true;
+        try {
+            while (files.equals(storage) && !files.noteNext(next)) {
+                wait(NOTE_RETRY_MILLIS);
+            }
+        } catch (InterruptedException e) {
+            throw new IOException("interrupted while the disk took no writes", e);
+        }
+        noting = false;
+        // A still higher era may have been heard of meanwhile.
+        followSoon();
+        return files.equals(storage);
     }
 
     @Override
