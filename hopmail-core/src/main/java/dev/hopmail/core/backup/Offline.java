@@ -29,7 +29,7 @@ public final class Offline {
     /** That of a follower for which time stands still. */
     @SuppressWarnings("unchecked")
     public static <R> GroupContext<R> context(int group, SpillDisk disk) {
-        Env env = answering(Env.class, Map.of("nanos", 0L, "micros", 0L, "spill", disk));
+        Env env = answering(Env.class, Map.of("nanos", 0L, "micros", 0L, "hashKey", 0L, "spill", disk));
         return answering(
                 GroupContext.class,
                 Map.of("group", group, "env", env, "tuning", Tuning.DEFAULT, "elected", false, "leading", false));
