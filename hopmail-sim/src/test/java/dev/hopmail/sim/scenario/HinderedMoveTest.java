@@ -1,5 +1,6 @@
 package dev.hopmail.sim.scenario;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.cluster.ClusterMap;
@@ -106,8 +107,9 @@ class HinderedMoveTest {
         assertAnswers("a");
     }
 
-    @Test
-    void aHostThatRestartsWhileItsMoveWaitsGoesOnWithItsOldDepot() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHostThatRestartsWhileItsMoveWaitsGoesOnWithItsOldDepot(boolean election) {
         Rig wide = new Rig(9, 3, 1, Tuning.DEFAULT);
         wide.on("arrival", (turn, _) -> turn.stay());
         wide.create("a", "host-1");
@@ -125,6 +127,13 @@ class HinderedMoveTest {
         wide.await(wide.sender.ask("a", "before"));
 
         host.kill();
+        if (election) {
+            SimMachine leader = wide.leaderOf(wide.depotOf("host-1")).machine();
+            leader.kill();
+            wide.runSeconds(5);
+            wide.cluster.restart(leader);
+            wide.runSeconds(5);
+        }
         wide.cluster.restart(host);
         var answer = wide.sender.ask("a", "after");
         wide.runSeconds(25);

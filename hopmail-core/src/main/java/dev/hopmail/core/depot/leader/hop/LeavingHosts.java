@@ -32,6 +32,7 @@ public final class LeavingHosts {
     private static final int HANG_UP_TICKS = 300;
     // About four seconds of them.
     private static final int CUT_OFF_CLAIMS = 20;
+    private static final int CUT_OFF_TICKS = 400;
     private static final int RESTART_TICKS = 30_000;
     /** A grant says no more than this, however much memory there is. */
     private static final long AMPLE_BYTES = 1 << 30;
@@ -152,7 +153,17 @@ public final class LeavingHosts {
     private Leaver leaver(HostSession session, ClusterMap.Host host) {
         return leavers.compute(
                 session,
-                (_, old) -> old != null && old.version == host.moveVersion() ? old : new Leaver(host.moveVersion()));
+                (_, old) -> old != null && old.version == host.moveVersion() ? old : newLeaver(host));
+    }
+
+    /** A move that had long waited under another leader may have done so because the host was cut off. */
+    private Leaver newLeaver(ClusterMap.Host host) {
+        Leaver leaver = new Leaver(host.moveVersion());
+        Uplinks.Uplink uplink = uplinks.of(host.name());
+        if (uplink != null && uplink.ticksHeardDuring(leaver.version) > CUT_OFF_TICKS) {
+            leaver.unheardClaims = CUT_OFF_CLAIMS + 1;
+        }
+        return leaver;
     }
 
     private void advance(HostSession session, ClusterMap.Host host, Leaver leaver) {

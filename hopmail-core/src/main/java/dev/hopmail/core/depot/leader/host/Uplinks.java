@@ -72,6 +72,11 @@ public final class Uplinks {
         /** It has been heard since, so the other is not merely its successor. */
         private boolean outlivedRival;
 
+        /** The host's latest move, and the tick from which this link has known of it. */
+        private long moveVersion;
+
+        private long moveKnownAt;
+
         private Uplink(String host, Link link, long boot) {
             this.host = host;
             this.link = link;
@@ -90,6 +95,18 @@ public final class Uplinks {
 
         public boolean isHeard() {
             return open && silentTicks <= HEARD_TICKS;
+        }
+
+        /** For how many ticks this member has heard the host while that move was under way. */
+        public long ticksHeardDuring(long move) {
+            return move == moveVersion ? beatAt - moveKnownAt : 0;
+        }
+
+        private void noteMove(ClusterMap.Host known, long tick) {
+            if (moveVersion != known.moveVersion()) {
+                moveVersion = known.moveVersion();
+                moveKnownAt = tick;
+            }
         }
 
         private void heard() {
@@ -139,6 +156,7 @@ public final class Uplinks {
                 close(uplink);
             }
             uplink = new Uplink(name, link, first.boot());
+            uplink.noteMove(host, ticks);
             byHost.put(name, uplink);
         }
         if (frame instanceof HostFrame.Beat beat) {
@@ -206,6 +224,7 @@ public final class Uplinks {
         for (ClusterMap.Host host : context.topology().movingHosts()) {
             Uplink uplink = byHost.get(host.name());
             if (uplink != null && uplink.open) {
+                uplink.noteMove(host, ticks);
                 sendDistrict(uplink.link);
             }
         }
