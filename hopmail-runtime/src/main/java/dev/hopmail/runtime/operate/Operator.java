@@ -208,7 +208,8 @@ public final class Operator {
                     return emptyReadings.updateAndGet(count -> now.done() ? count + 1 : 0) >= 2;
                 },
                 last -> last.agentsLeft() + " are still on " + (last.hosts() - last.empty())
-                        + " hosts; the drain goes on");
+                        + " hosts; the drain goes on"
+                        + (last.agents() == 0 ? ", and \"hopmail status\" shows what it waits for" : ""));
     }
 
     /** Unless it is a spare, it is given its share of the groups once it runs. */

@@ -512,4 +512,20 @@ class WrongClockTest {
         int lanes = rig.inspect("b").lanes();
         ExpectedFailure.rightBehaviour(() -> assertThat(lanes).isZero());
     }
+
+    @Test
+    void nobodyIsRescuedOntoAHostThatCannotCheckItsClock() {
+        var _ = cutFromFollowers();
+        grid.cluster.host("host-1").machine().skewClock(HOUR_MICROS);
+        List<String> agents = Rig.numbered("guest-", 8);
+        agents.forEach(agent -> grid.await(grid.client.create(agent, "Crew", "host-2", null)));
+        grid.runSeconds(8);
+
+        grid.kill("host-2");
+        grid.runSeconds(5);
+
+        assertThat(agents)
+                .map(agent -> grid.await(grid.client.locate(agent)).host())
+                .doesNotContain("host-1", "host-2");
+    }
 }

@@ -4,6 +4,7 @@ import dev.hopmail.api.Arrival;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
+import dev.hopmail.core.depot.leader.host.Uplinks;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.flow.Grant;
@@ -27,6 +28,8 @@ final class Destinations {
     private static final int HOST_DRAWS = 16;
     private static final int SURVIVORS_TICKS = 50;
     private static final int SHUNNED_TICKS = 3_000;
+    // A host that has just started has yet to say that its clock is checked.
+    private static final int UNCHECKED_BEATS = 2;
 
     /** A move that has begun. */
     interface Move {
@@ -109,7 +112,12 @@ final class Destinations {
     }
 
     private boolean shunned(ClusterMap.Host host) {
-        return shunnedUntil.containsKey(host.name()) || departures.lacksCode(host);
+        return shunnedUntil.containsKey(host.name()) || departures.lacksCode(host) || lacksClock(host);
+    }
+
+    private boolean lacksClock(ClusterMap.Host host) {
+        Uplinks.Uplink uplink = host.depot() == context.group() ? hosts.session(host.name()).uplink : null;
+        return uplink != null && uplink.uncheckedBeats > UNCHECKED_BEATS;
     }
 
     /** For an agent that has not run where it was put. It may have yet to hear that it was recovered. */

@@ -152,8 +152,7 @@ public final class LeavingHosts {
 
     private Leaver leaver(HostSession session, ClusterMap.Host host) {
         return leavers.compute(
-                session,
-                (_, old) -> old != null && old.version == host.moveVersion() ? old : newLeaver(host));
+                session, (_, old) -> old != null && old.version == host.moveVersion() ? old : newLeaver(host));
     }
 
     /** A move that had long waited under another leader may have done so because the host was cut off. */
