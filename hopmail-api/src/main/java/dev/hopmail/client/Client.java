@@ -148,12 +148,20 @@ public interface Client extends AutoCloseable {
 
     /**
      * Says whether an effect with an unknown outcome acted, which frees the device's later commands. "Not acted" fails
-     * with {@link Problem#CONFLICT} while a host may still send it, or if the device has confirmed it to one.
+     * with {@link Problem#CONFLICT} while a host may still send it, or if the device has confirmed it to one. If an attempt
+     * may have been sent and got no final answer, it takes {@link #resolveWithPathClear}.
      */
     CompletableFuture<Void> resolve(String agent, String effectId, boolean acted);
 
     /** Says that it did not act, and that the machine of each host that may still send it is off or has been rebooted. */
     CompletableFuture<Void> resolveWithHostOff(String agent, String effectId);
+
+    /**
+     * Says that it did not act, and that no proxy or gateway on the way to its device still holds a request for it.
+     *
+     * @param hostIsOff also says what {@link #resolveWithHostOff} does
+     */
+    CompletableFuture<Void> resolveWithPathClear(String agent, String effectId, boolean hostIsOff);
 
     /**
      * Stops all further attempts at an effect. It ends as refused, or as unknown if an attempt may have acted. One that is

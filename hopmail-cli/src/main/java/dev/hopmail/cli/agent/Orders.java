@@ -134,10 +134,7 @@ public final class Orders {
             @Option(names = "--acted", required = true, description = "The device carried it out.")
             boolean acted;
 
-            @Option(
-                    names = "--not-acted",
-                    required = true,
-                    description = "The device did not, and no proxy or gateway still holds the request.")
+            @Option(names = "--not-acted", required = true, description = "The device did not.")
             boolean notActed;
         }
 
@@ -147,11 +144,21 @@ public final class Orders {
                         "With --not-acted: the machine of each host that may still send it is off or has been rebooted.")
         private boolean hostIsOff;
 
+        @Option(
+                names = "--path-is-clear",
+                description = "With --not-acted: no proxy or gateway on the way to the device still holds the request.")
+        private boolean pathIsClear;
+
         @Override
         protected void run(ClientNode client) {
             boolean acted = finding.acted && !finding.notActed;
-            (hostIsOff && !acted ? client.resolveWithHostOff(agent, effect) : client.resolve(agent, effect, acted))
-                    .join();
+            if (pathIsClear && !acted) {
+                client.resolveWithPathClear(agent, effect, hostIsOff).join();
+            } else if (hostIsOff && !acted) {
+                client.resolveWithHostOff(agent, effect).join();
+            } else {
+                client.resolve(agent, effect, acted).join();
+            }
             done("resolved", "Resolved " + effect + ". The device's later commands go ahead.");
         }
     }

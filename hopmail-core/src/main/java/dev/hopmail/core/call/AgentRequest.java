@@ -113,6 +113,9 @@ public sealed interface AgentRequest extends Request {
     @Tag(5)
     record Close(String sender, long epoch, @Since(4) boolean keepsNumber) implements LaneOp {}
 
+    /** The level from which a depot asks for an operator's word on a command's path. */
+    int PATH_LEVEL = 7;
+
     /** What an operator can order. */
     enum Verb {
         MOVE,
@@ -144,7 +147,29 @@ public sealed interface AgentRequest extends Request {
         RESTART_SOURCES,
         /** The closed lanes of the sender that is its argument, and of every name under that one. */
         @Since(7)
-        FORGET_LANES
+        FORGET_LANES,
+        /** As RESOLVE_NOT_ACTED, with the operator's word that no proxy or gateway still holds a request. */
+        @Since(PATH_LEVEL)
+        RESOLVE_PATH_IS_CLEAR,
+        @Since(PATH_LEVEL)
+        RESOLVE_HOST_IS_OFF_PATH_IS_CLEAR;
+
+        public static Verb notActed(boolean hostIsOff, boolean pathIsClear) {
+            Verb vouching = hostIsOff ? RESOLVE_HOST_IS_OFF_PATH_IS_CLEAR : RESOLVE_PATH_IS_CLEAR;
+            return pathIsClear ? vouching : vouching.withoutPath();
+        }
+
+        public Verb withoutPath() {
+            return switch (this) {
+                case RESOLVE_PATH_IS_CLEAR -> RESOLVE_NOT_ACTED;
+                case RESOLVE_HOST_IS_OFF_PATH_IS_CLEAR -> RESOLVE_HOST_IS_OFF;
+                default -> this;
+            };
+        }
+
+        public boolean vouchesForPath() {
+            return this != withoutPath();
+        }
     }
 
     /**

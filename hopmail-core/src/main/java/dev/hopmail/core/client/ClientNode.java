@@ -604,6 +604,11 @@ public final class ClientNode implements Node, Client {
     }
 
     @Override
+    public CompletableFuture<Void> resolveWithPathClear(String agent, String effectId, boolean hostIsOff) {
+        return done(order(agent, AgentRequest.Verb.notActed(hostIsOff, true), effectId));
+    }
+
+    @Override
     public CompletableFuture<Void> resolve(String agent, String effectId, boolean acted) {
         return done(
                 order(agent, acted ? AgentRequest.Verb.RESOLVE_ACTED : AgentRequest.Verb.RESOLVE_NOT_ACTED, effectId));

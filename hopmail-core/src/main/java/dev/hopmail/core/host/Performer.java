@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,10 @@ final class Performer {
             this(result, Reach.UNCERTAIN, detail, 0, Payload.EMPTY);
         }
 
+        boolean settled() {
+            return reach != Reach.UNCERTAIN || result == Result.REFUSED || result == Result.LATE;
+        }
+
         static Ending notSent(String reason) {
             return new Ending(Result.FAILED, Reach.NOT_SENT, reason, 0, Payload.EMPTY);
         }
@@ -62,6 +67,7 @@ final class Performer {
     private final String host;
     private final Map<String, Connector> connectors;
     private final long boot;
+    private final IntSupplier level;
     private final BlackBox box;
     private final List<Long> endedBoots;
     private final Confirmations confirmations;
@@ -91,6 +97,7 @@ final class Performer {
         this.host = workshop.host();
         this.connectors = workshop.connectors();
         this.boot = workshop.salt();
+        this.level = workshop.level();
         this.box = workshop.box();
         this.endedBoots = endedBoots;
         this.confirmations = confirmations;
@@ -105,6 +112,10 @@ final class Performer {
             return;
         }
         boolean acted = confirmations.earlier().contains(question.id());
+        // Attempts are forgotten oldest first.
+        boolean settled = level.getAsInt() >= HostFrame.AttemptsEnded.SETTLED_LEVEL
+                && question.boot() == boot
+                && (forgottenMicros == 0 || ended.containsKey(new Attempt(question.id(), 1)));
         for (int number = 1; number <= question.attempts(); number++) {
             Attempt attempt = new Attempt(question.id(), number);
             Running running = underWay.get(attempt);
@@ -114,8 +125,9 @@ final class Performer {
             }
             Ended known = ended.get(attempt);
             acted |= known != null && known.ending().result() == Result.ACTED;
+            settled &= known == null || known.ending().settled();
         }
-        uplink.accept(new HostFrame.AttemptsEnded(question, acted));
+        uplink.accept(new HostFrame.AttemptsEnded(question, acted, settled));
     }
 
     boolean busy() {

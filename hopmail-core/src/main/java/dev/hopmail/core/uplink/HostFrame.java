@@ -219,9 +219,19 @@ public sealed interface HostFrame extends Frame {
         }
     }
 
-    /** The host has no attempt at that effect under way. {@code acted} if it remembers that the device confirmed one. */
+    /**
+     * The host has no attempt at that effect under way.
+     *
+     * @param acted it remembers that the device confirmed one
+     * @param settled it knows that each of its own sent nothing, or had a final answer
+     */
     @Tag(141)
-    record AttemptsEnded(DepotFrame.AskAttempts question, boolean acted) implements HostFrame {}
+    record AttemptsEnded(
+            DepotFrame.AskAttempts question,
+            boolean acted,
+            @Since(SETTLED_LEVEL) boolean settled) implements HostFrame {
+        public static final int SETTLED_LEVEL = 7;
+    }
 
     /** The host's last process ended itself while that agent was at work. Nothing answers, so it is repeated. */
     @Tag(105)

@@ -372,7 +372,11 @@ public final class ClientRules {
                 agent.retire();
                 rules.reattach(agent);
             }
-            case RESOLVE_ACTED, RESOLVE_NOT_ACTED, RESOLVE_HOST_IS_OFF -> {
+            case RESOLVE_ACTED,
+                    RESOLVE_NOT_ACTED,
+                    RESOLVE_HOST_IS_OFF,
+                    RESOLVE_PATH_IS_CLEAR,
+                    RESOLVE_HOST_IS_OFF_PATH_IS_CLEAR -> {
                 return effects.resolve(agent, command.argument(), command.verb(), operator);
             }
         }

@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.state;
 
-import dev.hopmail.core.uplink.Crash;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.HopFailure;
 import dev.hopmail.api.Outcome;
@@ -12,6 +11,7 @@ import dev.hopmail.core.parcel.OldPieces;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.uplink.Crash;
 import dev.hopmail.core.uplink.HostFrame;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -136,7 +136,13 @@ public sealed interface DepotRecord {
 
     /** That process has no attempt at the effect under way, by its host's word, which may add that one was confirmed. */
     @Tag(50)
-    record CloseAttempts(String agent, long effect, Holders.Holder holder, boolean acted) implements DepotRecord {}
+    record CloseAttempts(
+            String agent,
+            long effect,
+            Holders.Holder holder,
+            boolean acted,
+            @Since(Holders.TRACED_LEVEL) boolean settled)
+            implements DepotRecord {}
 
     /** The announced turn has stopped, and did not commit. */
     @Tag(33)

@@ -73,7 +73,7 @@ final class EffectRules {
             case REFUSED -> refused(agent, answered, detail);
             case LATE -> abandon(agent, answered, Status.EXPIRED, withLastError(detail, effect));
             case LOST -> {
-                Effects.Pending lost = effect.with(false, before.lost(detail));
+                Effects.Pending lost = effect.with(false, lost(effect, detail));
                 if (attempt.repeatable() && before.withdrawnBy().isEmpty()) {
                     lost = BlameRules.attemptLost(rules, agent, before.holders(), lost);
                 }
@@ -134,7 +134,15 @@ final class EffectRules {
     }
 
     void endUnknown(Resident agent, Effects.Pending effect, String reason) {
-        finish(agent, effect.with(true, effect.attempts().lost(reason)), Status.UNKNOWN, reason);
+        finish(agent, effect.with(true, lost(effect, reason)), Status.UNKNOWN, reason);
+    }
+
+    private Effects.Attempts lost(Effects.Pending effect, String why) {
+        Effects.Attempts lost = effect.attempts().lost(why);
+        boolean firstDoubt = !rules.follows(OldRule.PATHS_UNDOUBTED)
+                && !effect.uncertain()
+                && effect.attempts().holders().latest() != null;
+        return firstDoubt ? lost.with(lost.holders().withTraced(true)) : lost;
     }
 
     private static String withLastError(String reason, Effects.Pending effect) {
@@ -170,8 +178,8 @@ final class EffectRules {
         if (agent != null && effect != null && effect.unknown()) {
             rules.state.edit(agent);
             Effects.Attempts attempts = effect.attempts();
-            agent.effects.replace(
-                    effect.with(true, attempts.with(attempts.holders().closed(close.holder(), close.acted()))));
+            agent.effects.replace(effect.with(
+                    true, attempts.with(attempts.holders().closed(close.holder(), close.acted(), close.settled()))));
         }
     }
 
@@ -186,10 +194,11 @@ final class EffectRules {
         Holders holders = effect.attempts().holders();
         if (!acted && !holders.confirmedTo().isEmpty()) {
             return id + " has acted, since " + holders.doubt() + "; resolve it as acted";
-        } else if (verb == AgentRequest.Verb.RESOLVE_NOT_ACTED && holders.open().contains(Holders.UNRECORDED)) {
+        } else if (verb.withoutPath() == AgentRequest.Verb.RESOLVE_NOT_ACTED
+                && holders.open().contains(Holders.UNRECORDED)) {
             return id + " may yet act, since " + holders.doubt() + ". Make sure that each host which reaches the device"
                     + " is off or has been restarted since, look at the device, and add --host-is-off";
-        } else if (verb == AgentRequest.Verb.RESOLVE_NOT_ACTED
+        } else if (verb.withoutPath() == AgentRequest.Verb.RESOLVE_NOT_ACTED
                 && !holders.open().isEmpty()) {
             return id + " may yet act, since " + holders.doubt() + ". Once the process that was given it has ended its"
                     + " attempt, or been restarted on its own data folder, look at the device again. Or make sure that"

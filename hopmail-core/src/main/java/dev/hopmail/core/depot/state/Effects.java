@@ -69,7 +69,8 @@ public final class Effects {
 
         Attempts failure(Reach got, String why, long micros, long wait) {
             Reach furthest = got.compareTo(reach) > 0 ? got : reach;
-            return new Attempts(made, failed + 1, furthest, why, micros, wait, withdrawnBy, holders.answered());
+            Holders after = holders.answered().withTraced(holders.traced() && got != Reach.UNCERTAIN);
+            return new Attempts(made, failed + 1, furthest, why, micros, wait, withdrawnBy, after);
         }
 
         /** Not counted as a failure, so that a drain still waits for it, until there are {@link #many}. */

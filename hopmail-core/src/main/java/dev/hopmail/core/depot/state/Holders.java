@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.codec.Since;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -12,9 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param latest that of the attempt under way
  * @param open those whose attempts were given up for lost, and are not yet known to have ended
  * @param confirmedTo a host that has since said that the device acted, or empty
+ * @param traced no request can be on its way but one from those that are open
  */
-public record Holders(@Nullable Holder latest, List<Holder> open, String confirmedTo) {
-    static final Holders NONE = new Holders(null, List.of(), "");
+public record Holders(
+        @Nullable Holder latest,
+        List<Holder> open,
+        String confirmedTo,
+        @Since(TRACED_LEVEL) boolean traced) {
+    public static final int TRACED_LEVEL = 7;
+    static final Holders NONE = new Holders(null, List.of(), "", false);
 
     /** Stands for whichever were given it in the future that a restore took back. No host answers for it. */
     static final Holder UNRECORDED = new Holder("a host from before the restore", 0);
@@ -23,29 +30,39 @@ public record Holders(@Nullable Holder latest, List<Holder> open, String confirm
     public record Holder(String host, long boot) {}
 
     Holders givenTo(Holder holder) {
-        return new Holders(holder, open, confirmedTo);
+        return new Holders(holder, open, confirmedTo, traced);
     }
 
     Holders answered() {
-        return new Holders(null, open, confirmedTo);
+        return new Holders(null, open, confirmedTo, traced);
     }
 
     Holders lost() {
         return latest == null || open.contains(latest)
                 ? answered()
                 : new Holders(
-                        null, Stream.concat(open.stream(), Stream.of(latest)).toList(), confirmedTo);
+                        null, Stream.concat(open.stream(), Stream.of(latest)).toList(), confirmedTo, traced);
     }
 
     Holders afterRestore() {
-        return lost().givenTo(UNRECORDED).lost();
+        return lost().givenTo(UNRECORDED).lost().withTraced(false);
     }
 
-    Holders closed(Holder holder, boolean acted) {
+    Holders withTraced(boolean now) {
+        return new Holders(latest, open, confirmedTo, now);
+    }
+
+    /** Whether each attempt is known to have sent nothing, or to have had its final answer. */
+    boolean pathIsClear() {
+        return traced && open.isEmpty();
+    }
+
+    Holders closed(Holder holder, boolean acted, boolean settled) {
         return new Holders(
                 latest,
                 open.stream().filter(other -> !other.equals(holder)).toList(),
-                acted ? holder.host() : confirmedTo);
+                acted ? holder.host() : confirmedTo,
+                traced && settled);
     }
 
     int processesLost() {

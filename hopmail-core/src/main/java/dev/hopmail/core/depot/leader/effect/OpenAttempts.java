@@ -71,7 +71,12 @@ public final class OpenAttempts {
                 && effect.unknown()
                 && effect.act().id(question.agent(), effect.number()).equals(question.id())
                 && effect.attempts().holders().open().contains(holder)) {
-            context.propose(new DepotRecord.CloseAttempts(question.agent(), effect.number(), holder, answer.acted()));
+            context.propose(new DepotRecord.CloseAttempts(
+                    question.agent(),
+                    effect.number(),
+                    holder,
+                    answer.acted(),
+                    answer.settled() && context.env().levels().current() >= Holders.TRACED_LEVEL));
         }
     }
 }

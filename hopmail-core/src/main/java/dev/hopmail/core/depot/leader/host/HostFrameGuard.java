@@ -54,7 +54,7 @@ public final class HostFrameGuard {
                         attempt.retryAfterMicros(),
                         clip(attempt.detail(), isAnswer(attempt) ? TEXT_CHARS : failureChars),
                         attempt.value());
-            case HostFrame.AttemptsEnded(DepotFrame.AskAttempts asked, boolean _) ->
+            case HostFrame.AttemptsEnded(DepotFrame.AskAttempts asked, boolean _, boolean _) ->
                 asked.agent().length() + asked.id().length() <= TEXT_CHARS ? frame : null;
             case HostFrame.Crashed(String agent, Crash crash) ->
                 !agent.isEmpty()

@@ -89,6 +89,8 @@ public enum OldRule {
     CLOSED_LANES_EVICTED(1, 6),
     /** A broadcast's mail could be dropped without its courier's knowledge. */
     COURIERS_MAIL_DISCARDED(1, 6),
+    /** A command was resolved as not acted without a word on requests that might be on their way. */
+    PATHS_UNDOUBTED(1, 6),
     /** It was not kept how a move or a retry had ended. */
     ORDER_ENDS_FORGOTTEN(1, 6),
     /** A depot kept no count of the agents that a canary had paused. */
