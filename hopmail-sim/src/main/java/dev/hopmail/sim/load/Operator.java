@@ -159,9 +159,9 @@ final class Operator {
                 boolean hostsOff = !acted && stage.ledger.effectsOnce().doubted(effect.id());
                 stage.call(
                         agent.name(),
-                        () -> hostsOff
-                                ? client.resolveWithHostOff(agent.name(), effect.id())
-                                : client.resolve(agent.name(), effect.id(), acted),
+                        () -> acted
+                                ? client.resolve(agent.name(), effect.id(), true)
+                                : client.resolveWithPathClear(agent.name(), effect.id(), hostsOff),
                         _ -> {},
                         _ -> {});
             } else if (stage.busy() && stage.dice.chance(0.1)) {

@@ -51,7 +51,8 @@ class CommandDoubtTest {
     }
 
     private void resolveNotActed() {
-        grid.await(grid.client.resolve(CREW, grid.attempts.getFirst().id(), false));
+        grid.await(
+                grid.client.resolveWithPathClear(CREW, grid.attempts.getFirst().id(), false));
         grid.runSeconds(1);
     }
 
@@ -179,7 +180,8 @@ class CommandDoubtTest {
         loseHostDuringAttempt();
         assertThat(alerts()).anyMatch(alert -> alert.detail().contains("host-1 may still send it"));
 
-        grid.await(grid.client.resolveWithHostOff(CREW, grid.attempts.getFirst().id()));
+        grid.await(
+                grid.client.resolveWithPathClear(CREW, grid.attempts.getFirst().id(), true));
         grid.runSeconds(1);
         assertThat(grid.statuses()).containsExactly(UNKNOWN, REFUSED);
     }

@@ -277,7 +277,7 @@ class HostMoveTest {
         grid.restart(HOST);
         grid.runSeconds(5);
 
-        grid.await(grid.client.resolve(Substations.CREW, id, false));
+        grid.await(grid.client.resolveWithPathClear(Substations.CREW, id, false));
         assertThat(grid.inspect().effects()).isEmpty();
     }
 

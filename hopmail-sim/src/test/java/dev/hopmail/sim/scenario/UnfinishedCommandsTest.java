@@ -58,12 +58,12 @@ class UnfinishedCommandsTest {
         String first = grid.outcomes.iterator().next().id();
         Backup backup = new Backup(grid.cluster);
         grid.failure = null;
-        grid.await(grid.client.resolve(Substations.CREW, first, false));
+        grid.await(grid.client.resolveWithPathClear(Substations.CREW, first, false));
         grid.runSeconds(5);
         assertThat(grid.operated).hasSize(1);
 
         restore(backup);
-        grid.await(grid.client.resolveWithHostOff(Substations.CREW, first));
+        grid.await(grid.client.resolveWithPathClear(Substations.CREW, first, true));
         grid.runSeconds(5);
 
         assertThat(grid.operated).hasSize(1);
@@ -91,6 +91,6 @@ class UnfinishedCommandsTest {
         String id = grid.outcomes.iterator().next().id();
         assertThatThrownBy(() -> grid.await(grid.client.resolve(Substations.CREW, id, false)))
                 .hasMessageContaining("before the restore may still send it");
-        grid.await(grid.client.resolveWithHostOff(Substations.CREW, id));
+        grid.await(grid.client.resolveWithPathClear(Substations.CREW, id, true));
     }
 }

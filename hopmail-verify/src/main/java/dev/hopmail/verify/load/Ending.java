@@ -61,7 +61,10 @@ final class Ending {
 
     private void resolve(String agent, String id) {
         try {
-            JavaDoor.await(client.resolve(agent, id, devices.hasActed(id)));
+            JavaDoor.await(
+                    devices.hasActed(id)
+                            ? client.resolve(agent, id, true)
+                            : client.resolveWithPathClear(agent, id, false));
         } catch (HopmailException e) {
             // A host may still send it, or it has acted since the look. A later round looks again.
             if (e.problem() != Problem.CONFLICT) {
