@@ -16,6 +16,9 @@ public interface Sender {
      */
     CompletableFuture<Optional<Payload>> ask(String agent, Object message);
 
-    /** Closes this sender's lanes, once their mail has its receipts. A later send keeps its order, and its lane open. */
+    /**
+     * Closes this sender's lanes, once their mail has its receipts. A later send keeps its order, and its lane open. A lane that
+     * only this sender has used, with nothing in doubt, is forgotten, and starts from 1 again.
+     */
     CompletableFuture<Void> close();
 }

@@ -135,8 +135,9 @@ final class LaneWriter {
     private long numberedBytes;
     // After a refusal, until a message is saved: one message at a time, whose refusal then needs no reopening.
     private boolean refused;
-    // Once a receipt has said UNKNOWN, the lane's number is how its caller can find out.
-    private boolean doubted;
+    // Once a receipt has said UNKNOWN, the lane's number is how its caller can find out. So may an earlier user of the
+    // lane.
+    private boolean keepsNumber;
     // Kept until an opening is answered, so that one whose answer was lost is not taken for a rival's.
     private long token;
     private boolean restored;
@@ -209,6 +210,7 @@ final class LaneWriter {
     }
 
     private void opened(AgentAnswer.Opened opened, @Nullable HopmailException refusal) {
+        keepsNumber |= epoch == AgentRequest.Open.VACANT && opened.last() > 0;
         epoch = opened.epoch();
         last = opened.last();
         token = env.random().nextLong();
@@ -291,7 +293,7 @@ final class LaneWriter {
         cancelCalls();
         for (Item item : List.copyOf(numbered)) {
             item.end(Receipt.Status.UNKNOWN, failure);
-            doubted |= item.status == Receipt.Status.UNKNOWN;
+            keepsNumber |= item.status == Receipt.Status.UNKNOWN;
         }
         refuseUnsent(failure);
         phase = failure.problem() == Problem.FENCED ? Phase.FENCED : Phase.CLOSED;
@@ -347,7 +349,7 @@ final class LaneWriter {
         if (epoch == AgentRequest.Open.VACANT) {
             closed(due, null);
         } else {
-            var _ = calls.start(calls.toAgent(agent, new AgentRequest.Close(sender, epoch, doubted)))
+            var _ = calls.start(calls.toAgent(agent, new AgentRequest.Close(sender, epoch, keepsNumber)))
                     .whenComplete((_, thrown) -> closed(due, thrown));
         }
     }

@@ -189,6 +189,16 @@ class SenderTest {
     }
 
     @Test
+    void aSenderThatClosesKeepsANumberThatItFound() {
+        rig.await(rig.client.post(rig.await(rig.client.openLane("ops/mixed", "a")), 1, Payload.of("trip"), null));
+        Sender sender = rig.client.sender("ops/mixed");
+        rig.await(sender.send("a", "reset"));
+        rig.await(sender.close());
+
+        assertThat(rig.await(rig.client.openLane("ops/mixed", "a")).last()).isEqualTo(2);
+    }
+
+    @Test
     void aNullArgumentFailsItsCallAndNothingLater() {
         ClientNode client = rig.newClient();
         List<CompletableFuture<?>> slips = List.of(
