@@ -51,7 +51,7 @@ final class Follower implements Role {
             gainedAt = heardAt;
             install(piece);
         } else if (frame instanceof LogFrame.PiecesSent sent) {
-            if (replica.standing.mayTakeSnapshot() && !acknowledgeIfHeld(sent.snapshot())) {
+            if (readyFor(sent.snapshot())) {
                 replica.network.send(leader, replica.snapshots.answer(sent));
             }
         } else if (frame instanceof LogFrame.Heartbeat heartbeat) {
@@ -80,52 +80,64 @@ final class Follower implements Role {
                 || replica.now() - ackedAt >= replica.tuning.heartbeatMillis();
         round = Math.max(round, append.round());
         leadersCommit = Math.max(leadersCommit, append.commit());
-        if (objects(append.previousIndex(), append.previousTerm())) {
+        long index = append.previousIndex();
+        if (objects(index, append.previousTerm(), append.previousDigest())) {
             return;
         }
-        long sure = replica.ownTail.lastSure(append.previousIndex());
-        if (sure < append.previousIndex() || !log.holds(append.previousIndex(), append.previousTerm())) {
-            long hint = Math.max(log.base(), log.lastAtMost(sure, append.previousTerm()));
-            replica.network.send(
-                    leader,
-                    new Reject(term, replica.boot, replica.verified, round, append.attempt(), hint, log.termAt(hint)));
+        boolean forked = log.differs(index, append.previousTerm(), append.previousDigest());
+        if (forked || !log.holds(index, append.previousTerm())) {
+            // Digests do not tell where two logs parted.
+            reject(
+                    append.attempt(),
+                    Math.max(log.base(), log.lastAtMost(forked ? log.commit() : index, append.previousTerm())));
             return;
         }
+        log.learnDigest(index, append.previousDigest());
         ackDue |= answerNow;
         attempt = Math.max(attempt, append.attempt());
-        long index = append.previousIndex();
         for (LogEntry entry : append.entries()) {
-            if (objects(++index, entry.term())) {
+            boolean held = log.holds(++index, entry.term());
+            long digest = held ? log.digestWith(index, entry) : Digests.UNKNOWN;
+            if (objects(index, entry.term(), digest)) {
                 return;
             }
-            if (!log.holds(index, entry.term()) || replica.ownTail.differs(index, entry)) {
+            if (!held || log.differs(index, entry.term(), digest)) {
                 if (index <= log.lastIndex()) {
                     log.truncate(index);
                 }
                 log.append(entry);
             }
         }
-        matchThrough(index);
+        matched = Math.max(matched, index);
         log.commitThrough(Math.min(append.commit(), matched));
         if (!append.entries().isEmpty()) {
             replica.snapshots.abandonReceived();
         }
     }
 
-    private void matchThrough(long index) {
-        matched = Math.max(matched, index);
-        replica.ownTail.agreed(index);
+    private void reject(int ofAttempt, long hint) {
+        replica.network.send(
+                leader,
+                new Reject(
+                        term, replica.boot, replica.verified, round, ofAttempt, hint, log.termAt(hint), replica.tip()));
     }
 
     /** Given an entry of the leader's. A member keeps what it knows to be committed, for a salvage, and bears witness to it. */
-    private boolean objects(long index, long entryTerm) {
-        boolean contradicted = log.contradicts(index, entryTerm);
+    private boolean objects(long index, long entryTerm, long digest) {
+        boolean forked = log.differs(index, entryTerm, digest);
+        if (forked && entryTerm == term) {
+            // This very leader has gone back, and steps down when it sees this log's tip.
+            ackDue = true;
+            return true;
+        }
+        boolean contradicted = log.contradicts(index, entryTerm) || (forked && index <= log.commit());
         if (contradicted) {
             long commit = log.commit();
             Landmark known = new Landmark(
                     new LogPosition(commit, log.termAt(commit)),
                     log.rollAt(commit).history().boot(),
-                    0);
+                    0,
+                    replica.shownDigest(commit));
             replica.network.send(leader, new LogFrame.Contradicted(term, known));
         }
         return contradicted;
@@ -145,7 +157,7 @@ final class Follower implements Role {
     }
 
     private void install(SnapshotPiece piece) {
-        if (replica.standing.mayTakeSnapshot() && !acknowledgeIfHeld(piece.snapshot())) {
+        if (readyFor(piece.snapshot())) {
             replica.snapshots.receive(
                     piece,
                     count -> replica.network.send(leader, new PiecesWritten(term, piece.attempt(), count)),
@@ -153,14 +165,37 @@ final class Follower implements Role {
         }
     }
 
+    private boolean readyFor(Snapshot snapshot) {
+        return replica.standing.mayTakeSnapshot()
+                && !acknowledgeIfHeld(snapshot)
+                && (!log.differs(snapshot) || endForkAt(snapshot));
+    }
+
+    /**
+     * After a restart, a fork's later entries would seem to follow from that snapshot. Writing the one before them again drops
+     * them from the disk. True once they are gone.
+     */
+    private boolean endForkAt(Snapshot snapshot) {
+        long index = snapshot.index();
+        if (log.synced() > index) {
+            log.read(index, 1, entries -> {
+                if (!entries.isEmpty() && equals(replica.role()) && log.differs(snapshot) && log.lastIndex() > index) {
+                    log.truncate(index);
+                    log.append(entries.getFirst());
+                }
+            });
+        }
+        return log.lastIndex() == index && log.synced() == index;
+    }
+
     /** False if the leader should go on sending it. */
     private boolean acknowledgeIfHeld(Snapshot snapshot) {
-        if (objects(snapshot.index(), snapshot.term())) {
+        if (objects(snapshot.index(), snapshot.term(), snapshot.digest())) {
             return true;
         }
-        boolean held = log.holds(snapshot.index(), snapshot.term());
+        boolean held = log.holds(snapshot.index(), snapshot.term()) && !log.differs(snapshot);
         if (held) {
-            matchThrough(snapshot.index());
+            matched = Math.max(matched, snapshot.index());
             ackDue = true;
         }
         return held;
@@ -187,7 +222,8 @@ final class Follower implements Role {
                             attempt,
                             match,
                             replica.applier.applied(),
-                            disk));
+                            disk,
+                            replica.tip()));
         }
         replica.applier.advanceSoon();
     }

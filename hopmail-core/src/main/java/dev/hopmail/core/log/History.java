@@ -1,5 +1,6 @@
 package dev.hopmail.core.log;
 
+import dev.hopmail.core.codec.Since;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -10,11 +11,16 @@ import java.util.stream.Stream;
  * @param boot that of the leader of the roll's own term
  * @param key seals the group's landmarks
  * @param earlier the latest terms before that one which have entries in the log, oldest first
+ * @param digest the log's, just before that term
  */
-public record History(long boot, String key, List<Reign> earlier) {
-    static final History NONE = new History(0, "", List.of());
+public record History(
+        long boot,
+        String key,
+        List<Reign> earlier,
+        @Since(7) long digest) {
+    static final History NONE = new History(0, "", List.of(), Digests.UNKNOWN);
 
-    /** Each piece of a snapshot repeats them, at about 15 bytes each. */
+    /** Each roll repeats them, at about 15 bytes each. */
     static final int MOST_REIGNS = 128;
 
     /** One leader's entries, up to the last that this log has. */
@@ -37,16 +43,16 @@ public record History(long boot, String key, List<Reign> earlier) {
     }
 
     /** For a new leader, whose log ends there. */
-    History continued(LogPosition end, long leaderBoot, Supplier<String> newKey) {
+    History continued(LogPosition end, long endDigest, long leaderBoot, Supplier<String> newKey) {
         List<Reign> reigns = Stream.concat(earlier.stream(), Stream.of(new Reign(end, boot)))
                 .skip(earlier.size() < MOST_REIGNS ? 0 : 1)
                 .toList();
-        return new History(leaderBoot, key.isEmpty() ? newKey.get() : key, reigns);
+        return new History(leaderBoot, key.isEmpty() ? newKey.get() : key, reigns, endDigest);
     }
 
     /** The same for all logs of one key, and gives nothing of it away. */
     long founding() {
-        return new Seals(key).seal(LogPosition.START, 0).seal();
+        return new Seals(key).seal(LogPosition.START, 0, Digests.UNKNOWN).seal();
     }
 
     /** How the log, which ends there, stands to that entry. Indexes and terms repeat after a rollback, so they never settle it alone. */

@@ -28,6 +28,7 @@ final class LocalLog {
     // Both are keyed by the index at which a value starts, and know every index from base to last.
     private final TreeMap<Long, Long> terms = new TreeMap<>();
     private final TreeMap<Long, MembershipEntry> rolls = new TreeMap<>();
+    private final Digests digests = new Digests();
     private final ArrayDeque<PendingSync> pendingSyncs = new ArrayDeque<>();
 
     private EntryCache cache;
@@ -53,7 +54,9 @@ final class LocalLog {
                 : new Snapshot(0, 0, new MembershipEntry(founders, List.of(), Map.of()));
         roll = snapshot.roll();
         startAtSnapshot();
-        disk.entries().forEach(this::note);
+        for (int i = 0; i < disk.entries().size(); i++) {
+            note(disk.entries().get(i), disk.checksums().get(i));
+        }
         synced = last;
         cache = new EntryCache(last + 1);
         // A snapshot can reach the disk before the ballot of its term does.
@@ -70,6 +73,7 @@ final class LocalLog {
         terms.put(base, lastTerm);
         rolls.clear();
         rolls.put(base, roll);
+        digests.startAt(base, snapshot.digest());
     }
 
     Ballot ballot() {
@@ -148,6 +152,33 @@ final class LocalLog {
         return index < base || (index <= last && termAt(index) == term);
     }
 
+    long digestAt(long index) {
+        return index < base || index > last ? Digests.UNKNOWN : digests.at(index);
+    }
+
+    /** What {@link #digestAt} would be with that entry there, given that this log holds one of the same term. */
+    long digestWith(long index, LogEntry entry) {
+        return index <= base
+                ? Digests.UNKNOWN
+                : Digests.after(digestAt(index - 1), termAt(index - 1) != entry.term(), entry.checksum());
+    }
+
+    /** Whether this log has an entry of that index and term, and yet is another than the one with that digest there. */
+    boolean differs(long index, long term, long digest) {
+        return Digests.differ(digestAt(index), digest) && termAt(index) == term;
+    }
+
+    boolean differs(Snapshot other) {
+        return differs(other.index(), other.term(), other.digest());
+    }
+
+    /** Takes its leader's digest for an entry that they share, or a term that began before an upgrade would have none. */
+    void learnDigest(long index, long digest) {
+        if (index == last && digestAt(last) == Digests.UNKNOWN) {
+            digests.put(last, digest);
+        }
+    }
+
     /** Whether no log with that entry can have all that this one knows to be committed. */
     boolean contradicts(long index, long term) {
         return index < base ? term > termAt(base) : index <= commit && term != termAt(index);
@@ -194,19 +225,20 @@ final class LocalLog {
     void append(LogEntry borrowed) {
         LogEntry entry = cache.add(borrowed);
         long previousTerm = lastTerm;
-        note(entry);
+        note(entry, entry.checksum());
         storage.append(last, previousTerm, entry);
         appendedBytes += entry.bytes();
         unflushed = true;
     }
 
-    private void note(LogEntry entry) {
+    private void note(LogEntry entry, int checksum) {
         if (entry.roll()) {
             roll = MembershipEntry.STORED.decode(entry.data().toBytes());
             rolls.put(last + 1, roll);
         } else {
             hadEntries = true;
         }
+        digests.put(last + 1, Digests.after(digestAt(last), entry.term() != lastTerm, checksum));
         last++;
         if (entry.term() != lastTerm) {
             lastTerm = entry.term();
@@ -232,10 +264,11 @@ final class LocalLog {
         Invariant.atMost("snapshots only advance", snapshot.index(), durable.index());
         long previous = snapshot.index();
         snapshot = durable;
-        if (holds(durable.index(), durable.term())) {
+        if (holds(durable.index(), durable.term()) && !differs(durable)) {
             commitThrough(durable.index());
             // The disk may still hold entries since the previous snapshot, which can spare a laggard this one.
             base = previous;
+            digests.keepOnly(base, last);
             terms.headMap(Objects.requireNonNull(terms.floorKey(base))).clear();
             rolls.headMap(Objects.requireNonNull(rolls.floorKey(base))).clear();
         } else {

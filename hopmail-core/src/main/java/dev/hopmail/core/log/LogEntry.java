@@ -2,6 +2,7 @@ package dev.hopmail.core.log;
 
 import dev.hopmail.core.codec.Slice;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /**
  * One place in the log.
@@ -23,6 +24,13 @@ public record LogEntry(long term, boolean roll, Slice data) {
     /** Roughly what it takes in a frame or a file. */
     public int bytes() {
         return data.length() + OVERHEAD_BYTES;
+    }
+
+    /** The CRC-32C of its data. */
+    public int checksum() {
+        CRC32C crc = new CRC32C();
+        crc.update(data.array(), data.from(), data.length());
+        return (int) crc.getValue();
     }
 
     static long bytes(List<LogEntry> entries) {

@@ -4,11 +4,19 @@ import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Frame;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the members of one group say to each other. Any of it may be lost, repeated or reordered. */
 public sealed interface LogFrame extends Frame {
     /** The sender's term. */
     long term();
+
+    /** An answer to a leader or a candidate, which shows whether their logs have parted within one term. */
+    interface ShowsTip {
+        /** Null below level 7. */
+        @Nullable
+        Tip tip();
+    }
 
     /** Asks a member to stand for election at once. An {@code urgent} one passes the entries that are queued for it. */
     @Tag(1)
@@ -24,8 +32,13 @@ public sealed interface LogFrame extends Frame {
     record Poll(long term, long lastIndex, long lastTerm) implements LogFrame, Control {}
 
     @Tag(3)
-    record PollAnswer(long term, long boot, boolean verified, boolean granted, DiskOrigin disk)
-            implements LogFrame, Control {}
+    record PollAnswer(
+            long term,
+            long boot,
+            boolean verified,
+            boolean granted,
+            DiskOrigin disk,
+            @Since(7) @Nullable Tip tip) implements LogFrame, Control, ShowsTip {}
 
     /** A request for a vote. {@code voterBoot} proves that it was made after the voter's last restart. */
     @Tag(4)
@@ -34,8 +47,15 @@ public sealed interface LogFrame extends Frame {
 
     /** A vote granted. {@code named} says that the request named the voter's current boot. */
     @Tag(5)
-    record Vote(long term, long candidateBoot, long boot, boolean verified, boolean named, DiskOrigin disk)
-            implements LogFrame, Control {}
+    record Vote(
+            long term,
+            long candidateBoot,
+            long boot,
+            boolean verified,
+            boolean named,
+            DiskOrigin disk,
+            @Since(7) @Nullable Tip tip)
+            implements LogFrame, Control, ShowsTip {}
 
     /**
      * Entries, or with none a heartbeat.
@@ -51,7 +71,8 @@ public sealed interface LogFrame extends Frame {
             long previousTerm,
             List<LogEntry> entries,
             long commit,
-            long round)
+            long round,
+            @Since(7) long previousDigest)
             implements LogFrame {
         /** A large one would travel as bulk anyway. Saying so spares its link a copy. */
         @Override
@@ -72,16 +93,25 @@ public sealed interface LogFrame extends Frame {
             int attempt,
             long match,
             long applied,
-            @Since(7) DiskOrigin disk)
-            implements LogFrame, Control {}
+            @Since(7) DiskOrigin disk,
+            @Since(7) @Nullable Tip tip)
+            implements LogFrame, Control, ShowsTip {}
 
     /** The sender lacks the previous entry. The logs can agree at most through the entry that it names. */
     @Tag(8)
-    record Reject(long term, long boot, boolean verified, long round, int attempt, long hintIndex, long hintTerm)
-            implements LogFrame, Control {}
+    record Reject(
+            long term,
+            long boot,
+            boolean verified,
+            long round,
+            int attempt,
+            long hintIndex,
+            long hintTerm,
+            @Since(7) @Nullable Tip tip)
+            implements LogFrame, Control, ShowsTip {}
 
     /**
-     * Part of a snapshot. The pieces of an attempt are numbered from 0.
+     * Part of a snapshot. The pieces of an attempt are numbered from 0, and only the first describes it in full.
      *
      * @param cut whether the last chunk goes on in the next piece's first
      */

@@ -44,6 +44,10 @@ public record LogStatus(
                 + " Otherwise see hopmail restore --help";
     }
 
+    static String forked(String one, String other) {
+        return HALTED + one + " and " + other + " have different entries from one leader, whose machine has gone back";
+    }
+
     /** Whether a group that says so waits for a restore or for an operator's word, whoever else answers. */
     public static boolean needsOperator(String waitingFor) {
         return waitingFor.startsWith(BAD_DISKS) || waitingFor.startsWith(HALTED);

@@ -35,7 +35,7 @@ public record Pedigree(Mark last, Mark committed, History history, boolean halte
         return new Pedigree(
                 Mark.of(end, history),
                 Mark.of(commit, rollAtCommit.history()),
-                new History(history.boot(), "", history.earlier()),
+                new History(history.boot(), "", history.earlier(), Digests.UNKNOWN),
                 !roll.halt().isEmpty());
     }
 

@@ -359,7 +359,16 @@ final class Peer {
         sentRound = round;
         sentCommit = commit();
         replica.network.send(
-                name, new Append(term, attempt, previous, log.termAt(previous), entries, sentCommit, round));
+                name,
+                new Append(
+                        term,
+                        attempt,
+                        previous,
+                        log.termAt(previous),
+                        entries,
+                        sentCommit,
+                        round,
+                        replica.shownDigest(previous)));
     }
 
     /** Nobody hears of a commit before the leader has applied it, so a confirmed leader's state is never behind. */

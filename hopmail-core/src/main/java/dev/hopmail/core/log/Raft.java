@@ -177,7 +177,9 @@ public final class Raft implements ReplicatedLog {
     @Override
     public boolean lacks(Landmark landmark) {
         LocalLog log = replica().log;
-        return log.roll().history().lacks(landmark, log.end());
+        LogPosition entry = landmark.position();
+        return log.roll().history().lacks(landmark, log.end())
+                || log.differs(entry.index(), entry.term(), landmark.digest());
     }
 
     @Override

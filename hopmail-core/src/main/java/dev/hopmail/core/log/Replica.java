@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** One boot of a member: what its roles share, and the rules for terms that apply to them all. */
 final class Replica {
@@ -23,7 +24,6 @@ final class Replica {
     final String damage;
     final boolean copied;
     final LocalLog log;
-    final OwnTail ownTail;
     final Applier applier;
     final Snapshots snapshots;
     final CommittedLog committed;
@@ -44,6 +44,7 @@ final class Replica {
     private final long lastIndexAtStart;
     private final Voter voter = new Voter(this);
     private Role role;
+    private long disownedTerm = -1;
     private int attempts;
     private long now;
     private long lastTickNanos;
@@ -62,7 +63,6 @@ final class Replica {
         damage = disk.damage();
         lastTickNanos = env.nanos();
         log = new LocalLog(storage, disk, founders, () -> role().synced());
-        ownTail = new OwnTail(log);
         lastIndexAtStart = log.lastIndex();
         applier = new Applier(log, setup, new ReplayPace(this), () -> role().applied());
         snapshots = new Snapshots(log, applier, setup);
@@ -116,6 +116,45 @@ final class Replica {
 
     DiskOrigin origin() {
         return standing.origin();
+    }
+
+    /** The log's digest there, if the level allows it to be sent. */
+    long shownDigest(long index) {
+        return env.levels().current() < Digests.LEVEL ? Digests.UNKNOWN : log.digestAt(index);
+    }
+
+    @Nullable
+    Tip tip() {
+        return env.levels().current() < Digests.LEVEL || disownsItsEnd()
+                ? null
+                : new Tip(log.lastIndex(), log.lastTerm(), log.digestAt(log.lastIndex()));
+    }
+
+    /** Whether a log that ends there has other entries than this one in the term that both end with. */
+    boolean forkedFrom(@Nullable Tip tip) {
+        return tip != null && tip.term() == log.lastTerm() && log.differs(tip.index(), tip.term(), tip.digest());
+    }
+
+    /** Whether such a log has entries that this member wrote as leader and knows nothing of, so that its machine went back. */
+    private boolean hasForgotten(@Nullable Tip tip) {
+        if (tip == null || tip.term() != log.lastTerm()) {
+            return false;
+        }
+        long author = log.roll().history().boot();
+        // An earlier boot may have sent more than it had synced.
+        return tip.index() > log.lastIndex()
+                ? author == boot
+                : forkedFrom(tip) && log.roll().names(self, author);
+    }
+
+    /** An unverified vote vouches for no entry, and after a power cut the sound members may need this one. */
+    private boolean disownsItsEnd() {
+        return !verified && disownedTerm == log.lastTerm();
+    }
+
+    /** As {@link LocalLog#compareTo}, but what it wrote after going back outranks nothing of the same term. */
+    int leadOver(long lastIndex, long lastTerm) {
+        return disownsItsEnd() && lastTerm == disownedTerm ? -1 : log.compareTo(lastIndex, lastTerm);
     }
 
     /** Numbered across peers, since a member may leave and join again within one term. */
@@ -196,6 +235,10 @@ final class Replica {
             if (!(role instanceof Candidate candidate && candidate.polling())) {
                 become(Candidate.afterSilence(this));
             }
+        }
+        if (frame instanceof LogFrame.ShowsTip answer && !disownsItsEnd() && hasForgotten(answer.tip())) {
+            disownedTerm = log.lastTerm();
+            bootAnew();
         }
         boolean current = frame.term() == term() || frame instanceof LogFrame.PollAnswer;
         if (current && !(role instanceof Follower) && !lineage.admits(member, frame)) {

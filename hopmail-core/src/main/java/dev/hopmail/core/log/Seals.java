@@ -22,16 +22,19 @@ final class Seals {
     }
 
     /** 64 bits are enough, since only the leader can tell whether a guess is right. */
-    Landmark seal(LogPosition position, long boot) {
-        byte[] fields = ByteBuffer.allocate(3 * Long.BYTES)
+    Landmark seal(LogPosition position, long boot, long digest) {
+        ByteBuffer fields = ByteBuffer.allocate(4 * Long.BYTES)
                 .putLong(position.index())
                 .putLong(position.term())
-                .putLong(boot)
-                .array();
-        return new Landmark(position, boot, ByteBuffer.wrap(mac.doFinal(fields)).getLong());
+                .putLong(boot);
+        if (digest != Digests.UNKNOWN) {
+            fields.putLong(digest);
+        }
+        mac.update(fields.flip());
+        return new Landmark(position, boot, ByteBuffer.wrap(mac.doFinal()).getLong(), digest);
     }
 
     boolean genuine(Landmark landmark) {
-        return seal(landmark.position(), landmark.boot()).equals(landmark);
+        return seal(landmark.position(), landmark.boot(), landmark.digest()).equals(landmark);
     }
 }

@@ -116,7 +116,7 @@ final class SnapshotTransfer {
         }
         if (next > 0 && replica.now() - Math.max(progressAt, askedAt) >= replica.tuning.heartbeatMillis()) {
             askedAt = replica.now();
-            replica.network.send(member, new PiecesSent(term, attempt, snapshot, pass, next));
+            replica.network.send(member, new PiecesSent(term, attempt, snapshot.inBrief(), pass, next));
         }
     }
 
@@ -146,7 +146,9 @@ final class SnapshotTransfer {
         List<byte[]> parts = new ArrayList<>();
         int chunk = start.chunk();
         int offset = start.offset();
-        for (int room = pieceBytes; room > 0 && chunk < from.chunks().size(); ) {
+        Snapshot described = next == 0 ? snapshot : snapshot.inBrief();
+        int room = next == 0 ? Math.max(1, pieceBytes - Snapshot.STORED.encode(snapshot).length) : pieceBytes;
+        while (room > 0 && chunk < from.chunks().size()) {
             byte[] bytes = from.chunks().get(chunk);
             int length = Math.min(room, bytes.length - offset);
             parts.add(Arrays.copyOfRange(bytes, offset, offset + length));
@@ -161,7 +163,7 @@ final class SnapshotTransfer {
                 ? new Start(start.position(), chunk, offset)
                 : new Start(from.next(), 0, 0);
         boolean last = following.position() == Storage.Piece.END;
-        replica.network.send(member, new SnapshotPiece(term, attempt, snapshot, next++, parts, offset > 0, last));
+        replica.network.send(member, new SnapshotPiece(term, attempt, described, next++, parts, offset > 0, last));
         if (next == starts.size()) {
             starts.add(following);
         }

@@ -102,7 +102,7 @@ final class Snapshots {
         storage.noteFootprint(machine.footprint());
         if (draft == null && applier.aheadOfSnapshot() && storage.wantsSnapshot()) {
             long index = applier.applied();
-            Draft own = begin(new Snapshot(index, log.termAt(index), log.rollAt(index)), OWN);
+            Draft own = begin(describe(index), OWN);
             own.begunNanos = env.nanos();
             Iterator<byte[]> source = machine.snapshot(stepBytes);
             if (source instanceof Overflowing ahead) {
@@ -110,6 +110,12 @@ final class Snapshots {
             }
             pull(own, source);
         }
+    }
+
+    private Snapshot describe(long index) {
+        return env.levels().current() < Digests.LEVEL
+                ? new Snapshot(index, log.termAt(index), log.rollAt(index))
+                : new Snapshot(index, log.termAt(index), log.rollAt(index), log.digestAt(index));
     }
 
     private Draft begin(Snapshot snapshot, int attempt) {

@@ -15,8 +15,19 @@ public interface Storage {
      *
      * @param entries those that follow the snapshot; only rolls come with their data
      * @param damage what was found damaged and dropped, or empty
+     * @param checksums each entry's {@link LogEntry#checksum}
      */
-    record Recovered(Ballot ballot, Snapshot snapshot, List<LogEntry> entries, String damage) {
+    record Recovered(Ballot ballot, Snapshot snapshot, List<LogEntry> entries, String damage, List<Integer> checksums) {
+        /** For entries that all have their data. */
+        public Recovered(Ballot ballot, Snapshot snapshot, List<LogEntry> entries, String damage) {
+            this(
+                    ballot,
+                    snapshot,
+                    entries,
+                    damage,
+                    entries.stream().map(LogEntry::checksum).toList());
+        }
+
         public LogPosition end() {
             return new LogPosition(
                     snapshot.index() + entries.size(),

@@ -16,14 +16,16 @@ final class Voter {
     }
 
     void answer(String member, Poll poll) {
-        int lead = replica.log.compareTo(poll.lastIndex(), poll.lastTerm());
+        int lead = replica.leadOver(poll.lastIndex(), poll.lastTerm());
         boolean opposed = replica.role().opposes(member);
         boolean granted = !opposed
                 && lead <= 0
                 && !(lead == 0 && claimsColdStart())
                 && !replica.leftAfter(new LogPosition(poll.lastIndex(), poll.lastTerm()));
         replica.network.send(
-                member, new PollAnswer(replica.term(), replica.boot, replica.verified, granted, replica.origin()));
+                member,
+                new PollAnswer(
+                        replica.term(), replica.boot, replica.verified, granted, replica.origin(), replica.tip()));
         if (granted && replica.role() instanceof Candidate candidate) {
             if (lead < 0 || replica.rank(member) < replica.rank(replica.self)) {
                 candidate.giveWay();
@@ -50,7 +52,7 @@ final class Voter {
     void vote(String member, VoteRequest request) {
         long votedFor = replica.log.ballot().votedForBoot();
         if ((votedFor != 0 && votedFor != request.candidateBoot())
-                || replica.log.compareTo(request.lastIndex(), request.lastTerm()) > 0
+                || replica.leadOver(request.lastIndex(), request.lastTerm()) > 0
                 || replica.leftAfter(new LogPosition(request.lastIndex(), request.lastTerm()))
                 || replica.role().leader() != null) {
             return;
@@ -61,7 +63,8 @@ final class Voter {
                 replica.boot,
                 replica.verified,
                 request.voterBoot() == replica.boot,
-                replica.origin());
+                replica.origin(),
+                replica.tip());
         if (request.lastIndex() == 0 && vote.named()) {
             replica.standing.founding();
         }

@@ -21,7 +21,7 @@ class CountingTest {
     }
 
     private void ack(String from, boolean verified, long match) {
-        tell(from, new Ack(group.member(0).log.term(), BOOT, verified, 0, -1, match, 0, DiskOrigin.OWN));
+        tell(from, new Ack(group.member(0).log.term(), BOOT, verified, 0, -1, match, 0, DiskOrigin.OWN, null));
     }
 
     private long proposeAlone() {
@@ -49,11 +49,11 @@ class CountingTest {
         long index = proposeAlone();
         tell("s1", new LaterTerm(2));
         group.run(1_000);
-        tell("s1", new PollAnswer(2, BOOT, true, true, DiskOrigin.OWN));
+        tell("s1", new PollAnswer(2, BOOT, true, true, DiskOrigin.OWN, null));
         LogFrame.Challenge challenge = (LogFrame.Challenge) group.lastSent.get(LogFrame.Challenge.class);
         tell("s1", new LogFrame.Succeeds(2, BOOT, challenge.named()));
-        tell("s1", new PollAnswer(2, BOOT, true, true, DiskOrigin.OWN));
-        tell("s1", new Vote(3, request().candidateBoot(), BOOT, true, true, DiskOrigin.OWN));
+        tell("s1", new PollAnswer(2, BOOT, true, true, DiskOrigin.OWN, null));
+        tell("s1", new Vote(3, request().candidateBoot(), BOOT, true, true, DiskOrigin.OWN, null));
         ack("s1", true, index);
         assertThat(group.history).hasSize(1);
 
@@ -66,15 +66,15 @@ class CountingTest {
         group = new TestGroup(1, 3, LogTuning.DEFAULT);
         group.member(0).start();
         group.run(100);
-        tell("s1", new PollAnswer(0, BOOT, false, true, DiskOrigin.OWN));
-        tell("s2", new PollAnswer(0, BOOT, false, true, DiskOrigin.OWN));
+        tell("s1", new PollAnswer(0, BOOT, false, true, DiskOrigin.OWN, null));
+        tell("s2", new PollAnswer(0, BOOT, false, true, DiskOrigin.OWN, null));
         long candidate = request().candidateBoot();
-        tell("s1", new Vote(1, candidate, BOOT, false, true, DiskOrigin.OWN));
-        tell("s2", new Vote(1, candidate, BOOT, false, false, DiskOrigin.OWN));
-        tell("s2", new Vote(1, candidate + 2, BOOT, false, true, DiskOrigin.OWN));
+        tell("s1", new Vote(1, candidate, BOOT, false, true, DiskOrigin.OWN, null));
+        tell("s2", new Vote(1, candidate, BOOT, false, false, DiskOrigin.OWN, null));
+        tell("s2", new Vote(1, candidate + 2, BOOT, false, true, DiskOrigin.OWN, null));
         assertThat(group.member(0).log.elected()).isFalse();
 
-        tell("s2", new Vote(1, candidate, BOOT, false, true, DiskOrigin.OWN));
+        tell("s2", new Vote(1, candidate, BOOT, false, true, DiskOrigin.OWN, null));
         assertThat(group.member(0).log.elected()).isTrue();
     }
 

@@ -25,7 +25,7 @@ class HistoryTest {
     private static History ofTerms(int terms) {
         History history = History.NONE;
         for (int term = 1; term <= terms; term++) {
-            history = history.continued(new LogPosition(10L * (term - 1), term - 1), 100 + term, () -> "key");
+            history = history.continued(new LogPosition(10L * (term - 1), term - 1), 0, 100 + term, () -> "key");
         }
         return history;
     }

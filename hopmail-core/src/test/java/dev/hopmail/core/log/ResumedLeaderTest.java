@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader is put back with its memory, and writes other entries under the indexes and the term of its lost future. */
 class ResumedLeaderTest {
@@ -14,6 +17,10 @@ class ResumedLeaderTest {
 
     /** Both followers get entries in its name that it knows nothing of. It is then cut off, and writes that many. */
     private void resumeAndWrite(int entries) {
+        resumeAndWrite(entries, List.of(group.member(1), group.member(2)));
+    }
+
+    private void resumeAndWrite(int entries, List<TestMember> holders) {
         long term = resumed.log.term();
         long last = resumed.log.lastIndex();
         List<LogEntry> future = acknowledged.stream()
@@ -21,8 +28,8 @@ class ResumedLeaderTest {
                         term, false, ByteBuffer.allocate(8).putLong(value).array()))
                 .toList();
         group.isolate("s0");
-        for (TestMember follower : List.of(group.member(1), group.member(2))) {
-            follower.act(log -> log.receive("s0", new LogFrame.Append(term, 0, last, term, future, last, 0)));
+        for (TestMember follower : holders) {
+            follower.act(log -> log.receive("s0", new LogFrame.Append(term, 0, last, term, future, last, 0, 0)));
         }
         for (int i = 0; i < entries; i++) {
             resumed.propose();
@@ -49,5 +56,83 @@ class ResumedLeaderTest {
     void itStepsDownWhenAFollowerHasMoreThanItWrote() {
         resumeAndWrite(1);
         assertAllHaveWhatWasAcknowledged();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5})
+    void itStepsDownThoughItHasOutgrownItsLostFuture(int entries) {
+        resumeAndWrite(entries);
+        assertAllHaveWhatWasAcknowledged();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "2, 0", "5, 0", "1, 3000", "2, 3000", "5, 3000"})
+    void aRestartNeitherHidesItsForkNorGetsItElected(int entries, int downMillis) {
+        resumeAndWrite(entries);
+        resumed.kill();
+        group.run(downMillis);
+        resumed.start();
+        assertAllHaveWhatWasAcknowledged();
+    }
+
+    @Test
+    void aPowerCutOfAllNeedsNoOperatorEither() {
+        resumeAndWrite(5);
+        group.members.values().forEach(TestMember::powerCut);
+        group.members.values().forEach(TestMember::start);
+        assertAllHaveWhatWasAcknowledged();
+    }
+
+    @Test
+    void itsForkDoesNotOutlastASnapshotOfTheOtherSide() {
+        resumeAndWrite(5);
+        for (TestMember follower : List.of(group.member(1), group.member(2))) {
+            long last = follower.log.lastIndex();
+            follower.disk.snapshotEvery(1);
+            follower.act(log -> log.receive("s0", new LogFrame.Append(1, 0, last, 1, List.of(), last, 0, 0)));
+        }
+        group.history.addAll(acknowledged);
+        group.run(500);
+        for (TestMember follower : List.of(group.member(1), group.member(2))) {
+            follower.disk.snapshotEvery(1 << 30);
+            follower.kill();
+            follower.start();
+        }
+        group.run(3_000);
+        group.heal();
+        group.await("its snapshot", () -> resumed.disk.durable().snapshot().index() > 0);
+
+        assertThat(resumed.disk.durable().entries()).isEmpty();
+        assertAllHaveWhatWasAcknowledged();
+    }
+
+    @Test
+    void twoSidesThatMayBothHaveCommittedWaitForARestore() {
+        resumeAndWrite(5, List.of(group.member(1)));
+        group.heal();
+        group.isolate("s1");
+        group.commit();
+        group.heal();
+        group.run(10_000);
+
+        assertThat(group.leader()).isNull();
+        assertThat(group.members.values())
+                .anySatisfy(member ->
+                        assertThat(member.log.status().waitingFor()).contains("restore", "different entries"));
+    }
+
+    @Test
+    void aWitnessTellsItsEntryFromAnotherOfTheSameLeader() {
+        TestGroup lostFuture = TestGroup.running(1, 3);
+        lostFuture.commit();
+        Landmark seen = lostFuture.leader().log.landmark();
+        group.commit();
+        Landmark own = resumed.log.landmark();
+
+        assertThat(List.of(seen.position(), seen.boot())).isEqualTo(List.of(own.position(), own.boot()));
+        assertThat(resumed.log.lacks(seen)).isTrue();
+        assertThat(resumed.log.lacks(own)).isFalse();
+        assertThat(resumed.log.sealed(new Landmark(own.position(), own.boot(), own.seal(), seen.digest())))
+                .isFalse();
     }
 }

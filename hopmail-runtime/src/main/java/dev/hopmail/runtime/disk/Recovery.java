@@ -105,7 +105,8 @@ final class Recovery {
                     ballot,
                     snapshot,
                     entries.stream().map(found -> found.record().entry()).toList(),
-                    damage);
+                    damage,
+                    entries.stream().map(Found::checksum).toList());
         }
     }
 

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * Keeps a host's or a server's landmarks, in a slot for each group at 64 times its number.
  *
  * <pre>
- * era | index | term | boot | seal (8 bytes each) | CRC32C of the group's number and those (4 bytes)
+ * era | index | term | boot | seal (8 bytes each) | CRC32C of the group's number and those and any digest (4 bytes) | digest (8 bytes)
  * </pre>
  *
  * <p>It is synced within two seconds of a write, which spares small disks. An older landmark is as true as the last, and a slot lies within a sector, so no power cut tears it.
@@ -35,6 +35,7 @@ public final class SeenFile {
     private static final Logger LOG = LoggerFactory.getLogger(SeenFile.class);
     private static final int SLOT_BYTES = 64;
     private static final int FIELD_BYTES = 5 * Long.BYTES;
+    private static final int DIGEST_AT = FIELD_BYTES + Integer.BYTES;
 
     private static final Executor SOON =
             CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS, Thread::startVirtualThread);
@@ -63,7 +64,11 @@ public final class SeenFile {
                 if (slot.getInt(FIELD_BYTES) == checksum(group, slot)) {
                     long era = slot.getLong();
                     LogPosition position = new LogPosition(slot.getLong(), slot.getLong());
-                    found.put(group, new Seen.Kept(era, new Landmark(position, slot.getLong(), slot.getLong())));
+                    found.put(
+                            group,
+                            new Seen.Kept(
+                                    era,
+                                    new Landmark(position, slot.getLong(), slot.getLong(), slot.getLong(DIGEST_AT))));
                 }
             }
         } catch (IOException e) {
@@ -87,7 +92,8 @@ public final class SeenFile {
                 .putLong(landmark.position().index())
                 .putLong(landmark.position().term())
                 .putLong(landmark.boot())
-                .putLong(landmark.seal());
+                .putLong(landmark.seal())
+                .putLong(DIGEST_AT, landmark.digest());
         slot.putInt(checksum(group, slot)).clear();
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             channel.write(slot, (long) group * SLOT_BYTES);
@@ -114,6 +120,9 @@ public final class SeenFile {
         CRC32C crc = new CRC32C();
         crc.update(ByteBuffer.allocate(Integer.BYTES).putInt(group).array());
         crc.update(slot.slice(0, FIELD_BYTES));
+        if (slot.getLong(DIGEST_AT) != 0) {
+            crc.update(slot.slice(DIGEST_AT, Long.BYTES));
+        }
         return (int) crc.getValue();
     }
 

@@ -16,7 +16,8 @@ import java.util.List;
  * @param unreadable whether some block could not be read. Even past the end, it may have held a batch.
  */
 record SegmentScan(Segment segment, List<Found> records, long end, long holeEnd, boolean torn, boolean unreadable) {
-    record Found(WalRecord record, WalPosition place) {}
+    /** {@code checksum} is that of the record's data. */
+    record Found(WalRecord record, WalPosition place, int checksum) {}
 
     static SegmentScan of(Segment segment, Disk.Contents contents) {
         MemorySegment file = contents.bytes();
@@ -57,8 +58,10 @@ record SegmentScan(Segment segment, List<Found> records, long end, long holeEnd,
             for (batch.position(WalBatch.HEADER_BYTES); batch.hasRemaining(); ) {
                 int start = batch.position();
                 WalRecord record = WalRecord.read(batch, segment.salt(), true);
-                records.add(
-                        new Found(record, new WalPosition(segment.number(), offset + start, batch.position() - start)));
+                int length = batch.position() - start;
+                int checksum =
+                        WalRecord.checksum(batch, start + WalRecord.HEADER_BYTES, length - WalRecord.HEADER_BYTES);
+                records.add(new Found(record, new WalPosition(segment.number(), offset + start, length), checksum));
             }
             return true;
         } catch (DamageException e) {

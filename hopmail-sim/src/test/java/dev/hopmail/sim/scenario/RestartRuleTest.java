@@ -48,34 +48,38 @@ class RestartRuleTest {
     @Test
     void anUnverifiedVoteCountsOnlyIfTheRequestNamedItsBoot() {
         LogFrame.VoteRequest request = stand();
-        fromBoth(new LogFrame.Vote(request.term(), request.candidateBoot(), PEER_BOOT, false, false, DiskOrigin.OWN));
+        fromBoth(new LogFrame.Vote(
+                request.term(), request.candidateBoot(), PEER_BOOT, false, false, DiskOrigin.OWN, null));
         assertThat(log.elected()).isFalse();
 
-        fromBoth(new LogFrame.Vote(request.term(), request.candidateBoot(), PEER_BOOT, false, true, DiskOrigin.OWN));
+        fromBoth(new LogFrame.Vote(
+                request.term(), request.candidateBoot(), PEER_BOOT, false, true, DiskOrigin.OWN, null));
         assertThat(log.elected()).isTrue();
     }
 
     @Test
     void aVoteForAnEarlierBootOfTheCandidateDoesNotCount() {
         LogFrame.VoteRequest request = stand();
-        fromBoth(new LogFrame.Vote(request.term(), request.candidateBoot() + 2, PEER_BOOT, true, true, DiskOrigin.OWN));
+        fromBoth(new LogFrame.Vote(
+                request.term(), request.candidateBoot() + 2, PEER_BOOT, true, true, DiskOrigin.OWN, null));
         assertThat(log.elected()).isFalse();
 
-        fromBoth(new LogFrame.Vote(request.term(), request.candidateBoot(), PEER_BOOT, true, true, DiskOrigin.OWN));
+        fromBoth(new LogFrame.Vote(
+                request.term(), request.candidateBoot(), PEER_BOOT, true, true, DiskOrigin.OWN, null));
         assertThat(log.elected()).isTrue();
     }
 
     @Test
     void onlyACommittedRollThatNamesThisBootVerifiesIt() {
-        from("b", new LogFrame.Append(1, 0, 0, 0, List.of(rollNaming(5)), 1, 0));
+        from("b", new LogFrame.Append(1, 0, 0, 0, List.of(rollNaming(5)), 1, 0, 0));
         assertThat(log.status().appliedIndex()).isEqualTo(1);
         assertThat(log.status().verified()).isFalse();
 
         long boot = await(LogFrame.Ack.class).boot();
-        from("b", new LogFrame.Append(1, 0, 1, 1, List.of(rollNaming(boot)), 1, 0));
+        from("b", new LogFrame.Append(1, 0, 1, 1, List.of(rollNaming(boot)), 1, 0, 0));
         assertThat(log.status().verified()).isFalse();
 
-        from("b", new LogFrame.Append(1, 0, 2, 1, List.of(), 2, 0));
+        from("b", new LogFrame.Append(1, 0, 2, 1, List.of(), 2, 0, 0));
         assertThat(log.status().verified()).isTrue();
     }
 
@@ -86,7 +90,7 @@ class RestartRuleTest {
 
     private LogFrame.VoteRequest stand() {
         await(LogFrame.Poll.class);
-        fromBoth(new LogFrame.PollAnswer(0, PEER_BOOT, false, true, DiskOrigin.OWN));
+        fromBoth(new LogFrame.PollAnswer(0, PEER_BOOT, false, true, DiskOrigin.OWN, null));
         return await(LogFrame.VoteRequest.class);
     }
 
