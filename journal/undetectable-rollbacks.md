@@ -35,11 +35,11 @@ need no operator.
 | Claim | Verdict |
 |---|---|
 | A resumed machine and a laggard cannot be stopped | It holds in groups of three and five, where two majorities may share only that machine. In groups of four and six they share two members |
-| A resumed machine is harmless without a laggard | It was false in any size. A resumed leader [forked its log](bugs/resumed-leader-forks-its-log.md), which is mostly fixed |
+| A resumed machine is harmless without a laggard | It was false in any size. A resumed leader [forked its log](bugs/resumed-leader-forks-its-log.md), which is fixed |
 | Images of every server and host equal a power cut | It holds. No part can be fixed |
 | So do images of most disks while the witnesses are silent | It holds. Waiting for every witness would not help either, since only a client may know of the last commit |
 | A witness's power cut takes its landmark back by half a minute | Fixed: `seen` is synced within two seconds, at the cost of one sync in that time (`SeenFileTest`) |
-| A witness that missed 128 elections is not judged | Fixable, and not fixed. Each roll repeats the history, so keeping every term needs another place for it |
+| A witness that missed 128 elections is not judged | [Fixed](bugs/late-witness-is-not-judged.md): snapshots keep the terms that rolls forget |
 | A home that went back can create a name twice | Not fixed. It takes every depot that has heard from the home to be silent. If the roster went back too, that is the case above. Otherwise the roster could say which depots have run, but it keeps that only in its leader's memory |
 
 ## What a witness can tell afterwards

@@ -41,7 +41,7 @@ and the forgotten names stayed forgotten. So a group that has lost commits now s
 ## Limits
 
 - A landmark reaches a host with the answer to its next beat, within 400 ms, and a server within a second. The `seen` file is not synced, so a power cut of the witness may leave one that is half a minute older.
-- A witness that has missed 128 elections is not judged.
+- A witness that has missed 300,000 elections is not judged.
 - A leader that is resumed with its memory keeps its term and boot, so only a digest tells its entries apart. It escapes if a snapshot covers that entry before any witness is back.
 - Hosts witness only their depots. A depot commits an empty entry for each new map, so that its hosts notice the loss of that too. A lost change to the roster that leaves the map alone, such as a join token, has only servers as witnesses.
 - A home that goes back to before it first heard from a depot does not wait for that depot. If the depot is silent and no other witness speaks, a name may be created twice before the home halts.

@@ -23,6 +23,9 @@ public record History(
     /** Each roll repeats them, at about 15 bytes each. */
     static final int MOST_REIGNS = 128;
 
+    /** A snapshot keeps this many before those, which is a week of an election every two seconds. */
+    static final int MOST_FORGOTTEN = 300_000;
+
     /** One leader's entries, up to the last that this log has. */
     public record Reign(LogPosition end, long boot) {}
 
@@ -45,9 +48,19 @@ public record History(
     /** For a new leader, whose log ends there. */
     History continued(LogPosition end, long endDigest, long leaderBoot, Supplier<String> newKey) {
         List<Reign> reigns = Stream.concat(earlier.stream(), Stream.of(new Reign(end, boot)))
-                .skip(earlier.size() < MOST_REIGNS ? 0 : 1)
+                .skip(nextForgotten().size())
                 .toList();
         return new History(leaderBoot, key.isEmpty() ? newKey.get() : key, reigns, endDigest);
+    }
+
+    /** What the next term's history has no room for. */
+    List<Reign> nextForgotten() {
+        return earlier.subList(0, earlier.size() < MOST_REIGNS ? 0 : 1);
+    }
+
+    History remembering(List<Reign> forgotten) {
+        return new History(
+                boot, key, Stream.concat(forgotten.stream(), earlier.stream()).toList(), digest);
     }
 
     /** The same for all logs of one key, and gives nothing of it away. */
@@ -63,7 +76,7 @@ public record History(
                 || earlier.stream().anyMatch(reign -> covers(reign, landmark))) {
             return Relation.CONTAINS;
         }
-        if (earlier.size() == MOST_REIGNS && precedes(entry, earlier.getFirst().end())) {
+        if (earlier.size() >= MOST_REIGNS && precedes(entry, earlier.getFirst().end())) {
             return Relation.UNKNOWN;
         }
         boolean sameReign = end.term() == entry.term() && boot == landmark.boot();

@@ -131,6 +131,25 @@ final class LocalLog {
                         .allMatch(each -> !later.test(each.getKey()) || test.test(each.getValue()));
     }
 
+    /** As {@link Snapshot#forgotten}, for one at that index. */
+    List<History.Reign> forgottenAt(long index) {
+        List<History.Reign> reigns = new ArrayList<>(snapshot.forgotten());
+        for (long start : terms.subMap(snapshot.index(), false, index, true).keySet()) {
+            reigns.addAll(rollAt(start - 1).history().nextForgotten());
+        }
+        return reigns.subList(Math.max(0, reigns.size() - History.MOST_FORGOTTEN), reigns.size());
+    }
+
+    /** Whether it is known not to have that entry. */
+    boolean lacks(Landmark landmark) {
+        History history = roll.history();
+        if (history.relationTo(landmark, end()) == History.Relation.UNKNOWN) {
+            history = history.remembering(forgottenAt(last));
+        }
+        LogPosition entry = landmark.position();
+        return history.lacks(landmark, end()) || differs(entry.index(), entry.term(), landmark.digest());
+    }
+
     /** Whether nothing in it shows that the group was ever founded. */
     boolean hasOnlyRolls() {
         return snapshot.index() == 0 && !hadEntries;

@@ -176,10 +176,7 @@ public final class Raft implements ReplicatedLog {
 
     @Override
     public boolean lacks(Landmark landmark) {
-        LocalLog log = replica().log;
-        LogPosition entry = landmark.position();
-        return log.roll().history().lacks(landmark, log.end())
-                || log.differs(entry.index(), entry.term(), landmark.digest());
+        return replica().log.lacks(landmark);
     }
 
     @Override

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.codec.Out;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,29 @@ class HistoryTest {
             assertThat(history.lacks(landmark(10L * term, term, 100 + term), end))
                     .isFalse();
             assertThat(history.lacks(landmark(10L * term, term, 7), end)).isEqualTo(term >= 50);
+        }
+    }
+
+    @Test
+    void snapshotsKeepTheTermsThatRollsForgetAndPassThemToANewDisk() {
+        TestGroup group = TestGroup.running(1, 3);
+        List<Landmark> seen = new ArrayList<>();
+        for (int term = 0; term < History.MOST_REIGNS + 40; term++) {
+            group.members.values().forEach(member -> member.disk.snapshotEvery(20_000));
+            group.commit();
+            TestMember leader = group.leader();
+            seen.add(leader.log.landmark());
+            leader.kill();
+            if (term % 5 == 0) {
+                leader.emptyDisk();
+            }
+            leader.start();
+            group.awaitAgreement();
+        }
+
+        for (TestMember member : group.members.values()) {
+            assertThat(seen).noneMatch(member.log::lacks);
+            assertThat(seen).allMatch(each -> member.log.lacks(new Landmark(each.position(), 7, 0)));
         }
     }
 

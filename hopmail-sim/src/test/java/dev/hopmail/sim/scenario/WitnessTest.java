@@ -401,7 +401,7 @@ class WitnessTest {
                 () -> assertThat(rig.cluster.leader(depot)).isEmpty());
     }
 
-    @KnownIssue
+    @Test
     void aWitnessThatMissedManyElectionsIsStillJudged() {
         putImagesBack(0);
         rig.cluster.hosts().forEach(host -> host.machine().kill());
@@ -411,6 +411,6 @@ class WitnessTest {
         rig.cluster.hosts().forEach(host -> rig.cluster.restart(host.machine()));
         rig.runSeconds(10);
 
-        ExpectedFailure.rightBehaviour(() -> assertThat(halt(depot)).isNotEmpty());
+        assertThat(halt(depot)).isNotEmpty();
     }
 }
