@@ -11,5 +11,3 @@
 **Test.** `ResumptionTest.aProcessThatIsRestartedAgainBeforeItHasCaughtUpResumesAgain`, which failed first.
 
 **Cost.** A field in `RestartEvidence`, so it works from level 7 on, and a second small file for each group in `/dev/shm`.
-
-**What is left,** by reading. A boot that a roll names, and that is killed before it has resumed, leaves no evidence. It may have promised that roll, so the next boot cannot answer for it.

@@ -70,6 +70,7 @@ final class Replica {
         copied = storage.copied() || log.roll().held();
         resumption = new Resumption(this);
         standing = new DiskStanding(this);
+        resumption.leaveEvidence();
         role = Candidate.after(this, rank(self) == 0 ? 0 : tuning.heartbeatMillis());
     }
 

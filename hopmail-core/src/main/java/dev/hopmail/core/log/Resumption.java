@@ -116,12 +116,14 @@ final class Resumption {
         // A change of voters may have come to nothing, and the former voters gone on alone.
         if (!replica.verified && heardEnoughOf(request.voters()) && heardEnoughOf(former)) {
             replica.verified = true;
-            RestartEvidence evidence = request.evidence();
-            resumedFrom = Stream.concat(
-                            evidence.earlier().stream().limit(MOST_EARLIER_BOOTS), Stream.of(evidence.boot()))
-                    .toList();
+            resumedFrom = bootsOf(request.evidence());
             replica.lineage.resumed(resumedFrom);
         }
+    }
+
+    private static List<Long> bootsOf(RestartEvidence evidence) {
+        return Stream.concat(evidence.earlier().stream().limit(MOST_EARLIER_BOOTS), Stream.of(evidence.boot()))
+                .toList();
     }
 
     private boolean heardEnoughOf(List<String> voters) {
@@ -149,17 +151,26 @@ final class Resumption {
     /** Precedes every vote, acknowledgment and commit that rests on this disk. */
     void leaveEvidence() {
         if (replica.verified) {
-            long index = Math.max(log.synced(), log.snapshot().index());
-            RestartEvidence evidence = new RestartEvidence(
-                    replica.boot,
-                    durableBallot,
-                    index,
-                    log.termAt(index),
-                    replica.standing.vouched() ? List.of() : resumedFrom);
-            if (!evidence.equals(left)) {
-                left = evidence;
-                replica.storage.leaveEvidence(evidence);
-            }
+            leave(promises(replica.standing.vouched() ? List.of() : resumedFrom));
+        } else if (request != null && replica.env.levels().current() >= 7) {
+            // A roll may name this boot before it has resumed. But its evidence must not pass a roll that names a
+            // stranger.
+            leave(
+                    knowsOfNoOtherBoot(replica.self, request)
+                            ? promises(bootsOf(request.evidence()))
+                            : request.evidence());
+        }
+    }
+
+    private RestartEvidence promises(List<Long> earlierBoots) {
+        long index = Math.max(log.synced(), log.snapshot().index());
+        return new RestartEvidence(replica.boot, durableBallot, index, log.termAt(index), earlierBoots);
+    }
+
+    private void leave(RestartEvidence evidence) {
+        if (!evidence.equals(left)) {
+            left = evidence;
+            replica.storage.leaveEvidence(evidence);
         }
     }
 }

@@ -156,4 +156,47 @@ class ResumptionTest {
         laggard.start();
         three.commit();
     }
+
+    /** It hears the leader's entries, but no answer to its request. */
+    private TestMember namedBeforeItResumes() {
+        group.member(2).kill();
+        TestMember restarted = group.member(1);
+        restarted.kill();
+        group.dropped = LogFrame.ResumeAnswer.class::isInstance;
+        restarted.start();
+        long boot = restarted.log.status().boot();
+        group.await("a roll", () -> restarted.disk.durable().roll().names("s1", boot));
+        return restarted;
+    }
+
+    @Test
+    void aProcessThatIsKilledAgainAfterARollHasNamedItResumesNextTime() {
+        TestMember restarted = namedBeforeItResumes();
+        restarted.kill();
+        group.dropped = _ -> false;
+        restarted.start();
+
+        assertThat(group.commit()).isLessThan(1_000);
+    }
+
+    @Test
+    void aDiskThatLacksWhatItAcknowledgedBeforeResumingDoesNotResume() {
+        TestMember restarted = namedBeforeItResumes();
+        MemoryStorage old = restarted.disk.copy();
+        group.member(0).propose();
+        group.run(50);
+        group.dropped = _ -> false;
+
+        restartsUnverified(restarted, old);
+    }
+
+    @Test
+    void restartsOnItsOldMachineDoNotHideThatAServerHasRunOnAnother() {
+        TestMember moved = group.member(1);
+        MemoryStorage leftBehind = moveToAnotherMachine(moved);
+        group.member(2).kill();
+
+        restartsUnverified(moved, leftBehind);
+        restartsUnverified(moved, leftBehind);
+    }
 }

@@ -14,6 +14,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** A group on a simulated clock and network, with the one history that all its members must agree on. */
@@ -44,6 +45,7 @@ final class TestGroup {
     long aimVersion;
     int chunkValues = 16;
     int largestFrameBytes;
+    Predicate<LogFrame> dropped = _ -> false;
     double loss;
     double disorder;
     long delayNanos = 200_000;
@@ -101,7 +103,7 @@ final class TestGroup {
         framesSent.merge(frame.getClass(), 1, Integer::sum);
         lastSent.put(frame.getClass(), frame);
         List<String> way = List.of(from, to);
-        if (cuts.contains(way) || random.nextDouble() < loss) {
+        if (cuts.contains(way) || dropped.test(frame) || random.nextDouble() < loss) {
             return;
         }
         byte[] bytes = FRAMES.encode(frame);
