@@ -8,9 +8,10 @@
 
 **Fix.** A boot that holds the first roll, and is named in it, is verified at once. Every founder voted for that roll's leader with an empty log, on a request made after that boot began. So no earlier boot can have promised anything that still counts.
 The models in `models/` do not have this rule. `RaftSimulationTest` founds its groups amid its faults.
+A founder that holds that roll passes it on to one that it names and that lacks it (`log/Founding`). That is the same as the leader's own frame arriving late.
 
 **Test.** `EmptiedDisksTest.foundersThatHoldTheFirstRollOutlastItsLeader`, which fails on 0.5.0, and `LostFounderTest`.
 
-**Cost.** None.
+**Cost.** Passing it on takes a frame of level 7.
 
-**What is left.** If the roll reached too few of the others to make a majority, they still wait. Counting a founder that lacks it was passed over, since it could not tell a woken leader from that server's rebuild. A depot still gets only one replacement.
+**What is left.** A depot that loses two of its first three founders has no majority, and waits for one like any group.

@@ -20,5 +20,5 @@ where a log that only the lost server has would hold nothing.
 **Test.** `LostFounderTest` and `HinderedMoveTest`. In the simulator the server was also lost at 100 moments 2 ms apart, and queries were answered after 98. It was brought back at 100 moments 6 ms apart, up to
 its replacement, and the depot had a leader after each.
 
-**What is left.** At the other two moments the first entry had arrived, and was not known to have committed. The other members cannot tell that from a restart on old disks, and
-[wait](../../docs/known-issues.md#bugs). So does a new district that has hosts. The argument above covers one replacement, so a depot gets no second one while the audit trail, of 2,000 entries, shows the first.
+**What is left.** The other two moments were [another bug](founder-dies-as-its-depot-forms.md). A new district that has hosts waits for its founders. A lost heir is replaced in its turn, but no second seat is:
+its two holders could have formed a log of their own.

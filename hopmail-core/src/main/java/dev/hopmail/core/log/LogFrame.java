@@ -161,6 +161,11 @@ public sealed interface LogFrame extends Frame {
     @Tag(28)
     record Contradicted(long term, Landmark seen) implements LogFrame, Control, Testimony {}
 
+    /** A log's first entry, passed on to a founder that its leader never reached. */
+    @Tag(18)
+    @Since(7)
+    record FirstRoll(long term, byte[] roll) implements LogFrame, Control {}
+
     /** Tells a deposed leader of a later term. */
     @Tag(11)
     record LaterTerm(long term) implements LogFrame, Control {}

@@ -31,6 +31,7 @@ final class Replica {
     final DiskStanding standing;
     final Patience patience;
     final Lineage lineage = new Lineage(this);
+    final Founding founding = new Founding(this);
     long boot;
 
     MembershipGoal aim;

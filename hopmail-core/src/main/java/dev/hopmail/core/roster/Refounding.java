@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
  */
 final class Refounding {
     private static final String ACTION = "replace founder";
+    private static final String TO = " to ";
     private static final long PATIENCE_NANOS = 12_000_000_000L;
 
     private final Decision decision;
@@ -36,7 +37,7 @@ final class Refounding {
 
     void replaceOneFounder() {
         for (Group depot : map.groups()) {
-            if (!isUnformedAndVacant(depot) || wasRefounded(depot)) {
+            if (!isUnformedAndVacant(depot)) {
                 continue;
             }
             // The others must have this map, so that each has turned away from any founder that was replaced before.
@@ -44,6 +45,7 @@ final class Refounding {
                     .filter(member -> !watchers.runsWith(member, map))
                     .toList();
             if (absent.size() == 1
+                    && keepsToOneSeat(depot, absent.getFirst())
                     && watchers.silentNanos(absent.getFirst()) > PATIENCE_NANOS
                     && replace(depot, servers.server(absent.getFirst()))) {
                 return;
@@ -59,11 +61,14 @@ final class Refounding {
                         .noneMatch(host -> host.depot() == depot.id() || host.movingFrom() == depot.id());
     }
 
-    /** Two replaced founders would be most of the first ones, and could return together with their old maps. */
-    private boolean wasRefounded(Group depot) {
+    /** Only an heir is replaced again. The holders of two seats could be most of a founding, and return with their old maps. */
+    private boolean keepsToOneSeat(Group depot, String lost) {
         return decision.state.audit.entries().stream()
-                .anyMatch(entry ->
-                        entry.action().equals(ACTION) && entry.subject().equals(depot.label()));
+                .filter(entry ->
+                        entry.action().equals(ACTION) && entry.subject().equals(depot.label()))
+                .map(entry -> entry.detail().endsWith(TO + lost))
+                .reduce(Boolean::logicalOr)
+                .orElse(true);
     }
 
     private boolean replace(Group depot, Server lost) {
@@ -72,7 +77,7 @@ final class Refounding {
             try {
                 List<String> founders = servers.moved(depot, lost, heir).members();
                 decision.refound(new Group(depot.id(), depot.kind(), founders), servers.lostWith(lost, up));
-                decision.audit(ACTION, depot.label(), lost.name() + " to " + heir.name());
+                decision.audit(ACTION, depot.label(), lost.name() + TO + heir.name());
                 return true;
             } catch (IllegalArgumentException unsafe) {
                 // The next may be better placed.

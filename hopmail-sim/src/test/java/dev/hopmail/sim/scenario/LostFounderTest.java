@@ -8,6 +8,7 @@ import dev.hopmail.core.roster.RosterFrame;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.Network;
+import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -157,7 +158,7 @@ class LostFounderTest {
         assertItServesHosts();
     }
 
-    @KnownIssue
+    @Test
     void aServerThatIsLostWhenOnlyOneOtherHasTheFirstEntryHoldsUpNoQuery() {
         String missed = group().members().getLast();
         rig.network.tap((from, to, frame, _) -> !(frame instanceof LogFrame.Append
@@ -167,6 +168,26 @@ class LostFounderTest {
 
         var audit = rig.newClient().audit();
         rig.runSeconds(20);
-        ExpectedFailure.rightBehaviour(() -> assertThat(audit).isCompleted());
+        assertThat(audit).isCompleted();
+    }
+
+    @Test
+    void anHeirThatIsLostTooIsReplacedInItsTurn() {
+        Runnable passPolls = rig.drop(frame -> frame instanceof LogFrame.Poll poll && poll.lastIndex() == 0);
+        List<String> founders = group().founders();
+        added.machine().cutPower();
+        rig.until(() -> !group().runsOn(ADDED));
+        String heir = group().members().stream()
+                .filter(name -> !founders.contains(name))
+                .findAny()
+                .orElseThrow();
+        rig.cluster.machines().stream()
+                .filter(machine -> machine.name().equals(heir))
+                .forEach(SimMachine::cutPower);
+        rig.cluster.restart(added.machine());
+        passPolls.run();
+
+        rig.await(rig.newClient().audit());
+        assertThat(group().members()).doesNotContain(heir);
     }
 }
