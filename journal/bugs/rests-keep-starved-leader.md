@@ -6,9 +6,9 @@
 
 **Cause.** A member that has been slow twice rests for 100 to 600 s, and no leader left for a resting member. Among three, both followers soon rest.
 
-**Fix.** A leader that nobody has outclassed for 10 s, and that then stalls grossly, leaves for a resting member if there is no other.
+**Fix.** A leader that nobody has outclassed for 10 s, and that then stalls grossly or falls 20 ms behind by its line or disk, leaves for a resting member if there is no other.
 A load that starves whoever leads never gives a leader those 10 s, so rests still keep it from going round.
 
-**Test.** `StarvedServerTest.aDepotLeavesEachServerAsTheyAreStarvedInTurn`, and `aDepotThatStarvesWhoeverLeadsItSoonStopsMoving`.
+**Test.** `StarvedServerTest.aDepotLeavesEachServerAsTheyAreStarvedInTurn`, and `aDepotThatStarvesWhoeverLeadsItSoonStopsMoving`. `RestingFollowersTest` has long lines, and failed on 0.5.0.
 
-**Cost.** One election for each such spell. A leader with a slow line or disk still waits for a rest to end.
+**Cost.** One election for each such spell.

@@ -12,9 +12,14 @@ public record Slowness(long lineNanos, long stallNanos, long diskNanos, long hos
     // The gap between leaving and returning keeps a leader from swinging.
     private static final long LEAVE_MARGIN_NANOS = 5_000_000;
     private static final long RETURN_MARGIN_NANOS = 3_000_000;
+    private static final long FAR_NANOS = 20_000_000;
 
     boolean outclassedBy(Slowness other) {
         return against(other) > 2 * other.totalNanos() + LEAVE_MARGIN_NANOS;
+    }
+
+    boolean farBehind(Slowness other) {
+        return against(other) >= other.totalNanos() + FAR_NANOS;
     }
 
     boolean aboutAsQuickAs(Slowness other) {

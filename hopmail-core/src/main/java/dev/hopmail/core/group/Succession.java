@@ -80,9 +80,15 @@ final class Succession {
                 .filter(member ->
                         Objects.requireNonNull(hearingOf(member)).resting().isEmpty())
                 .toList();
-        // Rests keep a load that starves any leader from going round. A leader that has borne its load is starved by
+        // Rests keep a load that starves any leader from going round. A leader that has borne its load is slowed by
         // something else.
-        List<String> better = rested.isEmpty() && gross && soundReviews == RETURN_PATIENCE ? quicker : rested;
+        List<String> better = rested.isEmpty() && soundReviews == RETURN_PATIENCE
+                ? quicker.stream()
+                        .filter(member -> gross
+                                || own.farBehind(Objects.requireNonNull(hearingOf(member))
+                                        .strict()))
+                        .toList()
+                : rested;
         int weight = gross ? GROSS_WEIGHT : SLOW_WEIGHT;
         slowScore = Math.clamp(slowScore + (better.isEmpty() ? -1L : weight), 0, SLOW_PATIENCE * SLOW_WEIGHT);
         return slowScore == SLOW_PATIENCE * SLOW_WEIGHT ? better : List.of();

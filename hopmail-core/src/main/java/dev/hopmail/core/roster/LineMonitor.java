@@ -18,7 +18,8 @@ import java.util.stream.Collectors;
  * that carry no load, so a member that is merely busy never looks like a slow line or a starved processor.
  */
 final class LineMonitor {
-    private static final long WAKE_NANOS = 50_000_000;
+    // Out of step with the round periods in which processes are throttled.
+    private static final long WAKE_NANOS = 47_000_000;
     private static final int WAKES = 40;
     private static final int LOSSY = 4;
 
@@ -54,10 +55,16 @@ final class LineMonitor {
 
     /** A starved server pings only while it runs, so its pings miss its stalls. Its timers do not. */
     void start() {
-        long due = env.nanos() + WAKE_NANOS;
-        env.schedule(WAKE_NANOS, () -> {
-            lateness.add(Math.max(0, env.nanos() - due));
-            start();
+        wakeIn(WAKE_NANOS);
+    }
+
+    private void wakeIn(long nanos) {
+        long due = env.nanos() + nanos;
+        env.schedule(nanos, () -> {
+            long late = Math.max(0, env.nanos() - due);
+            lateness.add(late);
+            // On a fixed beat, or the worse its stalls, the longer it would take to gather proof of them.
+            wakeIn(WAKE_NANOS - late % WAKE_NANOS);
         });
     }
 

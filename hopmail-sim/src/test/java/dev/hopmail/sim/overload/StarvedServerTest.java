@@ -1,11 +1,9 @@
 package dev.hopmail.sim.overload;
 
-import static dev.hopmail.sim.scenario.ExpectedFailure.rightBehaviour;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.sim.cluster.SimServer;
-import dev.hopmail.sim.scenario.KnownIssue;
 import dev.hopmail.sim.world.Capacity;
 import dev.hopmail.sim.world.World;
 import java.util.List;
@@ -90,10 +88,9 @@ class StarvedServerTest {
         assertThat(ledSoonAfterStarving(share)).isEmpty();
     }
 
-    @KnownIssue
+    @Test
     void leadersLeaveAServerThatIsStarvedByFourFifthsAsSoon() {
-        List<Integer> led = ledSoonAfterStarving(0.8);
-        rightBehaviour(() -> assertThat(led).isEmpty());
+        assertThat(ledSoonAfterStarving(0.8)).isEmpty();
     }
 
     private List<Integer> ledSoonAfterStarving(double share) {

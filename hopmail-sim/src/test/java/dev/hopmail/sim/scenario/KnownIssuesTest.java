@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.sim.cluster.SimServer;
-import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.List;
 
@@ -86,28 +85,6 @@ class KnownIssuesTest {
                 .filter(server -> server.members().containsKey(rig.depotOf(host))
                         && others.stream().noneMatch(other -> server.members().containsKey(rig.depotOf(other))))
                 .toList();
-    }
-
-    @KnownIssue
-    void aDepotLeavesEachServerAsTheirLinesTurnLongInTurn() {
-        Rig rig = new Rig();
-        int depot = rig.depotOf("host-1");
-        Rig.Reaction tick = (turn, _) -> turn.setTimer("tick", Duration.ofMillis(20));
-        rig.on("arrival", tick);
-        rig.on("timer tick", tick);
-        rig.create("writer", "host-1");
-
-        for (int spell = 1; spell <= 8; spell++) {
-            rig.runSeconds(15);
-            SimServer slow = rig.leaderOf(depot);
-            Runnable mend = rig.network.lengthen(slow.machine(), 15 * World.MILLI);
-            rig.runSeconds(10);
-            String leader = rig.leaderOf(depot).machine().name();
-            String when = "in spell " + spell;
-            rightBehaviour(() ->
-                    assertThat(leader).as(when).isNotEqualTo(slow.machine().name()));
-            mend.run();
-        }
     }
 
     @KnownIssue
