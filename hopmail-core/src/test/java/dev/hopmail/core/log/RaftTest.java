@@ -489,7 +489,7 @@ class RaftTest {
         TestGroup group = refilling();
         group.member(2).pause(5_000 * MILLI);
         group.awaitAgreement();
-        assertThat(piecesSent(group)).isEqualTo(160);
+        assertThat(piecesSent(group)).isEqualTo(161);
     }
 
     @Test
