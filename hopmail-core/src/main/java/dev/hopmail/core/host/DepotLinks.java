@@ -6,6 +6,7 @@ import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.group.GroupFrame;
+import dev.hopmail.core.log.Landmark;
 import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
@@ -335,8 +336,15 @@ final class DepotLinks {
                 clock.check(),
                 asked == 0 && wantsTime ? env.nanos() : asked,
                 codePending ? (env.nanos() - codeWantedNanos) / 1_000_000_000 : 0,
-                seen.of(era(), line.depot),
+                landmarkOf(line.depot),
                 line.restBeats > 0);
+    }
+
+    /** One that an earlier process saved may be of a level that no server has told this one of yet. */
+    private Landmark landmarkOf(int depot) {
+        Landmark landmark = seen.of(era(), depot);
+        env.levels().met(landmark.level());
+        return landmark;
     }
 
     /** Null also until the clock is checked, since every member must hear of that. */
