@@ -46,7 +46,7 @@ and the forgotten names stayed forgotten. So a group that has lost commits now s
 - Hosts witness only their depots. A depot commits an empty entry for each new map, so that its hosts notice the loss of that too. A lost change to the roster that leaves the map alone, such as a join token, has only servers as witnesses.
 - A home that goes back to before it first heard from a depot does not wait for that depot. If the depot is silent and no other witness speaks, a name may be created twice before the home halts.
 - Damage that 0.4.0 repaired, or that was found and repaired while the server ran, counts once more at the next start. If that is so on most of a group's servers at once, the group waits for `trust-disk`.
-- Damage at the very end of a log looks like a torn write, and so like a sound disk.
+- Damage at the very end of a log looks like a torn write, so elections count that disk as sound. `trust-disk` does not.
 
 ## Cost
 

@@ -123,6 +123,7 @@ final class Recovery {
         for (int group : withSnapshots) {
             snapshots.describe(group, holding(group));
         }
+        long reached = NewestSegment.read(walFolder);
         boolean torn = false;
         for (SegmentScan scan : WalScanner.scan(walFolder, disk)) {
             if (scan.records().isEmpty()) {
@@ -130,14 +131,14 @@ final class Recovery {
                 torn |= scan.torn();
             } else {
                 replay(scan);
-                torn = scan.torn();
+                // Releases that wrote no stops noted no segment either.
+                torn = scan.torn() || (!scan.stopped() && scan.segment().number() == reached);
             }
             if (scan.unreadable()) {
                 noteDamage(
                         scan.segment(), "has unreadable sectors", scan.records().size());
             }
         }
-        long reached = NewestSegment.read(walFolder);
         if (reached > (used.isEmpty() ? 0 : used.getLast().number())) {
             noteDamage("file " + reached + " in " + walFolder + " is missing or empty", "lacks file " + reached);
         }

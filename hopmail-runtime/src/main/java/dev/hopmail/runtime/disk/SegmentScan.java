@@ -13,9 +13,17 @@ import java.util.List;
  * @param holeEnd where the last unsound stretch ends that lies before a sound batch, or 0. One write is under way at a time,
  *     so that is damage and not a torn tail.
  * @param torn whether the remains of a batch lie at the end
+ * @param stopped whether a {@linkplain WalBatch stop} lies there
  * @param unreadable whether some block could not be read. Even past the end, it may have held a batch.
  */
-record SegmentScan(Segment segment, List<Found> records, long end, long holeEnd, boolean torn, boolean unreadable) {
+record SegmentScan(
+        Segment segment,
+        List<Found> records,
+        long end,
+        long holeEnd,
+        boolean torn,
+        boolean stopped,
+        boolean unreadable) {
     /** {@code checksum} is that of the record's data. */
     record Found(WalRecord record, WalPosition place, int checksum) {}
 
@@ -37,8 +45,16 @@ record SegmentScan(Segment segment, List<Found> records, long end, long holeEnd,
                 offset += Disk.BLOCK_BYTES;
             }
         }
+        boolean stopped = end + WalBatch.HEADER_BYTES <= file.byteSize()
+                && WalBatch.isStop(file.asSlice(end, WalBatch.HEADER_BYTES).asByteBuffer(), segment.salt(), end);
         return new SegmentScan(
-                segment, records, end, holeEnd, beginsBatch(segment, file, end), contents.unreadableBlocks() > 0);
+                segment,
+                records,
+                end,
+                holeEnd,
+                beginsBatch(segment, file, end),
+                stopped,
+                contents.unreadableBlocks() > 0);
     }
 
     /** Whether a header or a first record there has this segment's salt, which nothing that the file held before has. */

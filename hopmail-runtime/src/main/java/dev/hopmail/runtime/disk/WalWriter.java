@@ -234,15 +234,16 @@ final class WalWriter {
                 records.add(write.record());
             }
         }
-        if (preamble + bytes > buffer.capacity()) {
-            buffer = Disk.alignedBuffer(Math.max(preamble + bytes, Math.min(2 * buffer.capacity(), MAX_BATCH_BYTES)));
+        int needed = preamble + bytes + WalBatch.STOP_BYTES;
+        if (needed > buffer.capacity()) {
+            buffer = Disk.alignedBuffer(Math.max(needed, Math.min(2 * buffer.capacity(), MAX_BATCH_BYTES)));
         }
         WalBatch.write(buffer, records, target.segment().salt(), offset);
         long start = System.nanoTime();
         disk.writeSynced(target.channel(), buffer, offset);
         load.writeTook(System.nanoTime() - start);
-        end = offset + buffer.limit();
-        snapshotAllowance.addAndGet(buffer.limit() / (bytes < USUAL_BATCH_BYTES ? 1 : 2) / DiskTuning.LOG_TO_SNAPSHOT);
+        end = offset + buffer.limit() - WalBatch.STOP_BYTES;
+        snapshotAllowance.addAndGet((end - offset) / (bytes < USUAL_BATCH_BYTES ? 1 : 2) / DiskTuning.LOG_TO_SNAPSHOT);
         if (moving == null) {
             noteWritten(target.segment(), offset + preamble);
         }
@@ -272,7 +273,7 @@ final class WalWriter {
     private Segments.Writable target(int bytes) throws IOException {
         Segments.Writable next = prepared;
         if (active != null) {
-            return next != null && end + bytes + Disk.BLOCK_BYTES > segmentBytes ? next : active;
+            return next != null && end + bytes + Disk.BLOCK_BYTES + WalBatch.STOP_BYTES > segmentBytes ? next : active;
         }
         prepareNext(false);
         while (preparing.get() && prepared == null) {

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -161,6 +162,31 @@ class ShortenedLogTest {
                     log.storage.vouched();
                 }
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(bytes = {0, 0x55})
+    void aLastWriteOfWhichNothingIsLeftLeavesAMarkToo(byte filler) throws IOException {
+        writeSegments(1, 1);
+        try (FileStorage files = open()) {
+            assertThat(new TestLog(files, 1)
+                            .append(1)
+                            .sync()
+                            .append(1)
+                            .sync()
+                            .storage
+                            .mark())
+                    .isEqualTo(DiskMark.NONE);
+        }
+        SegmentScan scan = segments().getLast();
+        byte[] bytes = Files.readAllBytes(scan.segment().file());
+        Arrays.fill(
+                bytes, (int) scan.records().getLast().place().offset() - WalBatch.HEADER_BYTES, bytes.length, filler);
+        Files.write(scan.segment().file(), bytes);
+
+        try (FileStorage files = open()) {
+            assertThat(new TestLog(files, 1).storage.mark()).isEqualTo(DiskMark.TORN);
         }
     }
 }
