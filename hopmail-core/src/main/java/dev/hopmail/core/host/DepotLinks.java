@@ -81,6 +81,7 @@ final class DepotLinks {
     private int nextSeed;
     private int seedBeats;
     private int lonelyBeats;
+    private int leaderlessBeats;
     private int unservedBeats;
     private boolean borrowsClocks;
     private long codeRequests;
@@ -140,6 +141,10 @@ final class DepotLinks {
             seed = null;
             if (answer.answer() instanceof ServerAnswer.YourDistrict yours) {
                 adopt(yours.district());
+                if (district != null && district.depot() != yours.district().depot()) {
+                    FormerDepot.testify(
+                            env, yours.district(), landmarkOf(yours.district().depot()));
+                }
             } else if (answer.answer() instanceof ServerAnswer.Refused refused && !complaint.equals(refused.detail())) {
                 complaint = refused.detail();
                 LOG.warn("The cluster does not take this host yet: {}", complaint);
@@ -427,6 +432,12 @@ final class DepotLinks {
         }
         // The depot may have moved to other servers while this host was cut off.
         boolean lost = district == null || ++lonelyBeats % (2 * SILENT_BEATS) == 0;
+        leaderlessBeats = leader == null ? leaderlessBeats + 1 : 0;
+        if (leaderlessBeats == 2 * SILENT_BEATS && district != null) {
+            // Its depot may have halted, and a FormerDepot gone back with it.
+            leaderlessBeats = 0;
+            lost |= seen.hasAnyBut(era(), district.depot());
+        }
         if (lost && (seed == null || ++seedBeats > SILENT_BEATS || district != null)) {
             askSeed();
         }

@@ -42,6 +42,11 @@ public final class Seen {
         return kept != null && kept.era() == inEra ? kept.landmark() : Landmark.NONE;
     }
 
+    public synchronized boolean hasAnyBut(long inEra, int group) {
+        return byGroup.entrySet().stream()
+                .anyMatch(each -> each.getKey() != group && each.getValue().era() == inEra);
+    }
+
     public synchronized void replace(int group, long judgedSeal, Landmark newer) {
         replace(era, group, judgedSeal, newer);
     }

@@ -303,6 +303,20 @@ class WitnessTest {
     }
 
     @Test
+    void aHostThatHasMovedSinceTheImagesIsStillAWitnessOfItsFormerDepot() {
+        saveFirstMail();
+        List<Folder> images = servers.stream().map(each -> each.folder().copy()).toList();
+        saveSecondMail();
+        rig.await(rig.client.call(
+                ClusterMap.ROSTER, new RosterRequest.MoveHosts(List.of("host-1"), rig.depotOf("host-2"))));
+        rig.runSeconds(5);
+        rebootOn(images);
+        rig.runSeconds(15);
+
+        assertThat(halt(depot)).startsWith("host-1");
+    }
+
+    @Test
     void nothingIsAcknowledgedWhileTheHaltIsOnItsWayToTheFollowers() {
         putImagesBack(0);
         Runnable rejoin = rig.isolate(rig.machine("host-1"));

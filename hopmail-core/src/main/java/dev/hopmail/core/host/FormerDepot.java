@@ -1,0 +1,29 @@
+package dev.hopmail.core.host;
+
+import dev.hopmail.core.cluster.District;
+import dev.hopmail.core.group.GroupFrame;
+import dev.hopmail.core.log.Landmark;
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Link;
+import java.util.List;
+
+/**
+ * Bears witness to a depot that the host has left, when a server says that it still belongs there. That server's map may only
+ * lag. But every server may have gone back to before the move, and then nobody else remembers that depot's later commits.
+ */
+final class FormerDepot {
+    private static final long LINGER_NANOS = 3_000_000_000L;
+
+    private FormerDepot() {}
+
+    static void testify(Env env, District former, Landmark seen) {
+        if (seen.equals(Landmark.NONE)) {
+            return;
+        }
+        List<Link> links = former.members().stream()
+                .map(server -> env.connect(server.name(), server.address(), former.depot()))
+                .toList();
+        links.forEach(link -> link.send(new GroupFrame.Scouting(seen)));
+        env.schedule(LINGER_NANOS, () -> links.forEach(Link::close));
+    }
+}
