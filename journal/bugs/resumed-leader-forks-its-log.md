@@ -15,7 +15,7 @@ Members then applied different entries, and an acknowledged one was lost.
 
 **Test.** `ResumedLeaderTest`.
 
-**Cost.** Level 7. One more CRC-32C of each entry on each member, and at a start. Eight bytes of heap for each entry since the last snapshot but one, and about 10 to 15 bytes in each append, answer and landmark.
+**Cost.** Level 7. One more CRC-32C of each entry on each member, and at a start. Eight bytes of heap for each entry since the last snapshot but one, and about 10 to 20 bytes in each append, answer and landmark.
 
 **Failed try.** A former leader compared its uncommitted entries with the next leader's. That missed a leader that outgrew its lost future, or restarted first.
 

@@ -148,7 +148,7 @@ public sealed interface GroupFrame extends Frame {
         }
     }
 
-    /** A leader's answer to a {@link Testimony}: a later landmark, to keep in place of the one with that seal. */
+    /** A leader's answer to a {@link Testimony}: a later landmark, to keep in place of the one with that {@link Landmark#id}. */
     @Tag(170)
     record Remember(Landmark landmark, long judgedSeal) implements GroupFrame, Control {}
 

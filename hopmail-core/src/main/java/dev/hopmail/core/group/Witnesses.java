@@ -41,7 +41,7 @@ final class Witnesses {
         }
         Landmark latest = log.landmark();
         if (!latest.equals(testimony.seen()) && isDue(witness)) {
-            link.send(new GroupFrame.Remember(latest, testimony.seen().seal()), Frame.LEISURE_NANOS);
+            link.send(new GroupFrame.Remember(latest, testimony.seen().id()), Frame.LEISURE_NANOS);
         }
         return true;
     }

@@ -6,7 +6,6 @@ import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.group.GroupFrame;
-import dev.hopmail.core.log.Landmark;
 import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
@@ -15,6 +14,7 @@ import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -143,7 +143,9 @@ final class DepotLinks {
                 adopt(yours.district());
                 if (district != null && district.depot() != yours.district().depot()) {
                     FormerDepot.testify(
-                            env, yours.district(), landmarkOf(yours.district().depot()));
+                            env,
+                            yours.district(),
+                            seen.of(era(), yours.district().depot()));
                 }
             } else if (answer.answer() instanceof ServerAnswer.Refused refused && !complaint.equals(refused.detail())) {
                 complaint = refused.detail();
@@ -341,15 +343,9 @@ final class DepotLinks {
                 clock.check(),
                 asked == 0 && wantsTime ? env.nanos() : asked,
                 codePending ? (env.nanos() - codeWantedNanos) / 1_000_000_000 : 0,
-                landmarkOf(line.depot),
+                seen.of(era(), line.depot)
+                        .atLevel(Objects.requireNonNull(line.link).level()),
                 line.restBeats > 0);
-    }
-
-    /** One that an earlier process saved may be of a level that no server has told this one of yet. */
-    private Landmark landmarkOf(int depot) {
-        Landmark landmark = seen.of(era(), depot);
-        env.levels().met(landmark.level());
-        return landmark;
     }
 
     /** Null also until the clock is checked, since every member must hear of that. */

@@ -137,7 +137,8 @@ final class Follower implements Role {
                     new LogPosition(commit, log.termAt(commit)),
                     log.rollAt(commit).history().boot(),
                     0,
-                    replica.shownDigest(commit));
+                    replica.shownDigest(commit),
+                    0);
             replica.network.send(leader, new LogFrame.Contradicted(term, known));
         }
         return contradicted;

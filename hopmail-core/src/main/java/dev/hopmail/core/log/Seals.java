@@ -23,15 +23,14 @@ final class Seals {
 
     /** 64 bits are enough, since only the leader can tell whether a guess is right. */
     Landmark seal(LogPosition position, long boot, long digest) {
-        ByteBuffer fields = ByteBuffer.allocate(4 * Long.BYTES)
-                .putLong(position.index())
-                .putLong(position.term())
-                .putLong(boot);
-        if (digest != Digests.UNKNOWN) {
-            fields.putLong(digest);
-        }
-        mac.update(fields.flip());
-        return new Landmark(position, boot, ByteBuffer.wrap(mac.doFinal()).getLong(), digest);
+        long seal = sign(position.index(), position.term(), boot);
+        return new Landmark(position, boot, seal, digest, digest == Digests.UNKNOWN ? 0 : sign(seal, digest));
+    }
+
+    private long sign(long... fields) {
+        ByteBuffer bytes = ByteBuffer.allocate(fields.length * Long.BYTES);
+        bytes.asLongBuffer().put(fields);
+        return ByteBuffer.wrap(mac.doFinal(bytes.array())).getLong();
     }
 
     boolean genuine(Landmark landmark) {

@@ -53,7 +53,7 @@ public final class Seen {
 
     /** Gives up only the very landmark that the leader has judged, or a group that went back could talk its witness out of one. */
     public synchronized void replace(long inEra, int group, long judgedSeal, Landmark newer) {
-        if (of(inEra, group).seal() == judgedSeal) {
+        if (of(inEra, group).id() == judgedSeal) {
             Kept kept = new Kept(inEra, newer);
             byGroup.put(group, kept);
             save.accept(group, kept);

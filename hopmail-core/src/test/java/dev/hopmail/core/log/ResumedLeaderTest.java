@@ -132,7 +132,8 @@ class ResumedLeaderTest {
         assertThat(List.of(seen.position(), seen.boot())).isEqualTo(List.of(own.position(), own.boot()));
         assertThat(resumed.log.lacks(seen)).isTrue();
         assertThat(resumed.log.lacks(own)).isFalse();
-        assertThat(resumed.log.sealed(new Landmark(own.position(), own.boot(), own.seal(), seen.digest())))
+        assertThat(resumed.log.sealed(
+                        new Landmark(own.position(), own.boot(), own.seal(), seen.digest(), own.digestSeal())))
                 .isFalse();
     }
 }

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * Keeps a host's or a server's landmarks, in a slot for each group at 64 times its number.
  *
  * <pre>
- * era | index | term | boot | seal (8 bytes each) | CRC32C of the group's number and those and any digest (4 bytes) | digest (8 bytes)
+ * era | index | term | boot | seal (8 bytes each) | CRC32C of the group's number and those and any digest (4 bytes) | digest | its seal
  * </pre>
  *
  * <p>It is synced within two seconds of a write, which spares small disks. An older landmark is as true as the last, and a slot lies within a sector, so no power cut tears it.
@@ -68,7 +68,12 @@ public final class SeenFile {
                             group,
                             new Seen.Kept(
                                     era,
-                                    new Landmark(position, slot.getLong(), slot.getLong(), slot.getLong(DIGEST_AT))));
+                                    new Landmark(
+                                            position,
+                                            slot.getLong(),
+                                            slot.getLong(),
+                                            slot.getLong(DIGEST_AT),
+                                            slot.getLong(DIGEST_AT + Long.BYTES))));
                 }
             }
         } catch (IOException e) {
@@ -93,7 +98,8 @@ public final class SeenFile {
                 .putLong(landmark.position().term())
                 .putLong(landmark.boot())
                 .putLong(landmark.seal())
-                .putLong(DIGEST_AT, landmark.digest());
+                .putLong(DIGEST_AT, landmark.digest())
+                .putLong(DIGEST_AT + Long.BYTES, landmark.digestSeal());
         slot.putInt(checksum(group, slot)).clear();
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             channel.write(slot, (long) group * SLOT_BYTES);
@@ -121,7 +127,7 @@ public final class SeenFile {
         crc.update(ByteBuffer.allocate(Integer.BYTES).putInt(group).array());
         crc.update(slot.slice(0, FIELD_BYTES));
         if (slot.getLong(DIGEST_AT) != 0) {
-            crc.update(slot.slice(DIGEST_AT, Long.BYTES));
+            crc.update(slot.slice(DIGEST_AT, 2 * Long.BYTES));
         }
         return (int) crc.getValue();
     }

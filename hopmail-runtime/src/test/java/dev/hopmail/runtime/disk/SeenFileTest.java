@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 class SeenFileTest {
     private static final Landmark FIRST = new Landmark(new LogPosition(9, 2), -7, 11);
-    private static final Landmark SECOND = new Landmark(new LogPosition(5, 1), 3, -13, 17);
+    private static final Landmark SECOND = new Landmark(new LogPosition(5, 1), 3, -13, 17, 19);
 
     @TempDir
     private Path folder;
