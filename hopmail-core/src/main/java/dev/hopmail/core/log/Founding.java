@@ -16,7 +16,8 @@ final class Founding {
 
     void heard(String member, PollAnswer answer) {
         LocalLog log = replica.log;
-        if (answer.tip() instanceof Tip tip
+        Tip tip = answer.tip();
+        if (tip != null
                 && tip.index() == 0
                 && log.base() == 0
                 && log.synced() > 0
