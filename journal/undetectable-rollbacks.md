@@ -40,7 +40,19 @@ need no operator.
 | So do images of most disks while the witnesses are silent | It holds. Waiting for every witness would not help either, since only a client may know of the last commit |
 | A witness's power cut takes its landmark back by half a minute | Fixed: `seen` is synced within two seconds, at the cost of one sync in that time (`SeenFileTest`) |
 | A witness that missed 128 elections is not judged | [Fixed](bugs/late-witness-is-not-judged.md): snapshots keep the terms that rolls forget |
-| A home that went back can create a name twice | Not fixed. It takes every depot that has heard from the home to be silent. If the roster went back too, that is the case above. Otherwise the roster could say which depots have run, but it keeps that only in its leader's memory |
+| A home that went back can create a name twice | [Fixed](bugs/home-forgets-depot.md), unless the roster went back too. That is the case above, since the silent depot then looks like one that never started |
+
+## Waits that this forces
+
+After a power cut, one silent depot stops a home's creations. Take two runs.
+
+1. The home's disks are imaged. It creates a name in that depot. The power fails before any other group hears from it, and the images go back.
+2. The power fails at the moment of the images.
+
+Every running machine has the same bits in both. In the first, creating that name makes a second agent, and any name may be the one. So all creations wait.
+A second group could witness each creation, but that would stop creations whenever it is down, and its disks are mostly the home's own.
+
+Likewise a rebooted member of three cannot tell its disk from an old one. If another is down, only that one may have the last commit. Groups of four go on.
 
 ## What a witness can tell afterwards
 

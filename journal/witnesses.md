@@ -24,7 +24,7 @@ and the forgotten names stayed forgotten. So a group that has lost commits now s
 | What witnesses the roster? | Each server's landmark | A server's newer map: see below |
 | What does `trust-disk` do to witnesses? | Nothing | Letting `--accept-loss` void them, which is the old bug with a flag |
 | What waits after a cold election? | Parcels to a depot that has not answered, and all of a home's creations if it has ever heard from that depot | Creating in the depots that have answered. No number is reused then, but a forgotten name that lives in the silent depot would be created twice |
-| How does a home know which depots have run? | Its roll lists each before any parcel goes there | Excusing only the election that founds the home, after which a power cut would wait for a district that never started. Asking the roster, which knows it only in its leader's memory |
+| How does a home know which depots have run? | Its roll and the roster list each before any parcel goes there | Excusing only the election that founds the home, after which a power cut would wait for a district that never started. |
 | What do two leaders of one term do? | Both halt, since most disks have lost their votes | Stopping the server on an invariant, which left the other leader serving |
 
 ## Wrong guesses
@@ -44,7 +44,7 @@ and the forgotten names stayed forgotten. So a group that has lost commits now s
 - A witness that has missed 300,000 elections is not judged.
 - A leader that is resumed with its memory keeps its term and boot, so only a digest tells its entries apart. It escapes if a snapshot covers that entry before any witness is back.
 - Hosts witness only their depots. A depot commits an empty entry for each new map, so that its hosts notice the loss of that too. A lost change to the roster that leaves the map alone, such as a join token, has only servers as witnesses.
-- A home that goes back to before it first heard from a depot does not wait for that depot. If the depot is silent and no other witness speaks, a name may be created twice before the home halts.
+- A home that goes back, with the roster, to before it first heard from a depot does not wait for that depot. If the depot is silent and no other witness speaks, a name may be created twice before the home halts.
 - Damage that 0.4.0 repaired, or that was found and repaired while the server ran, counts once more at the next start. If that is so on most of a group's servers at once, the group waits for `trust-disk`.
 - Damage at the very end of a log looks like a torn write, so elections count that disk as sound. `trust-disk` does not.
 

@@ -16,9 +16,11 @@ import java.util.stream.Stream;
  * failover asks nobody.
  *
  * <p>A home may also have forgotten names, so it creates nothing until the depots that it has ever heard from have answered.
- * One that has never started, as in a new cluster or district, holds up only the agents that are meant for it.
+ * One that has never started, as in a new cluster or district, holds up only the agents that are meant for it. The roster keeps
+ * that list too, and must answer as well, since a home may go back to before it heard from a depot.
  */
 final class CrossCheck {
+    private static final int LEVEL_OF_MEETINGS = 7;
     private static final long ASK_NANOS = 300_000_000;
     private static final long RECORD_NANOS = 1_000_000_000;
     private static final long OVERDUE_NANOS = 3_000_000_000L;
@@ -29,6 +31,9 @@ final class CrossCheck {
     private final Set<Integer> passed = new TreeSet<>();
     private final Set<Integer> unchecked = new TreeSet<>();
     private final Map<Integer, Long> askAt = new HashMap<>();
+    // The depots that it has heard from, until the roster has said that it knows.
+    private final Set<Integer> untold = new TreeSet<>();
+    private boolean rosterAnswered;
     private long ledSince;
     private long recordAt;
 
@@ -42,6 +47,8 @@ final class CrossCheck {
         passed.clear();
         passed.addAll(log.checks().passed());
         askAt.clear();
+        untold.addAll(log.checks().met());
+        rosterAnswered = false;
         ledSince = context.env().nanos();
         recordAt = ledSince + RECORD_NANOS;
         review();
@@ -52,11 +59,13 @@ final class CrossCheck {
         return unchecked;
     }
 
-    /** The depots for which all of a home's creations wait. */
+    /** The groups for which all of a home's creations wait. */
     List<Integer> awaited() {
         return unchecked.isEmpty()
                 ? List.of()
-                : unchecked.stream().filter(log.checks().met()::contains).toList();
+                : unchecked.stream()
+                        .filter(group -> group == ClusterMap.ROSTER || hasMet(group))
+                        .toList();
     }
 
     /** As {@link #awaited}, once they have had time to answer. */
@@ -64,15 +73,57 @@ final class CrossCheck {
         return context.env().nanos() - ledSince > OVERDUE_NANOS ? awaited() : List.of();
     }
 
-    /** Before any parcel is sent to that depot. */
+    /** Whether a parcel may be sent to that depot. */
+    boolean allowsParcels(int depot) {
+        return !isHome() || hasMet(depot);
+    }
+
+    private boolean hasMet(int depot) {
+        return log.checks().met().contains(depot);
+    }
+
+    private boolean isHome() {
+        return context.topology().homes().contains(context.group());
+    }
+
+    private boolean needsRoster() {
+        return isHome() && context.env().levels().current() >= LEVEL_OF_MEETINGS;
+    }
+
+    /** That depot has a leader. */
     void meet(int depot) {
-        Checks checks = log.checks();
-        if (context.topology().homes().contains(context.group())
-                && !checks.met().contains(depot)) {
-            List<Integer> met =
-                    Stream.concat(checks.met().stream(), Stream.of(depot)).toList();
-            log.record(new Checks(checks.due(), checks.passed(), met));
+        if (!isHome() || hasMet(depot)) {
+            return;
         }
+        if (untold.add(depot)) {
+            askAt.remove(ClusterMap.ROSTER);
+        }
+        if (!needsRoster()) {
+            recordMet(List.of(depot));
+        }
+    }
+
+    private void recordMet(List<Integer> depots) {
+        Checks checks = log.checks();
+        log.record(new Checks(
+                checks.due(),
+                checks.passed(),
+                Stream.concat(checks.met().stream(), depots.stream()).toList()));
+    }
+
+    /** Gives the depots that parcels may go to from now on. */
+    List<Integer> answered(GroupFrame.Met answer) {
+        List<Integer> news =
+                answer.depots().stream().filter(depot -> !hasMet(depot)).toList();
+        answer.depots().forEach(untold::remove);
+        if (!news.isEmpty()) {
+            recordMet(news);
+        }
+        if (isCurrent(answer.boot(), answer.mapVersion())) {
+            rosterAnswered = true;
+            pass(ClusterMap.ROSTER);
+        }
+        return news;
     }
 
     /** Also when the map has changed. */
@@ -88,19 +139,24 @@ final class CrossCheck {
                 unchecked.add(group.id());
             }
         }
+        if (needsRoster() && !passed.contains(ClusterMap.ROSTER)) {
+            unchecked.add(ClusterMap.ROSTER);
+        }
         if (unchecked.isEmpty()) {
             log.record(new Checks(false, List.of(), log.checks().met()));
         }
     }
 
     void tick() {
+        if (needsRoster() && (!rosterAnswered || !untold.isEmpty()) && mayAsk(ClusterMap.ROSTER)) {
+            context.tellRoster(new GroupFrame.Meeting(log.landmark().boot(), List.copyOf(untold)));
+        }
         if (unchecked.isEmpty()) {
             return;
         }
         long now = context.env().nanos();
         for (int depot : unchecked) {
-            if (leaders.connected(depot) && now - askAt.getOrDefault(depot, now) >= 0) {
-                askAt.put(depot, now + ASK_NANOS);
+            if (leaders.connected(depot) && mayAsk(depot)) {
                 leaders.ask(depot, 1, new GroupFrame.Check(log.landmark().boot()));
             }
         }
@@ -110,12 +166,31 @@ final class CrossCheck {
         }
     }
 
-    /** Once {@link Witnesses} has found no fault with it. A map that went back too may lack a depot, so it must catch up first. */
+    private boolean mayAsk(int group) {
+        long now = context.env().nanos();
+        boolean due = now - askAt.getOrDefault(group, now) >= 0;
+        if (due) {
+            askAt.put(group, now + ASK_NANOS);
+        }
+        return due;
+    }
+
+    /** Once {@link Witnesses} has found no fault with it. */
     void answered(int depot, GroupFrame.Checked answer) {
-        if (answer.boot() == log.landmark().boot()
-                && answer.mapVersion() <= context.topology().map().version()
-                && unchecked.contains(depot)) {
-            passed.add(depot);
+        if (isCurrent(answer.boot(), answer.mapVersion())) {
+            pass(depot);
+        }
+    }
+
+    /** A map that went back too may lack a depot, so it must catch up first. */
+    private boolean isCurrent(long boot, long mapVersion) {
+        return boot == log.landmark().boot()
+                && mapVersion <= context.topology().map().version();
+    }
+
+    private void pass(int group) {
+        if (unchecked.contains(group)) {
+            passed.add(group);
             review();
         }
     }

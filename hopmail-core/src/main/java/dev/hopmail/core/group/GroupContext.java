@@ -140,4 +140,9 @@ public interface GroupContext<R> {
 
     /** For each item of a pass that may take long, so that the leader is not given up meanwhile. */
     default void progressed() {}
+
+    /** As {@link #connected}, but a home also waits until the roster knows that it has heard from that depot. */
+    default boolean mayShipTo(int depot) {
+        return connected(depot);
+    }
 }

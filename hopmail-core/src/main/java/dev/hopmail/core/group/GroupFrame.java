@@ -5,6 +5,7 @@ import dev.hopmail.core.codec.CodedBy;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.codec.Out;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.log.Landmark;
@@ -159,4 +160,14 @@ public sealed interface GroupFrame extends Frame {
     /** Answers a {@link Check} once all that the depot had taken by then has committed. */
     @Tag(172)
     record Checked(long boot, long mapVersion, Landmark seen, long taken) implements GroupFrame, Control, Testimony {}
+
+    /** From a home's leader with that boot to the roster, with the depots that it has heard from. */
+    @Tag(173)
+    @Since(7)
+    record Meeting(long boot, List<Integer> depots) implements GroupFrame, Control {}
+
+    /** Answers a {@link Meeting} once it has committed, with the depots that any home has heard from. */
+    @Tag(174)
+    @Since(7)
+    record Met(long boot, long mapVersion, List<Integer> depots) implements GroupFrame, Control {}
 }

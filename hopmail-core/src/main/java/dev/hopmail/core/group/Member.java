@@ -272,6 +272,13 @@ public final class Member<R> implements Node, GroupContext<R> {
                     crossCheck.answered(peer.group, answer);
                 }
             }
+            case GroupFrame.Met answer -> {
+                if (leading) {
+                    crossCheck.answered(answer).stream()
+                            .filter(leaders::connected)
+                            .forEach(service::leaderChanged);
+                }
+            }
             case GroupFrame.Scouting _ -> {
                 if (leading) {
                     link.send(leaders.announcement(peer.group), Frame.LEISURE_NANOS);
@@ -546,6 +553,11 @@ public final class Member<R> implements Node, GroupContext<R> {
     @Override
     public Set<Integer> unchecked() {
         return crossCheck.unchecked();
+    }
+
+    @Override
+    public boolean mayShipTo(int depot) {
+        return connected(depot) && crossCheck.allowsParcels(depot);
     }
 
     @Override

@@ -149,10 +149,10 @@ final class Births {
         context.afterCommit(() -> create(wish, token, created, refused));
     }
 
-    private static Answer silent(int depot) {
+    private static Answer silent(int group) {
         return new ServerAnswer.Refused(
                 Problem.OVERLOADED,
-                "new agents must wait: depot " + depot
+                "new agents must wait: " + (group == ClusterMap.ROSTER ? "the roster" : "depot " + group)
                         + " has not answered since the servers of this name's home were started");
     }
 

@@ -200,7 +200,7 @@ public final class Shipper {
         Parcel parcel = shipment.parcel;
         Invariant.check(outbound.has(parcel.id()), "a parcel keeps its backlog while it is shipped");
         shipment.probeAt = context.env().nanos() + shipment.patience;
-        if (!context.connected(parcel.id().group())) {
+        if (!context.mayShipTo(parcel.id().group())) {
             return;
         }
         if (shipment.cutter == null) {

@@ -403,6 +403,8 @@ public final class Roster implements Service<RosterRecord> {
                     || context.topology().host(who.name()) != null) {
                 upgrades.reported(state, who, release);
             }
+        } else if (frame instanceof GroupFrame.Meeting meeting && context.leading() && state.founded()) {
+            meet(link, meeting);
         } else if (frame instanceof GroupFrame.Lagging(String why)) {
             weak.heard(link.peer().name(), link.peerGroup(), why);
         } else if (frame instanceof DistrictFrame.Moved(String host, long version) && context.leading()) {
@@ -416,6 +418,16 @@ public final class Roster implements Service<RosterRecord> {
                     relay.caller().name(),
                     relay.request(),
                     answer -> link.send(CallFrame.Return.of(relay.id(), answer)));
+        }
+    }
+
+    private void meet(Link link, GroupFrame.Meeting meeting) {
+        Runnable answer = () -> link.send(new GroupFrame.Met(meeting.boot(), state.version(), List.copyOf(state.met)));
+        if (state.met.containsAll(meeting.depots())) {
+            context.confirm(answer);
+        } else {
+            context.propose(new RosterRecord.DepotsMet(meeting.depots()));
+            context.afterCommit(answer);
         }
     }
 

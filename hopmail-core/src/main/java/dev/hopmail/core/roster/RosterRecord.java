@@ -158,6 +158,11 @@ public sealed interface RosterRecord {
     @Tag(50)
     record BackedUp(long era, long cut, long micros, long alertAfterSeconds) implements RosterRecord {}
 
+    /** Homes may send agents to these depots from now on. */
+    @Tag(57)
+    @Since(7)
+    record DepotsMet(List<Integer> depots) implements RosterRecord {}
+
     /** Data from before there were eras takes its first. */
     @Tag(30)
     record EraTaken(long era) implements RosterRecord {}

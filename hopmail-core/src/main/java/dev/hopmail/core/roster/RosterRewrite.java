@@ -42,6 +42,7 @@ public final class RosterRewrite {
         LockDesk.bequests(state, map.revoked(), _ -> true).forEach(lock -> state.apply(lock, 0));
         state.apply(RosterRecord.Edited.ofRevoked(map.revoked()), 0);
         state.apply(new RosterRecord.Audited(audit), 0);
+        state.met.clear();
         state.owed.clear();
         state.owed.addAll(owed);
         return state.asRecords().stream()

@@ -24,6 +24,7 @@ final class RosterState {
     final Map<String, RosterRecord.Token> tokens = new LinkedHashMap<>();
     final Set<String> stopping = new TreeSet<>();
     final Set<String> owed = new TreeSet<>();
+    final Set<Integer> met = new TreeSet<>();
     final Balance balance = new Balance();
     final DeviceRegister register = new DeviceRegister();
     final HostDirectory directory = new HostDirectory(register);
@@ -127,6 +128,7 @@ final class RosterState {
             case RosterRecord.RegisterOpened _ -> register.open();
             case RosterRecord.Stopping hosts ->
                 hosts.hosts().forEach(hosts.stopping() ? stopping::add : stopping::remove);
+            case RosterRecord.DepotsMet(List<Integer> depots) -> met.addAll(depots);
             case RosterRecord.Balancing balancing -> balance.on = balancing.on();
             case RosterRecord.Filling filling -> balance.apply(filling);
             case RosterRecord.Lent lent -> balance.apply(lent);
@@ -235,6 +237,9 @@ final class RosterState {
         releases.asRecords().forEach(records::add);
         audit.asRecords().forEach(records::add);
         records.addAll(orders.asRecords());
+        if (!met.isEmpty()) {
+            records.add(new RosterRecord.DepotsMet(List.copyOf(met)));
+        }
         if (newestBackup != null) {
             records.add(newestBackup);
         }

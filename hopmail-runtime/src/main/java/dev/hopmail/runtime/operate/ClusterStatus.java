@@ -256,7 +256,9 @@ public record ClusterStatus(
     }
 
     private static DepotStatus.Alert creationsWait(ClusterMap.Group home, List<Integer> depots) {
-        String silent = depots.stream().map(id -> "depot " + id).collect(Collectors.joining(", "));
+        String silent = depots.stream()
+                .map(id -> id == ClusterMap.ROSTER ? "the roster" : "depot " + id)
+                .collect(Collectors.joining(", "));
         return new DepotStatus.Alert(
                 "creations-wait",
                 home.label(),

@@ -97,7 +97,7 @@ class SilentDepotTest {
         create("first", "host-1");
     }
 
-    @KnownIssue
+    @Test
     void aHomeThatWentBackToBeforeItMetADepotCreatesNoNameTwice() {
         start(others);
         Images images = new Images(cluster, home);
@@ -112,6 +112,7 @@ class SilentDepotTest {
         images.putBack();
         start(others);
 
-        ExpectedFailure.rightBehaviour(() -> assertThatThrownBy(() -> create("twice", "host-1")));
+        assertThatThrownBy(() -> create("twice", "host-1"))
+                .hasMessageContaining("depot " + silent + " has not answered");
     }
 }
