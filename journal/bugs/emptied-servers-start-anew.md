@@ -7,10 +7,10 @@
 **Cause.** A landmark under another key was taken for one of an earlier era, or for a forgery, and was replaced.
 
 **Fix.** A host keeps each landmark with its era, and shows none of another. No member hears a host whose landmark its log did not issue (`group/Strangers`). The host runs nothing and keeps the landmark, and `status` has the alert `begun-anew`.
-The group does not halt, since a stolen host could claim the same.
+The group does not halt, since a stolen host could claim the same. Depots tell each other and the homes how many such hosts they hear. While that is most of the cluster's, mail, reads, listings and creations are refused as `halted`.
 
-**Test.** `WitnessTest.hostsOfAClusterWhoseServersWereAllEmptiedKeepTheirLandmarksAndRunNothing`, which failed first.
+**Test.** `WitnessTest.hostsOfAClusterWhoseServersWereAllEmptiedKeepTheirLandmarksAndRunNothing`, which failed first, and `serversThatWereAllEmptiedRefuseClientsUntilTheHostsAreEmptiedToo`.
 
-**Cost.** No format. A host that changes between 0.5.0 and this release is no witness until its first beat has been answered. A member with an empty log answers no host that has a landmark.
+**Cost.** A count in each announcement, at level 7. A host that changes between 0.5.0 and this release is no witness until its first beat has been answered. A member with an empty log answers no host that has a landmark.
 
-**What is left.** Emptied servers still answer clients, as a cluster with no agents and no live hosts. A host that lost its disk too works for them, since that is a first start in every bit.
+**What is left.** Until most hosts have been heard, emptied servers answer clients as a cluster with no agents. With none heard, or with emptied hosts, that is a first start in every bit.

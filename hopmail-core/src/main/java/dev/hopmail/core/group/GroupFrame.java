@@ -23,6 +23,7 @@ public sealed interface GroupFrame extends Frame {
      * @param yourDownStamp that of the list which it has from the group that this goes to
      * @param hearsYou whether it has lately heard from the leader of the group that this goes to
      * @param boot as in its {@code Landmark}
+     * @param strangers how many hosts show it a landmark of another log
      */
     @Tag(40)
     record Leading(
@@ -35,7 +36,8 @@ public sealed interface GroupFrame extends Frame {
             boolean hearsYou,
             long boot,
             Landmark seen,
-            long taken)
+            long taken,
+            @Since(7) int strangers)
             implements GroupFrame, Control, Testimony {}
 
     /**

@@ -47,6 +47,7 @@ final class Leaders {
         long downStamp;
         long hasOwnDownStamp;
         Grant grant = Grant.NONE;
+        int strangers;
 
         Leader(Peers.Peer peer, long now) {
             this.peer = peer;
@@ -66,6 +67,8 @@ final class Leaders {
     private long ledSince;
     private long changeAt;
     private int hostsReportedDown;
+    private int ownStrangers;
+    private int othersStrangers;
 
     Leaders(GroupContext<?> context, Service<?> service, Seen seen, Peers peers, CutNumber cut) {
         this.cut = cut;
@@ -167,6 +170,15 @@ final class Leaders {
         return leader == null ? ownGrant : leader.grant;
     }
 
+    void hearsStrangers(int hosts) {
+        ownStrangers = hosts;
+    }
+
+    /** Whether most of the cluster's hosts are {@link Strangers}. */
+    boolean begunAnew() {
+        return ownStrangers + othersStrangers > context.topology().map().hosts().size() / 2;
+    }
+
     int reportedDown() {
         return hostsReportedDown;
     }
@@ -203,6 +215,8 @@ final class Leaders {
             leader.downStamp = leading.downStamp();
             hostsReportedDown += leader.hostsDown.size();
         }
+        othersStrangers += leading.strangers() - leader.strangers;
+        leader.strangers = leading.strangers();
         leader.grant = leading.grant();
         leader.gatherNanos = leading.gatherNanos();
         if (news && context.leading()) {
@@ -276,7 +290,8 @@ final class Leaders {
                 connected(to),
                 context.landmark().boot(),
                 seen.of(to),
-                service.takenFrom(to));
+                service.takenFrom(to),
+                ownStrangers);
     }
 
     GroupFrame.Scouting scouting(int to) {

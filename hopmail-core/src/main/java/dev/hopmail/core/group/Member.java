@@ -181,6 +181,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         service.tick();
         tenure.tick();
         if (leading) {
+            leaders.hearsStrangers(strangers.count(topology, group));
             leaders.tick(service.hostsDown(), service.grant(usualGrant()));
             crossCheck.tick();
         } else if (!haltNoted && !log.halted().isEmpty()) {
@@ -356,6 +357,9 @@ public final class Member<R> implements Node, GroupContext<R> {
         if (caller.role() != Identity.Role.SERVER && topology.map().revoked().size() < needed) {
             // Its map lacks a revocation, which may be this caller's. The caller goes on asking.
             link.send(new CallFrame.NotLeader(id, "", log.term()));
+        } else if ((request instanceof AgentRequest || request instanceof ServerRequest.ListResidents)
+                && leaders.begunAnew()) {
+            link.send(CallFrame.Return.of(id, Strangers.REFUSAL));
         } else if (request instanceof ServerRequest.CommitRevocations) {
             batches.afterCommit(() -> link.send(CallFrame.Return.of(id, new ServerAnswer.Done())));
         } else {

@@ -1,6 +1,9 @@
 package dev.hopmail.core.group;
 
+import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.log.ReplicatedLog;
 import dev.hopmail.core.log.Testimony;
 import dev.hopmail.core.node.Env;
@@ -13,12 +16,17 @@ import java.util.TreeMap;
 /**
  * The hosts that remember another log of this depot in this era, as when every server's disk has been emptied. Such a host is
  * not heard, so it runs nothing and keeps its landmark. It halts nobody else, since a stolen one could say the same.
+ * But while most of the cluster's hosts say so, clients are refused.
  */
 final class Strangers {
     /** Earlier releases show the landmarks of past eras too. */
     private static final int LEVEL_OF_HOSTS_THAT_TELL_ERAS = 7;
 
     private static final long MEMORY_NANOS = 10_000_000_000L;
+
+    static final ServerAnswer.Refused REFUSAL = new ServerAnswer.Refused(
+            Problem.HALTED,
+            "the cluster serves nothing until a restore, since most hosts remember data that its servers have lost");
 
     private final Env env;
     private final ReplicatedLog log;
@@ -40,9 +48,24 @@ final class Strangers {
         return stranger;
     }
 
+    /** Only that depot's own hosts count, so that one stolen key counts once. */
+    int count(Topology topology, int depot) {
+        if (heardAt.isEmpty() || env.levels().current() < LEVEL_OF_HOSTS_THAT_TELL_ERAS) {
+            return 0;
+        }
+        forgetTheSilent();
+        return (int) topology.district(depot).stream()
+                .filter(host -> heardAt.containsKey(host.name()))
+                .count();
+    }
+
+    private void forgetTheSilent() {
+        heardAt.values().removeIf(at -> env.nanos() - at > MEMORY_NANOS);
+    }
+
     /** One for them all. */
     List<DepotStatus.Alert> alerts() {
-        heardAt.values().removeIf(at -> env.nanos() - at > MEMORY_NANOS);
+        forgetTheSilent();
         return heardAt.keySet().stream()
                 .limit(1)
                 .map(host -> new DepotStatus.Alert(

@@ -117,6 +117,7 @@ class LostCreationTest {
                             word.hearsYou(),
                             word.boot(),
                             word.seen(),
+                            0,
                             0)
                     : frame;
         });

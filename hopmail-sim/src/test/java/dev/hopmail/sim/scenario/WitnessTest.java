@@ -278,6 +278,24 @@ class WitnessTest {
     }
 
     @Test
+    void serversThatWereAllEmptiedRefuseClientsUntilTheHostsAreEmptiedToo() {
+        saveFirstMail();
+        rig.runSeconds(2);
+        rebootOn(servers.stream().map(server -> server.folder().empty()).toList());
+        rig.runSeconds(10);
+
+        assertThatThrownBy(() -> rig.create("a", "host-1")).hasFieldOrPropertyWithValue("problem", Problem.HALTED);
+        assertThat(rig.await(rig.newClient().sender("ops/new").send("a", "refused"))
+                        .problem())
+                .isEqualTo(Problem.HALTED);
+
+        rig.cluster.hosts().forEach(host -> host.seen().clear());
+        restartHosts();
+        rig.runSeconds(15);
+        rig.create("afresh", "host-1");
+    }
+
+    @Test
     void aRosterThatHasLostAnOrderIsHalted() {
         Images images = new Images(rig.cluster, ClusterMap.ROSTER);
         rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.Revoke("host:nobody")));
