@@ -10,6 +10,6 @@
 
 **Test.** `SilentDepotTest.aHomeThatWentBackToBeforeItMetADepotCreatesNoNameTwice`, which was an expected failure.
 
-**Cost.** Two frames and a record of level 7. After a power cut of a home's servers, and for a depot's first agent, creations wait until the roster has a leader.
+**Cost.** Two frames and a record of level 7. A depot's first agent waits until the roster has a leader. After a power cut all creations wait for it, but for only 3 s if every depot answers.
 
-**What is left.** If the roster goes back as far, [nothing that runs knows of that depot's start](../undetectable-rollbacks.md).
+**What is left.** If the roster goes back as far, [nothing that runs knows of that depot's start](../undetectable-rollbacks.md). The same holds while the roster is silent, for a depot that no running server has in its map.

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  *
  * <p>A home may also have forgotten names, so it creates nothing until the depots that it has ever heard from have answered.
  * One that has never started, as in a new cluster or district, holds up only the agents that are meant for it. The roster keeps
- * that list too, and must answer as well, since a home may go back to before it heard from a depot.
+ * that list too, and is asked as well, since a home may go back to before it heard from a depot.
  */
 final class CrossCheck {
     private static final int LEVEL_OF_MEETINGS = 7;
@@ -61,11 +61,12 @@ final class CrossCheck {
 
     /** The groups for which all of a home's creations wait. */
     List<Integer> awaited() {
-        return unchecked.isEmpty()
-                ? List.of()
-                : unchecked.stream()
-                        .filter(group -> group == ClusterMap.ROSTER || hasMet(group))
-                        .toList();
+        if (unchecked.isEmpty()) {
+            return List.of();
+        }
+        List<Integer> depots =
+                unchecked.stream().filter(log.checks().met()::contains).toList();
+        return depots.isEmpty() && unchecked.contains(ClusterMap.ROSTER) ? List.of(ClusterMap.ROSTER) : depots;
     }
 
     /** As {@link #awaited}, once they have had time to answer. */
@@ -160,7 +161,10 @@ final class CrossCheck {
                 leaders.ask(depot, 1, new GroupFrame.Check(log.landmark().boot()));
             }
         }
-        if (now - recordAt >= 0 && passed.size() > log.checks().passed().size()) {
+        if (now - ledSince > OVERDUE_NANOS && unchecked.equals(Set.of(ClusterMap.ROSTER))) {
+            // Every depot has answered, and none knows of another.
+            pass(ClusterMap.ROSTER);
+        } else if (now - recordAt >= 0 && passed.size() > log.checks().passed().size()) {
             recordAt = now + RECORD_NANOS;
             log.record(new Checks(true, List.copyOf(passed), log.checks().met()));
         }

@@ -284,7 +284,8 @@ class WitnessTest {
         rebootOn(servers.stream().map(server -> server.folder().empty()).toList());
         rig.runSeconds(10);
 
-        assertThatThrownBy(() -> rig.create("a", "host-1")).hasFieldOrPropertyWithValue("problem", Problem.HALTED);
+        assertThatThrownBy(() -> rig.await(rig.newClient().create("a", Rig.TYPE, "host-1", null)))
+                .hasFieldOrPropertyWithValue("problem", Problem.HALTED);
         assertThat(rig.await(rig.newClient().sender("ops/new").send("a", "refused"))
                         .problem())
                 .isEqualTo(Problem.HALTED);
