@@ -6,7 +6,7 @@
 
 **Cause.** Depots counted agents that had ended until they were swept, and the CLI left out parked ones.
 
-**Fix.** Both now count every living agent.
+**Fix.** Both now count every living agent. The simulator's check for leaks had used the same figure, and now counts residents itself.
 
 **Test.** `TrueAnswersTest.aPausedAgentThatHasEndedIsInNoAlertOrListing`. The sum with parked agents has no test.
 

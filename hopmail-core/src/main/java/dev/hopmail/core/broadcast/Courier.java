@@ -116,8 +116,9 @@ public final class Courier implements Agent {
             if (mail.reason().equals(Recall.REASON) && !report.equals(Progress.NONE)) {
                 // The counts would be wrong without it.
                 turn.send(coordinator, report);
+            } else {
+                turn.retire();
             }
-            turn.retire();
         } else {
             turn.send(coordinator, new Progress(0, 1));
         }

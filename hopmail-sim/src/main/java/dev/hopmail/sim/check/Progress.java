@@ -82,7 +82,7 @@ public final class Progress {
         for (int depot : cluster.topology().depots()) {
             SimServer.Running leader = cluster.leader(depot).orElseThrow();
             DepotStatus held = Objects.requireNonNull(leader.depotStatus());
-            agents += leader.service().agents();
+            agents += leader.agents().count();
             if (held.mailbox()
                             + held.outbox()
                             + held.effects()

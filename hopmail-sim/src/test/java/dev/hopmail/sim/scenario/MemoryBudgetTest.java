@@ -306,7 +306,7 @@ class MemoryBudgetTest {
         // The small server may only follow, and hears of the last burial after its leader.
         rig.until(() -> rig.copies() == 0
                 && rig.cluster.founding().depots().stream()
-                        .allMatch(depot -> small.members().get(depot).service().agents() == 0));
+                        .allMatch(depot -> small.members().get(depot).agents().count() == 0));
         assertThat(held()).isLessThan(2_000);
     }
 }

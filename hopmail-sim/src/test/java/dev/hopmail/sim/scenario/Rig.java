@@ -286,7 +286,7 @@ final class Rig {
     long copies() {
         return cluster.founding().depots().stream()
                 .mapToLong(
-                        depot -> leaderOf(depot).members().get(depot).service().agents())
+                        depot -> leaderOf(depot).members().get(depot).agents().count())
                 .sum();
     }
 
