@@ -93,7 +93,17 @@ final class Births {
             return;
         }
         List<Integer> awaited = context.awaited();
-        if (!awaited.isEmpty()) {
+        if (awaited.contains(ClusterMap.ROSTER) && !mapIsCurrent) {
+            // It is usually only a moment behind, as at a cluster's start.
+            mapCheck.ask(current -> {
+                if (current) {
+                    create(wish, token, created, refused, true);
+                } else {
+                    refused.accept(silent(ClusterMap.ROSTER));
+                }
+            });
+            return;
+        } else if (!awaited.isEmpty()) {
             // Any of them may have an agent of this name, which this home has forgotten.
             refused.accept(silent(awaited.getFirst()));
             return;

@@ -24,6 +24,7 @@ import dev.hopmail.core.node.Release;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,6 +53,7 @@ public final class Roster implements Service<RosterRecord> {
     private final GroupContext<RosterRecord> context;
     private final Map<String, List<String>> firstDevices;
     private final ArrayDeque<Task> queue = new ArrayDeque<>();
+    private final Map<Link, GroupFrame.Meeting> meetings = new LinkedHashMap<>();
     private final HostErrands errands = new HostErrands();
     private final Reshaping reshaping = new Reshaping();
     private RosterState state = new RosterState();
@@ -403,8 +405,9 @@ public final class Roster implements Service<RosterRecord> {
                     || context.topology().host(who.name()) != null) {
                 upgrades.reported(state, who, release);
             }
-        } else if (frame instanceof GroupFrame.Meeting meeting && context.leading() && state.founded()) {
-            meet(link, meeting);
+        } else if (frame instanceof GroupFrame.Meeting meeting) {
+            meetings.put(link, meeting);
+            answerMeetings();
         } else if (frame instanceof GroupFrame.Lagging(String why)) {
             weak.heard(link.peer().name(), link.peerGroup(), why);
         } else if (frame instanceof DistrictFrame.Moved(String host, long version) && context.leading()) {
@@ -418,6 +421,14 @@ public final class Roster implements Service<RosterRecord> {
                     relay.caller().name(),
                     relay.request(),
                     answer -> link.send(CallFrame.Return.of(relay.id(), answer)));
+        }
+    }
+
+    /** Each is kept until it can be answered, since homes and the roster start together and creations wait. */
+    private void answerMeetings() {
+        if (context.leading() && state.founded()) {
+            meetings.forEach(this::meet);
+            meetings.clear();
         }
     }
 
@@ -550,6 +561,7 @@ public final class Roster implements Service<RosterRecord> {
     @Override
     public void closed(Link link) {
         watchers.closed(link);
+        meetings.remove(link);
     }
 
     private void rollOut() {
@@ -573,6 +585,7 @@ public final class Roster implements Service<RosterRecord> {
         if (context.env().eras().own().none()) {
             context.env().eras().heard(map.statedEra());
         }
+        answerMeetings();
         rollOut();
         canaries.tick(state).ifPresent(verdict -> decideAlone(decision -> new CanaryChanges(decision).follow(verdict)));
         runErrands();
