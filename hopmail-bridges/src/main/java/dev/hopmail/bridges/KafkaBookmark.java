@@ -9,6 +9,10 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * A committed offset, with a note of what it means. Its leader epoch is in the note too, since a consumer that found it in
  * its own field would wait for a new topic to reach it.
  *
+ * <p>A bridge of 0.5.0 trusts any note that is not of its own form, as an operator's. So more facts are joined to the topic's
+ * id, which makes that bridge replay the whole topic. For a source that predates its id that would double every record, so
+ * its note has only a zero before the era.
+ *
  * @param rewoundTo the earliest time that the partition has been rewound to in this era, or {@link #NEVER}
  * @param reusedBelow up to where Kafka is using offsets again, after cutting its log
  * @param predatesId whether its source was named before the topic had an id
@@ -17,8 +21,8 @@ record KafkaBookmark(
         OffsetAndMetadata place, String topicId, long era, long rewoundTo, long reusedBelow, boolean predatesId) {
     static final long NEVER = Long.MAX_VALUE;
 
-    private static final Pattern NOTE = Pattern.compile("hopmail (?<topic>\\S+) (?<era>\\d+)(?: (?<epoch>\\d+))?"
-            + "(?: rewound=(?<rewound>\\d+))?(?: reused=(?<reused>\\d+))?(?<predates> predates-id)?");
+    private static final Pattern NOTE = Pattern.compile("hopmail (?<topic>[^\\s,]+)(?:,rewound=(?<rewound>\\d+))?"
+            + "(?:,reused=(?<reused>\\d+))? (?<predates>0)?(?<era>\\d+)(?: (?<epoch>\\d+))?");
 
     /** Empty if an operator has set it. */
     static Optional<KafkaBookmark> of(OffsetAndMetadata stored) {
@@ -44,12 +48,11 @@ record KafkaBookmark(
     }
 
     OffsetAndMetadata stored() {
+        String facts = (rewoundTo == NEVER ? "" : ",rewound=" + rewoundTo)
+                + (reusedBelow <= place.offset() ? "" : ",reused=" + reusedBelow);
         return new OffsetAndMetadata(
                 place.offset(),
-                "hopmail " + topicId + " " + era
-                        + place.leaderEpoch().map(epoch -> " " + epoch).orElse("")
-                        + (rewoundTo == NEVER ? "" : " rewound=" + rewoundTo)
-                        + (reusedBelow <= place.offset() ? "" : " reused=" + reusedBelow)
-                        + (predatesId ? " predates-id" : ""));
+                "hopmail " + topicId + (predatesId ? " 0" : facts + " ") + era
+                        + place.leaderEpoch().map(epoch -> " " + epoch).orElse(""));
     }
 }

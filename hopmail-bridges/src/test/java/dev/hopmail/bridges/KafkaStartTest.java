@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
@@ -73,5 +74,16 @@ class KafkaStartTest {
     @Test
     void theClientCanReadAnOAuthToken() {
         assertThat(OAuthBearerUnsecuredJws.toMap("eyJzdWIiOiJzY2FkYSJ9")).containsEntry("sub", "scada");
+    }
+
+    @Test
+    void theLastReleaseTakesNoNoteForAnOperators() {
+        for (boolean predatesId : new boolean[] {false, true}) {
+            var mark = new KafkaBookmark(new OffsetAndMetadata(5, Optional.of(3), ""), "id", 0, 7, 9, predatesId);
+            assertThat(mark.stored().metadata()).matches("hopmail \\S+ \\d+ 3");
+            assertThat(KafkaBookmark.of(mark.stored()))
+                    .hasValue(
+                            predatesId ? new KafkaBookmark(mark.place(), "id", 0, KafkaBookmark.NEVER, 0, true) : mark);
+        }
     }
 }
