@@ -6,8 +6,8 @@
 
 **Cause.** Acknowledgments must go in order.
 
-**Fix.** Once a missing agent keeps all others out, its messages are dead letters. An agent whose mailbox stays full still stops the bridge, with a warning: passing it would need a queue on disk.
+**Fix.** At first, once a missing agent kept all others out, its messages became dead letters. They now [wait on disk](full-mailbox-stops-the-bridge.md).
 
 **Test.** `MqttBridgeTest.aBacklogOfMoreThanAllPacketIds…`
 
-**Cost.** Those messages no longer wait for ever.
+**Cost.** That disk.

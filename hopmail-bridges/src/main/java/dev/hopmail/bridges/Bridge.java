@@ -9,17 +9,19 @@ import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Source;
 import dev.hopmail.client.SourceRecord;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -52,8 +54,20 @@ public final class Bridge implements Executor, AutoCloseable {
             boolean skipsUnknown,
             Path deadLetters) {}
 
+    /** Makes the client end all that it has of a source for an agent, unsettled, when it is next refused. */
+    public interface Withdrawal {
+        void withdraw(String source, long era, String agent);
+    }
+
     private record Sent(
-            Inbound inbound, Place place, String source, SourceRecord record, long era, Runnable onSettled) {
+            long serial,
+            Inbound inbound,
+            Place place,
+            String source,
+            SourceRecord record,
+            long era,
+            @Nullable Object keeper,
+            Runnable onSettled) {
         SourceOrder.Key line() {
             return new SourceOrder.Key(place.topic(), record.agent());
         }
@@ -61,7 +75,7 @@ public final class Bridge implements Executor, AutoCloseable {
         Sent at(long position) {
             SourceRecord moved =
                     new SourceRecord(record.agent(), position, record.time(), record.payload(), record.traceparent());
-            return new Sent(inbound, place, source, moved, era, onSettled);
+            return new Sent(serial, inbound, place, source, moved, era, keeper, onSettled);
         }
     }
 
@@ -83,15 +97,18 @@ public final class Bridge implements Executor, AutoCloseable {
 
     private final Acknowledged acknowledged = new Acknowledged();
     private final SourceOrder order = new SourceOrder();
-    /** The missing agents that have held up all others, and are no longer waited for. */
-    private final Set<String> unawaited = ConcurrentHashMap.newKeySet();
+    private final Map<String, Underway<Sent>> underway = new HashMap<>();
+    private final Withdrawal withdrawal;
 
-    private volatile boolean jammed;
+    private @Nullable Sidings sidings;
+    private boolean jammed;
+    private long serials;
     private long eraCheckedAt = System.nanoTime();
     private long era;
     private long lastNumber;
 
-    public Bridge(Client client, Settings settings) throws IOException {
+    public Bridge(Client client, Withdrawal withdrawal, Settings settings) throws IOException {
+        this.withdrawal = withdrawal;
         this.client = client;
         this.settings = settings;
         agent = new Template("--agent", settings.agent());
@@ -101,7 +118,24 @@ public final class Bridge implements Executor, AutoCloseable {
         }
         era = client.era().join();
         deadLetters = new DeadLetters(settings.deadLetters(), warnings);
-        notebook = new Notebook(Path.of(settings.deadLetters() + ".state"), warnings);
+        notebook = new Notebook(stateFolder(), warnings);
+    }
+
+    private Path stateFolder() {
+        return Path.of(settings.deadLetters() + ".state");
+    }
+
+    /** Lets records wait on disk, under that name. {@code resumes} is for a broker that does not keep them too. */
+    void openSidings(String name, boolean resumes) throws IOException {
+        try {
+            sidings = Sidings.open(stateFolder().resolve("waiting-" + name), resumes, this::sendFromDisk);
+        } catch (IOException e) {
+            // An earlier run may have left records there, which no later one must pass.
+            if (resumes && Files.exists(stateFolder())) {
+                throw new IOException("cannot use " + stateFolder() + ": " + e, e);
+            }
+            warnings.add("sidings", "Cannot use " + stateFolder() + ", so one agent may hold up the others: " + e);
+        }
     }
 
     long era() {
@@ -116,6 +150,11 @@ public final class Bridge implements Executor, AutoCloseable {
             numbered.clear();
             order.clear();
             acknowledged.clear();
+            underway.clear();
+            runSettled();
+            if (sidings != null) {
+                sidings.sendAgain();
+            }
         }
     }
 
@@ -124,22 +163,27 @@ public final class Bridge implements Executor, AutoCloseable {
         jammed = now;
     }
 
-    /** {@code place} may throw {@link IllegalArgumentException}, which makes the record a dead letter. */
-    void deliver(Inbound inbound, Supplier<Place> place, Runnable onSettled) {
+    /**
+     * Sends a record, or sets it aside.
+     *
+     * @param place may throw {@link IllegalArgumentException}, which makes the record a dead letter
+     * @param keeper whatever keeps all records from its oldest unsettled one in the broker, or null if nothing can
+     */
+    void deliver(Inbound inbound, Supplier<Place> place, @Nullable Object keeper, Runnable onSettled) {
         try {
-            submit(inbound, place.get(), onSettled);
+            submit(inbound, place.get(), keeper, onSettled);
         } catch (IllegalArgumentException e) {
             deadLetters.add("invalid", false, inbound, null, String.valueOf(e.getMessage()));
             settled.add(onSettled);
         }
     }
 
-    private void submit(Inbound inbound, Place place, Runnable onSettled) {
+    private void submit(Inbound inbound, Place place, @Nullable Object keeper, Runnable onSettled) {
         Payload payload = inbound.payload(kind == null ? "" : Limits.checkText("a kind's", kind.fill(inbound)));
-        String source = Limits.checkName("a source's", settings.sender() + "/" + place.source());
+        String source = sourceOf(place);
         SourceRecord record =
                 new SourceRecord(agent.fill(inbound), place.position(), place.time(), payload, inbound.traceparent());
-        Sent sent = new Sent(inbound, place, source, record, era, onSettled);
+        Sent sent = new Sent(++serials, inbound, place, source, record, era, keeper, onSettled);
         if (place.past() == Place.Past.MAYBE_REPLAYED
                 && !place.unnumbered()
                 && deadLetters.hasSkipped(source, record.agent(), record.position())) {
@@ -149,12 +193,53 @@ public final class Bridge implements Executor, AutoCloseable {
                     sent,
                     "it was skipped before, when " + record.agent() + " did not exist");
             settled.add(onSettled);
+        } else if (sidings != null && sidings.has(record.agent())) {
+            setAside(sent);
         } else {
-            order.submit(sent.line(), source, () -> send(sent));
+            start(sent);
         }
     }
 
+    private String sourceOf(Place place) {
+        return Limits.checkName("a source's", settings.sender() + "/" + place.source());
+    }
+
+    private void start(Sent sent) {
+        underway.computeIfAbsent(sent.record().agent(), _ -> new Underway<>()).add(sent.serial(), sent);
+        order.submit(sent.line(), sent.source(), () -> send(sent));
+    }
+
+    private Underway<Sent> fellowsOf(Sent sent) {
+        return Objects.requireNonNull(underway.get(sent.record().agent()));
+    }
+
+    private void setAside(Sent sent) {
+        SourceRecord record = sent.record();
+        Siding.Line line = new Siding.Line(
+                record.agent(),
+                record.payload().kind(),
+                sent.place(),
+                sent.inbound().origin(),
+                record.traceparent(),
+                sent.inbound().bytes());
+        if (Objects.requireNonNull(sidings).add(line, sent.keeper(), sent.onSettled())) {
+            settled.add(sent.onSettled());
+        }
+    }
+
+    private void sendFromDisk(Siding.Line line, Runnable onSettled) {
+        Inbound inbound = new Inbound(line::origin, line.base64(), _ -> null);
+        Place place = line.place();
+        SourceRecord record = new SourceRecord(
+                line.agent(), place.position(), place.time(), inbound.payload(line.kind()), line.traceparent());
+        start(new Sent(++serials, inbound, place.perhapsSent(), sourceOf(place), record, era, null, onSettled));
+    }
+
     private void send(Sent waiting) {
+        if (fellowsOf(waiting).withdrawn()) {
+            execute(() -> returned(waiting));
+            return;
+        }
         Sent sent = waiting.place().unnumbered() ? waiting.at(nextNumber()) : waiting;
         if (sent.place().unnumbered()) {
             numbered.put(sent.record().position(), sent);
@@ -171,11 +256,10 @@ public final class Bridge implements Executor, AutoCloseable {
     }
 
     private boolean keepsTrying(SourceRecord record, Receipt failure) {
-        if (jammed && failure.problem() == Problem.UNKNOWN_AGENT) {
-            unawaited.add(record.agent());
-        }
-        if (skips(record, failure)) {
+        if (skips(failure)) {
             return false;
+        } else if (failure.problem() != Problem.TIMEOUT) {
+            execute(() -> refused(record.agent()));
         }
         String advice =
                 failure.problem() == Problem.UNKNOWN_AGENT ? "; create it, or give --create or --skip-unknown" : "";
@@ -184,9 +268,43 @@ public final class Bridge implements Executor, AutoCloseable {
         return true;
     }
 
-    private boolean skips(SourceRecord record, Receipt failure) {
-        return (settings.skipsUnknown() || unawaited.contains(record.agent()))
-                && failure.problem() == Problem.UNKNOWN_AGENT;
+    private boolean skips(Receipt failure) {
+        return settings.skipsUnknown() && failure.problem() == Problem.UNKNOWN_AGENT;
+    }
+
+    /** A broker is the better place for records, so they go to disk only once they keep others out. */
+    private void refused(String name) {
+        Underway<Sent> records = underway.get(name);
+        if (records != null
+                && records.refused()
+                && jammed
+                && !records.withdrawn()
+                && sidings != null
+                && !sidings.has(name)) {
+            records.withdraw();
+            records.records().stream()
+                    .map(Sent::source)
+                    .distinct()
+                    .forEach(source -> withdrawal.withdraw(source, era, name));
+            warnings.add(
+                    "aside", "Records for " + name + " now wait in " + stateFolder() + ", so that others can pass");
+        }
+    }
+
+    private void returned(Sent sent) {
+        if (sent.era() == era) {
+            fellowsOf(sent).returnedOne();
+            leave(sent);
+        }
+    }
+
+    private void leave(Sent sent) {
+        order.settled(sent.line());
+        Underway<Sent> fellows = fellowsOf(sent);
+        if (fellows.ended()) {
+            underway.remove(sent.record().agent());
+            fellows.records().forEach(this::setAside);
+        }
     }
 
     private void ended(Sent sent, Receipt receipt) {
@@ -196,8 +314,13 @@ public final class Bridge implements Executor, AutoCloseable {
             return;
         }
         Problem problem = receipt.problem();
-        if (problem != null && !Source.settles(receipt) && !skips(sent.record(), receipt)) {
-            throw new HopmailException(problem, receipt.detail());
+        if (problem != null && !Source.settles(receipt) && !skips(receipt)) {
+            if (problem == Problem.WENT_BACK || !fellowsOf(sent).withdrawn()) {
+                throw new HopmailException(problem, receipt.detail());
+            }
+            numbered.remove(sent.record().position());
+            returned(sent);
+            return;
         }
         if (unnumbered && hasPassed(receipt)) {
             sendAboveLast(sent);
@@ -220,7 +343,8 @@ public final class Bridge implements Executor, AutoCloseable {
             saved.put(sent.source(), sent.record().agent(), sent.record().position());
         }
         settled.add(sent.onSettled());
-        order.settled(sent.line());
+        fellowsOf(sent).settled(sent.serial());
+        leave(sent);
     }
 
     /** The client repeats a call whose answer is late. Its agent cannot have had a position before a lower one. */
@@ -303,14 +427,27 @@ public final class Bridge implements Executor, AutoCloseable {
         Optional.ofNullable(tasks.poll(wait.toNanos(), TimeUnit.NANOSECONDS)).ifPresent(due::add);
         tasks.drainTo(due);
         due.forEach(Runnable::run);
+        runSettled();
+        if (sidings != null) {
+            sidings.sendNext();
+        }
+        warnings.logDue();
+    }
+
+    private void runSettled() {
         deadLetters.sync();
+        if (sidings != null) {
+            sidings.sync();
+        }
         settled.forEach(Runnable::run);
         settled.clear();
-        warnings.logDue();
     }
 
     @Override
     public void close() throws IOException {
         deadLetters.close();
+        if (sidings != null) {
+            sidings.close();
+        }
     }
 }

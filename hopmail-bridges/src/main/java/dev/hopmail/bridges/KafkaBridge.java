@@ -9,7 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -65,15 +67,32 @@ public final class KafkaBridge {
     private final Bridge bridge;
     private final Settings settings;
     private final Map<TopicPartition, Long> waitingBytes = new HashMap<>();
+    private final Function<Map<String, Object>, Admin> admins;
+    private final Function<Map<String, Object>, Consumer<byte[], byte[]>> consumers;
     private boolean ready;
 
     public KafkaBridge(Bridge bridge, Settings settings) {
+        this(
+                bridge,
+                settings,
+                Admin::create,
+                config -> new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer()));
+    }
+
+    KafkaBridge(
+            Bridge bridge,
+            Settings settings,
+            Function<Map<String, Object>, Admin> admins,
+            Function<Map<String, Object>, Consumer<byte[], byte[]>> consumers) {
+        this.admins = admins;
+        this.consumers = consumers;
         this.bridge = bridge;
         this.settings = settings;
     }
 
     /** Runs until its thread is interrupted. It fails if the topics cannot be read at first, and later waits for them. */
     public void run(Runnable onReady) throws IOException, InterruptedException {
+        bridge.openSidings("kafka", false);
         while (true) {
             try {
                 bridge.settle(Duration.ZERO);
@@ -98,7 +117,7 @@ public final class KafkaBridge {
     }
 
     private void serve(Runnable onReady) throws IOException, InterruptedException {
-        try (Admin admin = Admin.create(settings.config(0))) {
+        try (Admin admin = admins.apply(settings.config(0))) {
             KafkaTopics topics = KafkaTopics.read(admin, settings.topics());
             for (String topic : settings.topics()) {
                 check(admin, topic, topics.ids().get(topic));
@@ -106,8 +125,7 @@ public final class KafkaBridge {
             if (topics.ids().isEmpty()) {
                 return;
             }
-            try (KafkaConsumer<byte[], byte[]> consumer = new KafkaConsumer<>(
-                    settings.config(topics.partitions()), new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+            try (Consumer<byte[], byte[]> consumer = consumers.apply(settings.config(topics.partitions()))) {
                 if (!ready) {
                     ready = true;
                     onReady.run();

@@ -68,7 +68,7 @@ final class KafkaPartition {
         Place.Past past = offset < start.reusedBelow() ? Place.Past.MAYBE_REUSED : Place.Past.MAYBE_REPLAYED;
         OffsetAndMetadata place = new OffsetAndMetadata(offset, record.leaderEpoch(), "");
         unsettled.add(place);
-        bridge.deliver(inbound, () -> new Place(name, source, offset, time, past), () -> {
+        bridge.deliver(inbound, () -> new Place(name, source, offset, time, past), this, () -> {
             unsettled.remove(place);
             onSettled.run();
         });

@@ -11,10 +11,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -34,7 +34,7 @@ final class KafkaSession implements ConsumerRebalanceListener {
     private final Bridge bridge;
     private final KafkaBridge.Settings settings;
     private final Admin admin;
-    private final KafkaConsumer<byte[], byte[]> consumer;
+    private final Consumer<byte[], byte[]> consumer;
     private final Map<String, Uuid> topicIds;
     private final Set<TopicPartition> unstarted = new HashSet<>();
     private final Map<TopicPartition, KafkaPartition> started = new HashMap<>();
@@ -48,7 +48,7 @@ final class KafkaSession implements ConsumerRebalanceListener {
             Bridge bridge,
             KafkaBridge.Settings settings,
             Admin admin,
-            KafkaConsumer<byte[], byte[]> consumer,
+            Consumer<byte[], byte[]> consumer,
             Map<String, Uuid> topicIds,
             Map<TopicPartition, Long> waitingBytes) {
         this.bridge = bridge;
@@ -109,6 +109,7 @@ final class KafkaSession implements ConsumerRebalanceListener {
                     consumer.resume(List.of(partition));
                 }
             }
+            bridge.jammed(!consumer.paused().isEmpty());
             try {
                 Duration wait = Duration.ofMillis(consumer.paused().isEmpty() ? 100 : 2);
                 while (take(consumer.poll(wait)) && room > 0) {

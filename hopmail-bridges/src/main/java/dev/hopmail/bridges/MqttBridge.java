@@ -8,6 +8,7 @@ import com.hivemq.client.mqtt.mqtt5.Mqtt5AsyncClient;
 import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5ConnAckException;
 import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5SubAckException;
 import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5UnsubAckException;
+import com.hivemq.client.mqtt.mqtt5.message.connect.Mqtt5Connect;
 import com.hivemq.client.mqtt.mqtt5.message.connect.connack.Mqtt5ConnAck;
 import com.hivemq.client.mqtt.mqtt5.message.subscribe.Mqtt5RetainHandling;
 import com.hivemq.client.mqtt.mqtt5.message.subscribe.suback.Mqtt5SubAck;
@@ -15,11 +16,13 @@ import com.hivemq.client.mqtt.mqtt5.message.subscribe.suback.Mqtt5SubAckReasonCo
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -96,6 +99,7 @@ public final class MqttBridge {
 
     /** Runs until the process ends. It fails if the broker refuses it at first, and later connects again and again. */
     public void run(Runnable onReady) throws IOException, InterruptedException {
+        bridge.openSidings("mqtt-" + UUID.nameUUIDFromBytes(broker.clientId().getBytes(StandardCharsets.UTF_8)), true);
         boolean welcome = false;
         while (true) {
             noteEra();
@@ -195,6 +199,12 @@ public final class MqttBridge {
                 throw e;
             }
             accepted = true;
+            answer.getSessionExpiryInterval().stream()
+                    .filter(seconds -> seconds != Mqtt5Connect.NO_SESSION_EXPIRY)
+                    .forEach(seconds -> bridge.warnings.add(
+                            "session expiry",
+                            "The broker drops this session, and all that waits in it, once the bridge has been away for "
+                                    + seconds + " s"));
             if (!answer.isSessionPresent()) {
                 gapTold = false;
                 doubtSession("the broker has lost this session, and whatever waited in it");

@@ -14,7 +14,6 @@ final class MqttIntake {
 
     private static final int ROOM_BYTES = 15 << 20;
     private static final Duration LONG_WAIT = Duration.ofSeconds(10);
-    private static final Duration LONGEST_WAIT_FOR_AN_AGENT = Duration.ofMinutes(2);
 
     private static final class Arrival {
         boolean settled;
@@ -57,6 +56,12 @@ final class MqttIntake {
         takenAt = System.nanoTime();
         Inbound inbound = MqttReading.inbound(publish);
         Arrival arrival = new Arrival();
+        if (publish.getMessageExpiryInterval().isPresent()) {
+            bridge.warnings.add(
+                    "expiry",
+                    inbound.origin()
+                            + " is published with an expiry, so the broker may drop a message unseen while the bridge is away");
+        }
         if (publish.getQos() == MqttQos.AT_MOST_ONCE) {
             bridge.warnings.add(
                     "qos",
@@ -68,7 +73,7 @@ final class MqttIntake {
         } else {
             window.add(arrival);
         }
-        bridge.deliver(inbound, () -> reading.placeOf(publish, inbound), () -> {
+        bridge.deliver(inbound, () -> reading.placeOf(publish, inbound), null, () -> {
             waitingBytes.addAndGet(-weight);
             arrival.settled = true;
             publish.acknowledge();
@@ -84,12 +89,10 @@ final class MqttIntake {
         }
         int acknowledged = before - window.size();
         valve.reopenAfter(() -> unacknowledged -= acknowledged);
-        // The room holds a quarter of a window, so in a full one others are known to be held up.
-        boolean windowFull = window.size() >= MOST_UNACKNOWLEDGED;
-        long stopped = windowFull || waitingBytes.get() >= ROOM_BYTES ? System.nanoTime() - takenAt : 0;
-        if (stopped > LONG_WAIT.toNanos()) {
+        boolean full = window.size() >= MOST_UNACKNOWLEDGED || waitingBytes.get() >= ROOM_BYTES;
+        if (full && System.nanoTime() - takenAt > LONG_WAIT.toNanos()) {
             bridge.warnings.add("full", "No more messages are read until some of those that wait are delivered");
         }
-        bridge.jammed(windowFull || stopped > LONGEST_WAIT_FOR_AN_AGENT.toNanos());
+        bridge.jammed(full);
     }
 }

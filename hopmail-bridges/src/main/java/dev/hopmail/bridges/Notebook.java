@@ -43,11 +43,15 @@ final class Notebook {
             Path draft = Files.createTempFile(Files.createDirectories(folder), "draft", "");
             Files.writeString(draft, value, StandardOpenOption.SYNC);
             Files.move(draft, file(key), StandardCopyOption.ATOMIC_MOVE);
-            try (FileChannel names = FileChannel.open(folder)) {
-                names.force(true);
-            }
+            syncNames(folder);
         } catch (IOException e) {
             warn(e);
+        }
+    }
+
+    static void syncNames(Path folder) throws IOException {
+        try (FileChannel names = FileChannel.open(folder)) {
+            names.force(true);
         }
     }
 

@@ -30,4 +30,9 @@ record Place(
     boolean unnumbered() {
         return position == UNNUMBERED;
     }
+
+    /** For a record that an earlier run of the bridge may have sent. */
+    Place perhapsSent() {
+        return past == Past.NEW ? new Place(topic, source, position, time, Past.MAYBE_REPLAYED) : this;
+    }
 }

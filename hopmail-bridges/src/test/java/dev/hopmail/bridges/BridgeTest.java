@@ -3,6 +3,7 @@ package dev.hopmail.bridges;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hopmail.api.Payload;
 import dev.hopmail.client.Client;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
@@ -15,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,10 +25,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BridgeTest {
+    private static final Receipt FULL = new Receipt(Receipt.Status.REFUSED, 0, Problem.OVERLOADED, "full");
+
     private final List<String> sent = new ArrayList<>();
     private final List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
     private final List<String> settled = new ArrayList<>();
     private long era = 1;
+    private Source.Patience patience = (_, _) -> true;
+    private @Nullable Object keeper;
 
     /** Its client is its own source, whose receipts the test gives. */
     Bridge bridge(Path deadLetters) throws IOException {
@@ -34,7 +40,11 @@ class BridgeTest {
                 getClass().getClassLoader(),
                 new Class<?>[] {Client.class, Source.class},
                 (self, method, arguments) -> switch (method.getName()) {
-                    case "source", "retrying" -> self;
+                    case "source" -> self;
+                    case "retrying" -> {
+                        patience = (Source.Patience) arguments[0];
+                        yield self;
+                    }
                     case "era" -> CompletableFuture.completedFuture(era);
                     case "sources" -> CompletableFuture.completedFuture(List.of());
                     case "send" -> {
@@ -45,7 +55,10 @@ class BridgeTest {
                     }
                     default -> new CompletableFuture<>();
                 });
-        return new Bridge(client, new Bridge.Settings("scada", "f-12", null, null, false, deadLetters));
+        return new Bridge(
+                client,
+                (_, _, _) -> receipts.forEach(receipt -> receipt.complete(FULL)),
+                new Bridge.Settings("scada", "f-12", null, null, false, deadLetters));
     }
 
     private void deliver(Bridge bridge, String text, long position) {
@@ -56,6 +69,7 @@ class BridgeTest {
         bridge.deliver(
                 new Inbound(() -> "test", text.getBytes(StandardCharsets.UTF_8), _ -> null),
                 () -> place,
+                keeper,
                 () -> settled.add(text));
     }
 
@@ -170,5 +184,64 @@ class BridgeTest {
             }
         }
         assertThat(Files.readAllLines(file)).hasSize(3).startsWith("{\"ti");
+    }
+
+    private void refuseOften(Bridge bridge) throws Exception {
+        for (int i = 0; i < Underway.MOST_REFUSALS + 3; i++) {
+            assertThat(patience.keepsTrying(new SourceRecord("f-12", 0, null, Payload.of(""), null), FULL))
+                    .isTrue();
+            bridge.settle(Duration.ZERO);
+        }
+    }
+
+    private void setAside(Bridge bridge) throws Exception {
+        bridge.openSidings("test", keeper == null);
+        deliver(bridge, "a", 1);
+        deliver(bridge, "b", new Place("topic", "next boot", 0, Instant.ofEpochSecond(5), Place.Past.NEW));
+        refuseOften(bridge);
+        assertThat(settled).as("while they keep no others out").isEmpty();
+        bridge.jammed(true);
+        refuseOften(bridge);
+        deliver(bridge, "c", Place.UNNUMBERED);
+        bridge.settle(Duration.ZERO);
+    }
+
+    private void saveAll(Bridge bridge) throws Exception {
+        for (int i = 0; i < 6; i++) {
+            answerAll(bridge, Receipt.Status.SAVED, null, "");
+        }
+    }
+
+    @Test
+    void recordsThatKeepOthersOutWaitOnDiskThroughARestartAndARestore(@TempDir Path home) throws Exception {
+        try (Bridge bridge = bridge(home.resolve("dead"))) {
+            setAside(bridge);
+            assertThat(settled).containsExactly("a", "b", "c");
+        }
+        for (List<String> expected : List.of(List.of("a", "b", "c", "d"), List.of("d"))) {
+            try (Bridge bridge = bridge(home.resolve("dead"))) {
+                bridge.openSidings("test", true);
+                bridge.settle(Duration.ZERO);
+                era++;
+                bridge.enterEra();
+                sent.clear();
+                deliver(bridge, "d", 4);
+                saveAll(bridge);
+                assertThat(sent).isEqualTo(expected);
+            }
+        }
+        assertThat(home.resolve("dead")).isEmptyFile();
+    }
+
+    @Test
+    void anOffsetPassesNoRecordThatWaitsOnDisk(@TempDir Path home) throws Exception {
+        keeper = "a partition";
+        try (Bridge bridge = bridge(home.resolve("dead"))) {
+            setAside(bridge);
+            assertThat(settled).containsExactly("c");
+            saveAll(bridge);
+            assertThat(sent).containsExactly("a", "a", "b", "c");
+            assertThat(settled).containsExactly("c", "a", "b");
+        }
     }
 }

@@ -68,6 +68,7 @@ final class MailOptions {
             try {
                 bridge = new Bridge(
                         client,
+                        client.ownSources()::withdraw,
                         new Bridge.Settings(
                                 connection.identity().name(), agent, kind, createAs, skipsUnknown, deadLetters));
             } catch (IOException | RuntimeException e) {

@@ -48,6 +48,7 @@ final class SourceWriter {
 
     private final Replay replay = new Replay();
     private boolean busy;
+    private boolean withdrawn;
     private boolean showsAhead;
     private boolean agentUnknown;
     private long batches;
@@ -106,6 +107,11 @@ final class SourceWriter {
         entry.fail(failure);
     }
 
+    void withdraw() {
+        withdrawn = busy;
+        endIfIdle();
+    }
+
     void giveUp() {
         owed.forEach(this::letPass);
         owed.clear();
@@ -129,6 +135,7 @@ final class SourceWriter {
         batches++;
         if (queue.isEmpty()) {
             busy = false;
+            withdrawn = false;
             showsAhead = false;
             awaitRestOfReplay();
             endIfIdle();
@@ -229,6 +236,10 @@ final class SourceWriter {
         SourceEntry first = queue.isEmpty() ? null : queue.getFirst();
         if (first != null && first.tentative()) {
             queue.removeFirst().fail(failure);
+            sendBatch();
+        } else if (withdrawn) {
+            abandon(failure);
+            owed.clear();
             sendBatch();
         } else if (first == null || first.patience == null || failure.problem() == Problem.WENT_BACK) {
             abandon(failure);

@@ -87,6 +87,11 @@ public final class SourceWriters {
         return new Handle(Limits.checkName("a source's", name), era, "", null);
     }
 
+    /** Ends those records, unsettled, at their next failure. The caller sends no more meanwhile, and keeps their order. From any thread. */
+    public void withdraw(String source, long era, String agent) {
+        var _ = handOver.test(() -> writer(new Key(source, era, agent)).withdraw());
+    }
+
     /** Ends every record that waits. */
     public void close() {
         closed = true;
