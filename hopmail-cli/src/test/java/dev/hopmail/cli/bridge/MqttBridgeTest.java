@@ -129,7 +129,9 @@ class MqttBridgeTest {
         Process bridge = bridge("long", options);
         yard.awaitExactly("long", "f-long-a", 80_000);
         assertThat(yard.text("long")).doesNotContain("trying again");
-        assertThat(yard.deadCodes("long")).containsOnlyOnce("unknown-agent");
+        yard.client.create("f-long-nobody", "Sequence").join();
+        yard.awaitExactly("long", "f-long-nobody", 1);
+        assertThat(yard.deadCodes("long")).doesNotContain("unknown-agent");
         Yard.kill(bridge);
     }
 
