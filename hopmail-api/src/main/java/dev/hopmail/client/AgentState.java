@@ -1,5 +1,7 @@
 package dev.hopmail.client;
 
+import java.util.List;
+import dev.hopmail.api.NeedsLevel;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.api.StateMap;
 import java.util.Map;
@@ -7,8 +9,16 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** An agent's committed state at one moment. */
-public record AgentState(Location location, Map<String, byte[]> values) {
+/**
+ * An agent's committed state at one moment.
+ *
+ * @param rawKeys those whose values were set as {@code byte[]}, though they could pass for JSON
+ */
+public record AgentState(Location location, Map<String, byte[]> values, @NeedsLevel(7) List<String> rawKeys) {
+    public AgentState(Location location, Map<String, byte[]> values) {
+        this(location, values, List.of());
+    }
+
     public <T> Optional<T> get(StateKey<T> key) {
         return Optional.ofNullable(values.get(key.name())).map(key::decode);
     }

@@ -1,5 +1,7 @@
 package dev.hopmail.cli.agent;
 
+import java.util.Set;
+import java.util.HashSet;
 import dev.hopmail.cli.Table;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
@@ -43,7 +45,8 @@ public final class InspectCommand extends AgentCommand {
         DiagnosisText diagnosis = DiagnosisText.of(found);
         Map<String, JsonNode> state = new TreeMap<>();
         try {
-            stored.join().values().forEach((key, bytes) -> state.put(key, PayloadJson.of(bytes)));
+            Set<String> raw = new HashSet<>(stored.join().rawKeys());
+stored.join().values().forEach((key, bytes) -> state.put(key, raw.contains(key) ? PayloadJson.base64(bytes) : PayloadJson.of(bytes)));
         } catch (CompletionException e) {
             // The agent that has filled its servers' memory is the very one that an operator needs to see.
             if (!(e.getCause() instanceof HopmailException refusal && refusal.problem() == Problem.CONFLICT)) {

@@ -39,7 +39,7 @@ final class PayloadJson {
         return payload.kind().isEmpty() ? base64(payload.bytes()) : of(payload.bytes());
     }
 
-    private static JsonNode base64(byte[] raw) {
+    static JsonNode base64(byte[] raw) {
         return JsonNodeFactory.instance.objectNode().put("base64", raw);
     }
 

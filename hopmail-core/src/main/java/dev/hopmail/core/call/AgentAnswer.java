@@ -1,5 +1,7 @@
 package dev.hopmail.core.call;
 
+import dev.hopmail.core.mail.RawValues;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
@@ -89,5 +91,5 @@ public sealed interface AgentAnswer extends Answer {
     record Page(List<Part> parts) implements AgentAnswer {}
 
     /** Some bytes of a value of that length. */
-    record Part(String key, int length, int offset, byte[] bytes) {}
+    record Part(String key, int length, int offset, byte[] bytes, @Since(RawValues.LEVEL) boolean raw) {}
 }

@@ -1,5 +1,7 @@
 package dev.hopmail.core.client;
 
+import java.util.List;
+import java.util.ArrayList;
 import dev.hopmail.client.AgentState;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
@@ -37,7 +39,7 @@ final class PagedRead {
                     if (answer instanceof AgentAnswer.LargeState large) {
                         beforeLarge.accept(large.bytes());
                         // A copy is lost with its leader.
-                        return pagesFrom(0, large, new TreeMap<>())
+                        return pagesFrom(0, large, new TreeMap<>(), new ArrayList<>())
                                 .exceptionallyCompose(
                                         thrown -> Calls.cause(thrown).problem() == Problem.TOO_OLD && attempt < ATTEMPTS
                                                 ? read(attempt + 1)
@@ -48,19 +50,22 @@ final class PagedRead {
     }
 
     private CompletableFuture<AgentState> pagesFrom(
-            int index, AgentAnswer.LargeState large, Map<String, byte[]> values) {
+            int index, AgentAnswer.LargeState large, Map<String, byte[]> values, List<String> rawKeys) {
         if (index == large.pages()) {
-            return CompletableFuture.completedFuture(new AgentState(large.location(), values));
+            return CompletableFuture.completedFuture(new AgentState(large.location(), values, rawKeys));
         }
         return calls.start(calls.to(
                         new Attempt.Leader(large.location().depot()), new ServerRequest.ReadPage(large.copy(), index)))
                 .thenCompose(page -> {
-                    ((AgentAnswer.Page) page).parts().forEach(part -> place(part, values));
-                    return pagesFrom(index + 1, large, values);
+                    ((AgentAnswer.Page) page).parts().forEach(part -> place(part, values, rawKeys));
+                    return pagesFrom(index + 1, large, values, rawKeys);
                 });
     }
 
-    private static void place(AgentAnswer.Part part, Map<String, byte[]> values) {
+    private static void place(AgentAnswer.Part part, Map<String, byte[]> values, List<String> rawKeys) {
+if (part.raw() && part.offset() == 0) {
+rawKeys.add(part.key());
+}
         byte[] value = values.computeIfAbsent(part.key(), _ -> new byte[part.length()]);
         System.arraycopy(part.bytes(), 0, value, part.offset(), part.bytes().length);
     }

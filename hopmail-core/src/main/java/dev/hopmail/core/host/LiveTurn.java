@@ -1,5 +1,7 @@
 package dev.hopmail.core.host;
 
+import dev.hopmail.core.mail.RawValues;
+import dev.hopmail.core.codec.Slice;
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.DeviceRead;
@@ -309,14 +311,14 @@ final class LiveTurn implements Turn {
     @Override
     public <T> Optional<T> get(StateKey<T> key) {
         byte[] value = memory.value(key.name());
-        return value == null ? Optional.empty() : Optional.ofNullable(key.decode(value));
+        return value == null ? Optional.empty() : Optional.ofNullable(key.decode(RawValues.plain(value)));
     }
 
     @Override
     public <T> void set(StateKey<T> key, T value) {
         String name = key.name();
         // Raw bytes need no copy here, since the draft and the memory each take their own.
-        byte[] encoded = key.type() == byte[].class && value instanceof byte[] raw ? raw : key.encode(value);
+        byte[] encoded = key.type() == byte[].class && value instanceof byte[] raw ? (needsMark(raw) ? RawValues.marked(raw) : raw) : key.encode(value);
         TurnLimits.checkState(memory, Memory.size(name, encoded) - Memory.size(name, memory.value(name)));
         admit(TurnLimits.measureWrite(name, encoded));
         byte[] delta = Delta.between(memory.value(name), encoded);
@@ -362,7 +364,7 @@ final class LiveTurn implements Turn {
 
     @Override
     public void patch(StateKey<byte[]> key, int offset, byte[] patch) {
-        range(key, offset, patch.length);
+        boolean marked = RawValues.isMarked(Slice.of(range(key, offset, patch.length)));
         String name = key.name();
         admit(TurnLimits.measureWrite(name, patch));
         actions.patch(name, offset, patch);
@@ -371,6 +373,14 @@ final class LiveTurn implements Turn {
         }
         changed = true;
         memory.patch(name, offset, patch, 0, patch.length);
+        byte[] patched = Objects.requireNonNull(memory.value(name));
+        if (!marked && needsMark(patched)) {
+            set(key, patched);
+        }
+    }
+
+    private boolean needsMark(byte[] raw) {
+        return RawValues.needsMark(raw) && workshop.level().getAsInt() >= RawValues.LEVEL;
     }
 
     private byte[] range(StateKey<byte[]> key, int offset, int length) {
@@ -378,7 +388,7 @@ final class LiveTurn implements Turn {
         if (value == null) {
             throw new IllegalArgumentException("the key " + key.name() + " has no value; set it first");
         }
-        Objects.checkFromIndexSize(offset, length, value.length);
+        Objects.checkFromIndexSize(offset, length, RawValues.length(Slice.of(value)));
         return value;
     }
 

@@ -1,5 +1,7 @@
 package dev.hopmail.gateway.api;
 
+import java.util.Set;
+import java.util.HashSet;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
@@ -146,7 +148,8 @@ final class AgentRoutes {
                         .mapToLong(value -> Footprint.ITEM + value.length)
                         .sum());
         Map<String, Value> values = new TreeMap<>();
-        state.values().forEach((key, bytes) -> values.put(key, new Value(bytes, base64)));
+Set<String> raw = new HashSet<>(state.rawKeys());
+        state.values().forEach((key, bytes) -> values.put(key, new Value(bytes, base64 || raw.contains(key))));
         call.answer(new State(state.location(), values));
     }
 

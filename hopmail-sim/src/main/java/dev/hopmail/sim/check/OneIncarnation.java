@@ -1,5 +1,7 @@
 package dev.hopmail.sim.check;
 
+import dev.hopmail.core.mail.RawValues;
+import java.util.LinkedHashMap;
 import dev.hopmail.api.Connector;
 import dev.hopmail.client.AgentState;
 import dev.hopmail.sim.world.World;
@@ -64,7 +66,9 @@ public final class OneIncarnation extends Checker {
     /** A read gave this state, having started when that many turns had committed. */
     public void read(String agent, int turnsAtStart, AgentState state) {
         List<Link> chain = chains.getOrDefault(agent, UNBORN);
-        long digest = Step.digest(state.values());
+        Map<String, byte[]> stored = new LinkedHashMap<>(state.values());
+        state.rawKeys().forEach(key -> stored.computeIfPresent(key, (_, raw) -> RawValues.marked(raw)));
+        long digest = Step.digest(stored);
         require(
                 chain.subList(turnsAtStart, chain.size()).stream().anyMatch(link -> link.digest == digest),
                 () -> "a read of " + agent + " gave a state that is uncommitted, or older than turn " + turnsAtStart);

@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.leader.query;
 
+import java.util.TreeMap;
+import dev.hopmail.core.mail.RawValues;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.AgentState;
 import dev.hopmail.client.Location;
@@ -58,7 +60,7 @@ public final class StateCopies {
     Answer read(Resident agent, Location location) {
         long bytes = agent.memory().bytes();
         if (bytes < LARGE_BYTES) {
-            return new AgentAnswer.State(new AgentState(location, agent.memory().values()));
+            return new AgentAnswer.State(stateOf(agent, location));
         }
         long room = context.headroom().left();
         if (bytes > room) {
@@ -82,6 +84,18 @@ public final class StateCopies {
         return offer(id, copies.computeIfAbsent(id, _ -> copy(agent)), location);
     }
 
+    private static AgentState stateOf(Resident agent, Location location) {
+        Map<String, byte[]> values = new TreeMap<>();
+        List<String> rawKeys = new ArrayList<>();
+        agent.memory().values().forEach((key, stored) -> {
+            values.put(key, RawValues.plain(stored));
+            if (RawValues.isMarked(Slice.of(stored))) {
+                rawKeys.add(key);
+            }
+        });
+        return new AgentState(location, values, rawKeys);
+    }
+
     private Answer offer(long id, Copy copy, Location location) {
         copy.readers++;
         copy.expiresAt = context.env().nanos() + IDLE_NANOS;
@@ -91,13 +105,14 @@ public final class StateCopies {
     private static Copy copy(Resident agent) {
         Copy copy = new Copy(agent);
         agent.memory().parts().values().forEach((key, value) -> {
-            for (int from = 0; from == 0 || from < value.length(); from += PART_BYTES) {
+int length = RawValues.length(value);
+ for (int from = 0; from == 0 || from < length; from += PART_BYTES) {
                 if (copy.bytes >= 2L * PART_BYTES * copy.pages.size()) {
                     copy.pages.add(new ArrayList<>());
                 }
-                byte[] part = new Slice(value.array(), value.from() + from, Math.min(value.length() - from, PART_BYTES))
+                byte[] part = new Slice(value.array(), value.from() + from, Math.min(length - from, PART_BYTES))
                         .toBytes();
-                copy.pages.getLast().add(new AgentAnswer.Part(key, value.length(), from, part));
+                copy.pages.getLast().add(new AgentAnswer.Part(key, length, from, part, RawValues.isMarked(value)));
                 copy.bytes += Footprint.ITEM + part.length;
             }
         });

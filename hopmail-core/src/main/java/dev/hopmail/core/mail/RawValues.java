@@ -1,0 +1,51 @@
+package dev.hopmail.core.mail;
+
+import dev.hopmail.api.json.JsonText;
+import dev.hopmail.core.codec.Slice;
+import java.util.Arrays;
+import java.util.HexFormat;
+
+/** State has no types, so a raw value that readers would take for JSON is stored with a mark behind it. */
+public final class RawValues {
+    public static final int LEVEL = 7;
+
+    /** Random, so that no value of an earlier level ends so, and never UTF-8. */
+    private static final byte[] MARK = HexFormat.of().parseHex("ff5c81d3a6274be09f12c7783de5b4fe");
+
+    private static final String FIRST_OF_JSON = "{[\"-0123456789tfn \t\r\n";
+
+    private RawValues() {}
+
+    public static boolean needsMark(byte[] raw) {
+        return isMarked(Slice.of(raw)) || (raw.length > 0 && FIRST_OF_JSON.indexOf(raw[0]) >= 0 && isJson(raw));
+    }
+
+    private static boolean isJson(byte[] raw) {
+        try {
+            var _ = JsonText.of(raw);
+            return true;
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
+    }
+
+    public static byte[] marked(byte[] raw) {
+        byte[] stored = Arrays.copyOf(raw, raw.length + MARK.length);
+        System.arraycopy(MARK, 0, stored, raw.length, MARK.length);
+        return stored;
+    }
+
+    public static boolean isMarked(Slice stored) {
+        int end = stored.from() + stored.length();
+        return stored.length() >= MARK.length && Arrays.equals(stored.array(), end - MARK.length, end, MARK, 0, MARK.length);
+    }
+
+    /** Without its mark. */
+    public static int length(Slice stored) {
+        return stored.length() - (isMarked(stored) ? MARK.length : 0);
+    }
+
+    public static byte[] plain(byte[] stored) {
+        return isMarked(Slice.of(stored)) ? Arrays.copyOf(stored, stored.length - MARK.length) : stored;
+    }
+}
