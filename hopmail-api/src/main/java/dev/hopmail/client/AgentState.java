@@ -1,9 +1,9 @@
 package dev.hopmail.client;
 
-import java.util.List;
 import dev.hopmail.api.NeedsLevel;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.api.StateMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -14,7 +14,10 @@ import java.util.TreeMap;
  *
  * @param rawKeys those whose values were set as {@code byte[]}, though they could pass for JSON
  */
-public record AgentState(Location location, Map<String, byte[]> values, @NeedsLevel(7) List<String> rawKeys) {
+public record AgentState(
+        Location location,
+        Map<String, byte[]> values,
+        @NeedsLevel(7) List<String> rawKeys) {
     public AgentState(Location location, Map<String, byte[]> values) {
         this(location, values, List.of());
     }

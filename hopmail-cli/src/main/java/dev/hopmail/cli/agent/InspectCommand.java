@@ -1,7 +1,5 @@
 package dev.hopmail.cli.agent;
 
-import java.util.Set;
-import java.util.HashSet;
 import dev.hopmail.cli.Table;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
@@ -11,8 +9,10 @@ import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Location;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.client.ClientNode;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -46,7 +46,10 @@ public final class InspectCommand extends AgentCommand {
         Map<String, JsonNode> state = new TreeMap<>();
         try {
             Set<String> raw = new HashSet<>(stored.join().rawKeys());
-stored.join().values().forEach((key, bytes) -> state.put(key, raw.contains(key) ? PayloadJson.base64(bytes) : PayloadJson.of(bytes)));
+            stored.join()
+                    .values()
+                    .forEach((key, bytes) ->
+                            state.put(key, raw.contains(key) ? PayloadJson.base64(bytes) : PayloadJson.of(bytes)));
         } catch (CompletionException e) {
             // The agent that has filled its servers' memory is the very one that an operator needs to see.
             if (!(e.getCause() instanceof HopmailException refusal && refusal.problem() == Problem.CONFLICT)) {

@@ -1,7 +1,5 @@
 package dev.hopmail.core.call;
 
-import dev.hopmail.core.mail.RawValues;
-import dev.hopmail.core.codec.Since;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
@@ -10,7 +8,9 @@ import dev.hopmail.client.Failure;
 import dev.hopmail.client.Location;
 import dev.hopmail.client.OpenLane;
 import dev.hopmail.client.SourcePosition;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.mail.RawValues;
 import dev.hopmail.core.source.Fate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -91,5 +91,10 @@ public sealed interface AgentAnswer extends Answer {
     record Page(List<Part> parts) implements AgentAnswer {}
 
     /** Some bytes of a value of that length. */
-    record Part(String key, int length, int offset, byte[] bytes, @Since(RawValues.LEVEL) boolean raw) {}
+    record Part(
+            String key,
+            int length,
+            int offset,
+            byte[] bytes,
+            @Since(RawValues.LEVEL) boolean raw) {}
 }

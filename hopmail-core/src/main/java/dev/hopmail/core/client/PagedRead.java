@@ -1,12 +1,12 @@
 package dev.hopmail.core.client;
 
-import java.util.List;
-import java.util.ArrayList;
 import dev.hopmail.client.AgentState;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.ServerRequest;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -63,9 +63,9 @@ final class PagedRead {
     }
 
     private static void place(AgentAnswer.Part part, Map<String, byte[]> values, List<String> rawKeys) {
-if (part.raw() && part.offset() == 0) {
-rawKeys.add(part.key());
-}
+        if (part.raw() && part.offset() == 0) {
+            rawKeys.add(part.key());
+        }
         byte[] value = values.computeIfAbsent(part.key(), _ -> new byte[part.length()]);
         System.arraycopy(part.bytes(), 0, value, part.offset(), part.bytes().length);
     }

@@ -1,7 +1,5 @@
 package dev.hopmail.core.host;
 
-import dev.hopmail.core.mail.RawValues;
-import dev.hopmail.core.codec.Slice;
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.DeviceRead;
@@ -16,8 +14,10 @@ import dev.hopmail.api.StateMap;
 import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
 import dev.hopmail.core.cluster.Canary;
+import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.mail.Causes;
 import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.mail.RawValues;
 import dev.hopmail.core.mail.Spawn;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Actions;
@@ -318,7 +318,9 @@ final class LiveTurn implements Turn {
     public <T> void set(StateKey<T> key, T value) {
         String name = key.name();
         // Raw bytes need no copy here, since the draft and the memory each take their own.
-        byte[] encoded = key.type() == byte[].class && value instanceof byte[] raw ? (needsMark(raw) ? RawValues.marked(raw) : raw) : key.encode(value);
+        byte[] encoded = key.type() == byte[].class && value instanceof byte[] raw
+                ? (needsMark(raw) ? RawValues.marked(raw) : raw)
+                : key.encode(value);
         TurnLimits.checkState(memory, Memory.size(name, encoded) - Memory.size(name, memory.value(name)));
         admit(TurnLimits.measureWrite(name, encoded));
         byte[] delta = Delta.between(memory.value(name), encoded);

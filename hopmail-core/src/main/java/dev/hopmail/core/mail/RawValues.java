@@ -37,7 +37,8 @@ public final class RawValues {
 
     public static boolean isMarked(Slice stored) {
         int end = stored.from() + stored.length();
-        return stored.length() >= MARK.length && Arrays.equals(stored.array(), end - MARK.length, end, MARK, 0, MARK.length);
+        return stored.length() >= MARK.length
+                && Arrays.equals(stored.array(), end - MARK.length, end, MARK, 0, MARK.length);
     }
 
     /** Without its mark. */

@@ -1,7 +1,5 @@
 package dev.hopmail.gateway.api;
 
-import java.util.Set;
-import java.util.HashSet;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
@@ -18,8 +16,10 @@ import dev.hopmail.core.store.Footprint;
 import dev.hopmail.gateway.api.EntityTags.Subject;
 import dev.hopmail.gateway.http.Fields;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -148,7 +148,7 @@ final class AgentRoutes {
                         .mapToLong(value -> Footprint.ITEM + value.length)
                         .sum());
         Map<String, Value> values = new TreeMap<>();
-Set<String> raw = new HashSet<>(state.rawKeys());
+        Set<String> raw = new HashSet<>(state.rawKeys());
         state.values().forEach((key, bytes) -> values.put(key, new Value(bytes, base64 || raw.contains(key))));
         call.answer(new State(state.location(), values));
     }

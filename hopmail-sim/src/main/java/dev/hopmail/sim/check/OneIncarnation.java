@@ -1,15 +1,15 @@
 package dev.hopmail.sim.check;
 
-import dev.hopmail.core.mail.RawValues;
-import java.util.LinkedHashMap;
 import dev.hopmail.api.Connector;
 import dev.hopmail.client.AgentState;
+import dev.hopmail.core.mail.RawValues;
 import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;

@@ -24,7 +24,9 @@ class RawStateTest {
             turn.patch(SET, 1, new byte[] {'7'});
             turn.set(PATCHED, new byte[] {0, '7'});
             turn.patch(PATCHED, 0, turn.read(SET, 0, 1));
-            turn.set(StateKey.bytes("like a mark"), RawValues.marked(turn.get(SET).orElseThrow()));
+            turn.set(
+                    StateKey.bytes("like a mark"),
+                    RawValues.marked(turn.get(SET).orElseThrow()));
         });
         rig.create("a", "host-1");
         rig.send("a", "write");
@@ -32,6 +34,9 @@ class RawStateTest {
 
         AgentState state = rig.await(rig.client.read("a"));
         assertThat(state.rawKeys()).containsExactlyInAnyOrder("set", "patched", "like a mark");
-        assertThat(state.values()).containsEntry("set", SEVENTEEN).containsEntry("patched", SEVENTEEN).containsEntry("like a mark", RawValues.marked(SEVENTEEN));
+        assertThat(state.values())
+                .containsEntry("set", SEVENTEEN)
+                .containsEntry("patched", SEVENTEEN)
+                .containsEntry("like a mark", RawValues.marked(SEVENTEEN));
     }
 }

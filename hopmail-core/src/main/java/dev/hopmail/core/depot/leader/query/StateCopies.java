@@ -1,7 +1,5 @@
 package dev.hopmail.core.depot.leader.query;
 
-import java.util.TreeMap;
-import dev.hopmail.core.mail.RawValues;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.AgentState;
 import dev.hopmail.client.Location;
@@ -13,11 +11,13 @@ import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.mail.RawValues;
 import dev.hopmail.core.store.Footprint;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Answers reads of state. A large one is copied once, and its readers fetch the copy a page at a time. Sent whole to each,
@@ -105,13 +105,13 @@ public final class StateCopies {
     private static Copy copy(Resident agent) {
         Copy copy = new Copy(agent);
         agent.memory().parts().values().forEach((key, value) -> {
-int length = RawValues.length(value);
- for (int from = 0; from == 0 || from < length; from += PART_BYTES) {
+            int length = RawValues.length(value);
+            for (int from = 0; from == 0 || from < length; from += PART_BYTES) {
                 if (copy.bytes >= 2L * PART_BYTES * copy.pages.size()) {
                     copy.pages.add(new ArrayList<>());
                 }
-                byte[] part = new Slice(value.array(), value.from() + from, Math.min(length - from, PART_BYTES))
-                        .toBytes();
+                byte[] part =
+                        new Slice(value.array(), value.from() + from, Math.min(length - from, PART_BYTES)).toBytes();
                 copy.pages.getLast().add(new AgentAnswer.Part(key, length, from, part, RawValues.isMarked(value)));
                 copy.bytes += Footprint.ITEM + part.length;
             }
