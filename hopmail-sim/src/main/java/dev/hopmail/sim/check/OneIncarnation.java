@@ -2,14 +2,12 @@ package dev.hopmail.sim.check;
 
 import dev.hopmail.api.Connector;
 import dev.hopmail.client.AgentState;
-import dev.hopmail.core.mail.RawValues;
 import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -66,9 +64,7 @@ public final class OneIncarnation extends Checker {
     /** A read gave this state, having started when that many turns had committed. */
     public void read(String agent, int turnsAtStart, AgentState state) {
         List<Link> chain = chains.getOrDefault(agent, UNBORN);
-        Map<String, byte[]> stored = new LinkedHashMap<>(state.values());
-        state.rawKeys().forEach(key -> stored.computeIfPresent(key, (_, raw) -> RawValues.marked(raw)));
-        long digest = Step.digest(stored);
+        long digest = Step.digest(state.values());
         require(
                 chain.subList(turnsAtStart, chain.size()).stream().anyMatch(link -> link.digest == digest),
                 () -> "a read of " + agent + " gave a state that is uncommitted, or older than turn " + turnsAtStart);

@@ -12,6 +12,7 @@ import dev.hopmail.core.home.Home;
 import dev.hopmail.core.home.HomeItem;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Outbox;
+import dev.hopmail.core.mail.RawValues;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.sim.cluster.SimSpill;
 import dev.hopmail.sim.world.World;
@@ -134,7 +135,7 @@ public final class WholeCuts extends Checker {
 
         void checkAgent(AgentImage image) {
             Map<String, byte[]> values = new HashMap<>();
-            image.memory().parts().values().forEach((key, value) -> values.put(key, value.toBytes()));
+            image.memory().parts().values().forEach((key, value) -> values.put(key, RawValues.plain(value.toBytes())));
             List<Long> states = digests.getOrDefault(image.name(), List.of());
             int turns = (int) image.turns();
             // A leader that has died may have left a commit that no later one has reported yet.
