@@ -14,12 +14,31 @@ interface Order {
   /** Names what the order is about, so that it can never hit something that has taken its place. */
   body?: object;
   danger?: boolean;
+  /** The boxes that the operator may tick, by their names in the body. */
+  claims?: Record<string, string>;
 }
 
-function orderButton({ caller }: Visit, agent: string, { label, verb, question, done, body, danger }: Order) {
+const NOT_ACTED_CLAIMS = {
+  pathIsClear: "No proxy or gateway still holds the request (--path-is-clear)",
+  hostIsOff: "Each host that may still send it is off or has been rebooted (--host-is-off)",
+};
+
+function orderButton({ caller }: Visit, agent: string, given: Order) {
+  const { label, verb, question, done, body, danger, claims = {} } = given;
   const action = () => {
     const order = orderer(agentPath(agent));
-    return { question, danger, perform: () => order(`${agentPath(agent)}/${verb}`, body).then(() => done) };
+    const boxes = Object.entries(claims).map(([name, text]) => ({
+      name,
+      text,
+      box: el("input", { type: "checkbox" }),
+    }));
+    const ticks = () => Object.fromEntries(boxes.map(({ name, box }) => [name, box.checked]));
+    return {
+      question,
+      danger,
+      fields: boxes.map(({ text, box }) => el("div", {}, el("label", {}, box, ` ${text}`))),
+      perform: () => order(`${agentPath(agent)}/${verb}`, body && { ...body, ...ticks() }).then(() => done),
+    };
   };
   return actionButton(caller, label, action, JSON.stringify(body ?? {}));
 }
@@ -97,6 +116,7 @@ export function effectButtons(visit: Visit, agent: string, { id: effect, unknown
       question: `Check the device first. This settles effect ${effect} and releases the device's later commands.`,
       done: "Resolved",
       body: { effect, acted },
+      claims: acted ? {} : NOT_ACTED_CLAIMS,
       danger: true,
     }),
   );

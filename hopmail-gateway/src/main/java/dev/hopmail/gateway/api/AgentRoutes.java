@@ -159,11 +159,11 @@ final class AgentRoutes {
     }
 
     private static void resolve(Call call) {
-        Fields body = call.body("effect", "acted", "hostIsOff");
+        Fields body = call.body("effect", "acted", "hostIsOff", "pathIsClear");
         String effect = body.text("effect");
         boolean acted = body.bool("acted");
         boolean hostIsOff = body.has("hostIsOff") && body.bool("hostIsOff");
-        Verb denial = hostIsOff ? Verb.RESOLVE_HOST_IS_OFF : Verb.RESOLVE_NOT_ACTED;
+        Verb denial = Verb.notActed(hostIsOff, body.has("pathIsClear") && body.bool("pathIsClear"));
         call.finish(call.order(acted ? Verb.RESOLVE_ACTED : denial, effect));
     }
 

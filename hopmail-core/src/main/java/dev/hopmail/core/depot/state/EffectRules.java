@@ -204,6 +204,10 @@ final class EffectRules {
                     + " attempt, or been restarted on its own data folder, look at the device again. Or make sure that"
                     + " its machine is off or has been rebooted, look, and add --host-is-off";
         }
+        if (!acted && !verb.vouchesForPath() && !holders.pathIsClear() && !rules.follows(OldRule.PATHS_UNDOUBTED)) {
+            return id + " may have been sent and got no final answer, so it may still wait in a proxy or gateway."
+                    + " Clear or restart those, look at the device, and add --path-is-clear";
+        }
         finish(agent, effect, acted ? Status.CONFIRMED : Status.REFUSED, "resolved by " + operator);
         return null;
     }
