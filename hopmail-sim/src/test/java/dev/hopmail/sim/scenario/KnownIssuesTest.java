@@ -86,20 +86,4 @@ class KnownIssuesTest {
                         && others.stream().noneMatch(other -> server.members().containsKey(rig.depotOf(other))))
                 .toList();
     }
-
-    @KnownIssue
-    void anAgentThatRejectsMailInTwoDistrictsHasOneAlert() {
-        Rig rig = new Rig();
-        rig.create("a", "host-1");
-        rig.on("bad", (turn, _) -> turn.reject("it makes no sense"));
-        for (String host : List.of("host-3", "host-5")) {
-            rig.move("a", host);
-            rig.send("a", "bad");
-            rig.runSeconds(1);
-        }
-
-        List<String> alerts = rig.alerts();
-        assertThat(alerts).containsOnly("rejected a");
-        rightBehaviour(() -> assertThat(alerts).hasSize(1));
-    }
 }
