@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -148,7 +149,7 @@ public final class Planner {
     }
 
     /**
-     * The plan with groups of four, which outlast a power cut, if the servers allow that and no region's loss would stall more
+     * The plan with groups of four, which outlast a power cut, if the servers allow that and no region's or site's loss would stall more
      * than with three. Otherwise that with three. Six cost too much to be a default: see journal/even-groups.md.
      */
     public static ClusterMap safest(IntFunction<ClusterMap> planOfSize) {
@@ -158,10 +159,15 @@ public final class Planner {
             return ofThree;
         }
         try {
-            return planOfSize.apply(4);
+            ClusterMap ofFour = planOfSize.apply(4);
+            return sitesNeeded(ofFour) > sitesNeeded(ofThree) ? ofThree : ofFour;
         } catch (IllegalArgumentException tooFewMachines) {
             return ofThree;
         }
+    }
+
+    private static long sitesNeeded(ClusterMap plan) {
+        return new Placement(plan).sitesNeeded(plan.groups());
     }
 
     /** That plan, with a near quorum in every region that has the sites for one. */
@@ -214,22 +220,26 @@ public final class Planner {
         var _ = Reshaper.finished(map.with(new Quorums(size, map.quorums().near())), up);
     }
 
-    /** Takes servers from the end of the pool, from as many regions as it can while leaving each region its share. */
+    /** Takes servers from the end of the pool, from as many regions and sites as it can while leaving each its share. */
     private static List<Server> takeFromEnd(List<Server> pool, int count) {
         List<Server> taken = new ArrayList<>();
         while (taken.size() < count) {
             Server next = Collections.min(
                     pool.reversed(),
-                    Comparator.<Server>comparingLong(server -> inRegion(taken, server) - inRegion(pool, server)));
+                    mostToSpare(pool, taken, Server::region)
+                            .thenComparing(mostToSpare(pool, taken, Placement::placeOf)));
             pool.remove(next);
             taken.addFirst(next);
         }
         return taken;
     }
 
-    private static long inRegion(List<Server> servers, Server like) {
-        return servers.stream()
-                .filter(server -> server.region().equals(like.region()))
-                .count();
+    private static Comparator<Server> mostToSpare(
+            List<Server> pool, List<Server> taken, Function<Server, Object> place) {
+        List<Object> left = pool.stream().map(place).toList();
+        List<Object> gone = taken.stream().map(place).toList();
+        return Comparator.comparing(
+                place,
+                Comparator.comparingInt(at -> Collections.frequency(gone, at) - Collections.frequency(left, at)));
     }
 }

@@ -70,9 +70,10 @@ public final class Reseating {
                         !barred.contains(ClusterMap.revocationOf(new Identity(Identity.Role.HOST, host.name()))))
                 .toList();
         List<Group> groups = groups(hosts);
-        // A region whose servers are all off must not stop the restore that its loss calls for.
+        // A region whose servers are all off must not stop the restore that its loss calls for. Nor must the wish for
+        // near quorums: these groups are spread, and the roster brings them near once it can.
         Placement.check(
-                with(running, groups, hosts, revoked),
+                with(running, groups, hosts, revoked).with(Quorums.AS_PLACED),
                 groups.stream()
                         .filter(group -> !keepsItsPlace(group.id(), group.kind()))
                         .toList());

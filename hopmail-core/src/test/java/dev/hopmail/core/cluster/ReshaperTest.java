@@ -97,6 +97,31 @@ class ReshaperTest {
                 .isEqualTo(chosen);
     }
 
+    @ParameterizedTest
+    @CsvSource({"aabbcc, 0, 0, 3", "aabbc, 0, 1, 3", "aabbcc, 3, 0, 3", "aabcd, 0, 0, 4", "aabcd, 0, 1, 4"})
+    void theDefaultInOneRegionOutlastsEachSite(String sites, int homeServers, int spares, int chosen) {
+        List<Machine> machines = new ArrayList<>(List.of(new Machine("h", "", "north", 6, 0)));
+        for (int i = 0; i < sites.length(); i++) {
+            machines.add(new Machine("m" + i, "m" + i, "north", 0, 1, sites.substring(i, i + 1)));
+        }
+        ClusterMap map = Planner.safest(
+                size -> Planner.across("grid", machines, 7400, new Layout(0, size, 0, homeServers, spares), List.of()));
+
+        assertThat(Exposure.of(map)).noneMatch(failure -> failure.contains("site"));
+        assertThat(map.groupSize()).isEqualTo(chosen);
+    }
+
+    @Test
+    void aRestoreAfterTheLossOfANearRegionTakesTheTwoSitesThatAreLeft() {
+        ClusterMap map = Planner.near(plan(2, 3, 2, 3));
+        List<String> left = List.of("server-0", "server-1", "server-2");
+
+        ClusterMap restored = Reseating.of(map, map, left);
+
+        assertThat(restored.groups()).flatMap(Group::members).hasSameElementsAs(left);
+        assertThat(restored.quorums().near()).isEqualTo(map.quorums().near());
+    }
+
     @Test
     void aRegionWithOneSiteGetsNoNearQuorum() {
         assertThatThrownBy(() -> Planner.near(plan(3, 2, 1, 3))).hasMessageContaining("at most 1 to a site");
