@@ -408,21 +408,29 @@ public record ClusterMap(
      */
     public record Move(int from, long version, boolean optional) {}
 
-    /** A process that runs agents, in the district of one depot. {@code move} is null once it has all its agents there. */
+    /**
+     * A process that runs agents, in the district of one depot.
+     *
+     * @param move null once it has all its agents there
+     * @param rewired rises whenever the register takes a device from it
+     */
     public record Host(
             String name,
             String region,
             String machine,
             int depot,
             boolean draining,
-            @Since(5) @Nullable Move move) {
+            @Since(5) @Nullable Move move,
+            @Since(REWIRED_LEVEL) long rewired) {
+        public static final int REWIRED_LEVEL = 7;
+
         /** One that is not moving. */
         public Host(String name, String region, String machine, int depot, boolean draining) {
-            this(name, region, machine, depot, draining, null);
+            this(name, region, machine, depot, draining, null, 0);
         }
 
         public Host movingTo(int newDepot, long mapVersion, boolean optional) {
-            return new Host(name, region, machine, newDepot, draining, new Move(depot, mapVersion, optional));
+            return new Host(name, region, machine, newDepot, draining, new Move(depot, mapVersion, optional), rewired);
         }
 
         /** The depot that it is leaving, or 0. */
@@ -436,11 +444,15 @@ public record ClusterMap(
         }
 
         public Host inDistrict(int newDepot) {
-            return new Host(name, region, machine, newDepot, draining);
+            return new Host(name, region, machine, newDepot, draining, null, rewired);
         }
 
         public Host withDraining(boolean nowDraining) {
-            return new Host(name, region, machine, depot, nowDraining, move);
+            return new Host(name, region, machine, depot, nowDraining, move, rewired);
+        }
+
+        public Host rewiredAt(long mark) {
+            return new Host(name, region, machine, depot, draining, move, Math.max(rewired, mark));
         }
     }
 }

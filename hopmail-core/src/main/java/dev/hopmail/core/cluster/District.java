@@ -13,7 +13,8 @@ public record District(
         List<String> revokedServers,
         boolean draining,
         @Since(Canary.LEVEL) @Nullable Canary canary,
-        @Since(Former.LEVEL) @Nullable Former former) {
+        @Since(Former.LEVEL) @Nullable Former former,
+        @Since(ClusterMap.Host.REWIRED_LEVEL) long rewired) {
     /** The depot that the host is moving from, which serves it for as long as the move waits. */
     public record Former(int depot, List<ClusterMap.Server> members) {
         public static final int LEVEL = 7;

@@ -223,6 +223,7 @@ public final class Topology {
                 revokedServers,
                 found.draining(),
                 map.canary(),
-                former);
+                former,
+                found.rewired());
     }
 }

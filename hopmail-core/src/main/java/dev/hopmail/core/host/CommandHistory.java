@@ -52,6 +52,7 @@ final class CommandHistory {
     private int lines;
     private long session;
     private long aloneSince;
+    private long rewired;
     /** It has the latest commands of every device that this process sent any after this. */
     private @Nullable Moment since;
 
@@ -89,6 +90,19 @@ final class CommandHistory {
         if (noted != null && noted.token() == token) {
             aloneSince = Math.max(aloneSince, noted.aloneSince());
         }
+    }
+
+    /**
+     * Says whether that mark is news. If so, another host may have worked one of this host's devices. It counts a new session,
+     * and vouches only to backups that know of that one.
+     */
+    boolean rewired(long mark) {
+        if (mark == 0 || mark == rewired) {
+            return false;
+        }
+        rewired = mark;
+        aloneSince = ++session;
+        return true;
     }
 
     /** The disk has refused a line of that moment. */

@@ -117,6 +117,7 @@ public final class Host implements Node {
                 env, depotLinks.clock(), name, code, depotLinks.choice(), connectors, fleet, room, this::level, box);
         this.scheduler = new Scheduler(workshop, handlers, guests, new Front(), window, tuning);
         this.interlock = new Interlock(workshop, commands, this::inSession);
+        depotLinks.onDistrict(interlock::heard);
         this.performer = new Performer(workshop, endedBoots, confirmations, mandates, interlock, readings, this::send);
         this.inlets = new Inlets(env, name, connectors);
         this.description = new Description(env, fleet, this::inSession);
@@ -134,7 +135,7 @@ public final class Host implements Node {
 
     /** Sets who hears, on the host's thread, of its district now and whenever that changes. From any thread. */
     public void onDistrict(Consumer<District> listener) {
-        env.execute(() -> depotLinks.onDistrict(listener));
+        env.execute(() -> depotLinks.onDistrict(listener.andThen(interlock::heard)));
     }
 
     /**

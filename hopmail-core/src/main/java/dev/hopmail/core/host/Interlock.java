@@ -1,5 +1,6 @@
 package dev.hopmail.core.host;
 
+import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.lock.Claim;
 import dev.hopmail.core.lock.Clearance;
 import dev.hopmail.core.lock.CommandNote;
@@ -113,6 +114,14 @@ final class Interlock {
             env.schedule(LEVEL_NANOS, () -> claimSession(begunIn));
         }
         ask();
+    }
+
+    /** A host has its district before its first session of an era, and so before it reports. */
+    void heard(District district) {
+        if (history.rewired(district.rewired()) && claiming) {
+            hasNews = true;
+            ask();
+        }
     }
 
     /** The number of the era that its commands belong to. */

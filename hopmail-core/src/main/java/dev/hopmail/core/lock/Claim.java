@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param token drawn at random when the process started, and kept across eras
  * @param session how many sessions it has begun
- * @param aloneSince the highest {@link Presence#aloneSince} that it has heard of
+ * @param aloneSince the highest {@link Presence#aloneSince} that it has heard of, or the session in which it last lost a device
  * @param local its connectors that are not shared
  */
 public record Claim(long token, long session, long aloneSince, List<String> local) {

@@ -119,9 +119,13 @@ public final class Plan {
         if (revoked.contains(ClusterMap.revocationOf(new Identity(Identity.Role.ADMIN, order.operator())))) {
             throw refusal(order.operator() + " is revoked in that data. Restore as another admin, with --credentials");
         }
+        // Data of an earlier level proves nothing of any host.
+        List<ClusterMap.Host> hosts = level() < ClusterMap.Host.REWIRED_LEVEL
+                ? contents.hosts()
+                : contents.hosts().stream().map(site::withRewiring).toList();
         try {
             return Reseating.of(
-                    restored.reseated(contents.servers(), contents.groups(), contents.hosts(), revoked)
+                    restored.reseated(contents.servers(), contents.groups(), hosts, revoked)
                             .numbered(version),
                     wanted,
                     running);

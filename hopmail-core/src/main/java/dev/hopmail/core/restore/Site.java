@@ -34,6 +34,7 @@ public final class Site {
     private final Set<ClusterMap.Server> asked = new HashSet<>();
     private final Map<ClusterMap.Server, RosterAnswer.Standing> answers = new HashMap<>();
     private final Set<String> revoked = new LinkedHashSet<>();
+    private final Map<String, Long> rewired = new HashMap<>();
     /** What the roster's leader has said of its log, or null if the roster does not serve. */
     private final BackupAnswer.@Nullable Raised roster;
 
@@ -65,6 +66,7 @@ public final class Site {
             RosterAnswer.Standing standing = (RosterAnswer.Standing) connection.await(call);
             answers.put(server, standing);
             revoked.addAll(standing.map().revoked());
+            standing.map().hosts().forEach(host -> rewired.merge(host.name(), host.rewired(), Math::max));
             map = Collections.max(List.of(map, standing.map()), OLDEST_FIRST);
         } catch (HopmailException e) {
             if (e.problem() != Problem.TIMEOUT) {
@@ -100,6 +102,11 @@ public final class Site {
     /** What any map that it has heard revokes. Versions do not say which knows more, since emptied servers count anew. */
     List<String> revoked() {
         return List.copyOf(revoked);
+    }
+
+    /** That host, with the last loss of a device that any server knows of. */
+    ClusterMap.Host withRewiring(ClusterMap.Host host) {
+        return host.rewiredAt(rewired.getOrDefault(host.name(), 0L));
     }
 
     /** Whether a roster serves that has come from that entry of that era's, and so knows every revocation since. */

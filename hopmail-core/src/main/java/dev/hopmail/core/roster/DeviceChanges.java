@@ -3,6 +3,7 @@ package dev.hopmail.core.roster;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.lock.Lock;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Decides changes to the register of devices. */
 final class DeviceChanges {
@@ -104,9 +106,29 @@ final class DeviceChanges {
         }
     }
 
+    /**
+     * A restore would give those devices back to hosts that cannot know what others have sent them. The mark is in the map,
+     * so that the host's process and every server remember it. A device that was never assigned is with those who report it.
+     */
+    private void markFormerHosts(String heir, List<String> devices) {
+        List<ClusterMap.Host> marked = devices.stream()
+                .flatMap(device -> register.hostOf(device).isEmpty()
+                        ? decision.state.directory.reporters(device).stream()
+                        : Stream.of(register.hostOf(device)))
+                .filter(name -> !name.equals(heir))
+                .distinct()
+                .flatMap(name -> Stream.ofNullable(decision.state.topology().host(name)))
+                .map(host -> host.rewiredAt(Math.max(host.rewired() + 1, decision.micros)))
+                .toList();
+        if (!marked.isEmpty() && decision.state.releases.level >= ClusterMap.Host.REWIRED_LEVEL) {
+            decision.records.add(RosterRecord.Edited.ofHosts(marked));
+        }
+    }
+
     private void change(String host, List<String> devices, String action, String detail) {
         if (!devices.isEmpty()) {
             requireFree(host, devices);
+            markFormerHosts(host, devices);
             decision.records.add(new RosterRecord.Assigned(host, devices));
             decision.audit(action, Names.summary(devices), detail);
         }

@@ -10,6 +10,7 @@ import dev.hopmail.core.lock.Proof;
 import dev.hopmail.core.lock.Target;
 import dev.hopmail.core.roster.LockRecord.HostState;
 import dev.hopmail.core.roster.compat.Format6Locks;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -50,7 +51,7 @@ final class DeviceLocks {
 
     void apply(LockRecord record, RosterState state) {
         switch (record) {
-            case LockRecord.Judged verdict -> take(verdict, state.map());
+            case LockRecord.Judged verdict -> take(verdict, state.map(), state.register);
             case LockRecord.Present(String name, Presence heard) ->
                 presences.put(name, Presence.after(presence(name), heard));
             case LockRecord.Reconfigured(String name) -> {
@@ -146,7 +147,7 @@ final class DeviceLocks {
         }
     }
 
-    private void take(LockRecord.Judged verdict, ClusterMap map) {
+    private void take(LockRecord.Judged verdict, ClusterMap map, DeviceRegister register) {
         HostState was = host(verdict.host());
         if (was.judgedIn() == map.era()) {
             return;
@@ -159,6 +160,29 @@ final class DeviceLocks {
         verdict.locks().stream()
                 .filter(lock -> lock.target().connector().isEmpty() || locks.containsKey(lock.target()))
                 .forEach(this::add);
+        lossesAtOtherHosts(verdict.host(), map, register).forEach(this::add);
+    }
+
+    /**
+     * A repeat goes to the host that the register names, so a known loss must outlast the writing off of that host's lock.
+     * Each is copied once, when the later of the two hosts reports.
+     */
+    private List<Lock> lossesAtOtherHosts(String reporter, ClusterMap map, DeviceRegister register) {
+        List<Lock> copies = new ArrayList<>();
+        for (Lock loss : locks.values()) {
+            String sender = loss.target().host();
+            String owner =
+                    loss.lostCount() == 0 ? "" : register.hostOf(loss.target().device());
+            if (!owner.isEmpty()
+                    && reporter.equals(sender) != reporter.equals(owner)
+                    && Stream.of(sender, owner).allMatch(name -> host(name).judgedIn() == map.era())) {
+                Target registered = Target.oneDevice(owner, loss.target().device());
+                if (underHostsLock(registered)) {
+                    copies.add(Lock.of(registered, loss.lostKnown(), loss.lostCount(), loss.lost()));
+                }
+            }
+        }
+        return copies;
     }
 
     private void lockShared(String connector, ClusterMap map) {

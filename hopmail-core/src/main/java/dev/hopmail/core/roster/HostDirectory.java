@@ -93,7 +93,7 @@ final class HostDirectory {
                 : assigned;
     }
 
-    private Set<String> reporters(String device) {
+    Set<String> reporters(String device) {
         return byDevice.getOrDefault(device, Set.of());
     }
 

@@ -68,7 +68,8 @@ class DepotLinksTest {
     private void activate(long version, long bundle) {
         links.heard(
                 null,
-                new DepotFrame.Redistricted(new District(version, 1, List.of(), bundle, List.of(), false, null, null)));
+                new DepotFrame.Redistricted(
+                        new District(version, 1, List.of(), bundle, List.of(), false, null, null, 0)));
     }
 
     private final class SlowCode implements Code {

@@ -13,6 +13,7 @@ import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.sim.cluster.CommandDisk;
 import dev.hopmail.sim.cluster.SimCluster;
+import dev.hopmail.sim.cluster.SimServer;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -100,6 +101,14 @@ abstract class RestoredGrid {
         whileDown.run();
         grid.restart("host-1");
         grid.runSeconds(5);
+    }
+
+    void emptyServers() {
+        List<SimServer> servers = grid.cluster.servers();
+        servers.forEach(server -> server.machine().kill());
+        servers.forEach(server -> server.swapFolder(server.folder().empty()));
+        servers.forEach(server -> grid.cluster.restart(server.machine()));
+        grid.runSeconds(10);
     }
 
     void change(RosterRequest.Change change) {

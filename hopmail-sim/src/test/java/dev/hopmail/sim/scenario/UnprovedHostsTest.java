@@ -10,7 +10,6 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.lock.Target;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.sim.cluster.SimHost;
-import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,14 +27,6 @@ class UnprovedHostsTest extends RestoredGrid {
         assertThat(grid.operated).hasSize(before);
         assertThat(grid.statuses()).containsExactly(Status.UNKNOWN);
         resolveAsActed();
-    }
-
-    private void emptyServers() {
-        List<SimServer> servers = grid.cluster.servers();
-        servers.forEach(server -> server.machine().kill());
-        servers.forEach(server -> server.swapFolder(server.folder().empty()));
-        servers.forEach(server -> grid.cluster.restart(server.machine()));
-        grid.runSeconds(10);
     }
 
     private void rewire() {
