@@ -2,7 +2,6 @@ package dev.hopmail.cli.cluster;
 
 import dev.hopmail.cli.Table;
 import dev.hopmail.core.cluster.CreationGrant;
-import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.runtime.operate.Operator;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +40,7 @@ public final class AllowCommand extends OperatorCommand {
     @Override
     int run(Operator operator) {
         if (!sender.isEmpty()) {
-            operator.ask(new RosterRequest.Allow(new CreationGrant(sender, type, prefix), !remove));
+            operator.allow(new CreationGrant(sender, type, prefix), !remove);
         }
         List<CreationGrant> grants = operator.map().grants();
         output.print(Map.of("grants", grants), () -> {

@@ -10,6 +10,7 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.core.broadcast.Coordinator;
 import dev.hopmail.core.broadcast.Courier;
 import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.mail.Digests;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,7 +25,6 @@ import java.util.regex.Pattern;
  * Coordinator}. Nothing is sent before that, and only one attempt can do it. On the client's thread only.
  */
 final class Broadcaster {
-    private static final String PREFIX = "broadcast/";
     private static final Pattern ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:-]{0,99}");
     /** Even in characters of three bytes, and in Base64, so much fits in a message. */
     private static final int COURIER_CHARS = 512 << 10;
@@ -64,12 +64,12 @@ final class Broadcaster {
             throw new IllegalArgumentException("a broadcast's id must be 1 to 100 ASCII letters, digits, dots, colons,"
                     + " dashes or underscores, starting with a letter or digit");
         }
-        return PREFIX + id;
+        return Names.BROADCASTS + id;
     }
 
     static boolean isCoordinator(String agent) {
-        return agent.startsWith(PREFIX)
-                && ID.matcher(agent.substring(PREFIX.length())).matches();
+        return agent.startsWith(Names.BROADCASTS)
+                && ID.matcher(agent.substring(Names.BROADCASTS.length())).matches();
     }
 
     CompletableFuture<Broadcast> send() {

@@ -14,23 +14,40 @@ import dev.hopmail.core.roster.RosterRequest;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
-/** Revokes an identity. A group that is cut off from the roster would go on obeying it, so each must confirm. */
+/**
+ * Takes a right away. A group that is cut off from the roster would go on granting it, so each must confirm. Until then the
+ * future fails with {@link Problem#TIMEOUT}, and a repeat asks them all again.
+ */
 public final class Revocation {
     private final ClientNode client;
-    private final Identity identity;
+    private final String what;
+    private final Predicate<ClusterMap.Group> concerned;
 
-    public Revocation(ClientNode client, Identity identity) {
+    private Revocation(ClientNode client, String what, Predicate<ClusterMap.Group> concerned) {
         this.client = client;
-        this.identity = identity;
+        this.what = what;
+        this.concerned = concerned;
     }
 
-    /** Fails with {@link Problem#TIMEOUT} while it is pending. A repeat asks every group again. */
-    public CompletableFuture<Void> order() {
+    public static CompletableFuture<Void> of(ClientNode client, Identity identity) {
+        Revocation revocation = new Revocation(client, "the revocation of " + identity.name(), _ -> true);
         return client.call(ClusterMap.ROSTER, new RosterRequest.Revoke(ClusterMap.revocationOf(identity)))
-                .thenCompose(_ -> client.call(ClusterMap.ROSTER, new RosterRequest.ReadUpgrade()))
+                .thenCompose(_ -> revocation.confirm());
+    }
+
+    /** Follows the order that removes a grant. A repeat is told that there is no such grant, which must be as true. */
+    public static CompletableFuture<Answer> ofGrant(ClientNode client, CompletableFuture<Answer> order) {
+        Revocation revocation =
+                new Revocation(client, "the grant's removal", group -> group.kind() == ClusterMap.Kind.HOME);
+        return order.handle((_, thrown) -> thrown == null || Calls.cause(thrown).problem() == Problem.CONFLICT)
+                .thenCompose(gone -> gone ? revocation.confirm().thenCompose(_ -> order) : order);
+    }
+
+    private CompletableFuture<Void> confirm() {
+        return client.call(ClusterMap.ROSTER, new RosterRequest.ReadUpgrade())
                 .thenCompose(upgrade -> ((RosterAnswer.Upgrade) upgrade).level() < EntryHeader.REVOCATIONS_LEVEL
                         ? CompletableFuture.completedFuture(null)
                         : client.call(ClusterMap.ROSTER, new RosterRequest.ReadMap())
@@ -41,19 +58,17 @@ public final class Revocation {
         ServerRequest request =
                 new ServerRequest.CommitRevocations(map.revoked().size());
         Map<ClusterMap.Group, CompletableFuture<Answer>> answers = new LinkedHashMap<>();
-        map.groups().forEach(group -> answers.put(group, client.call(group.id(), request)));
+        map.groups().stream().filter(concerned).forEach(group -> answers.put(group, client.call(group.id(), request)));
         return CompletableFuture.allOf(answers.values().toArray(CompletableFuture<?>[]::new))
                 .exceptionally(_ -> {
-                    List<String> silent = map.groups().stream()
-                            .filter(group ->
-                                    Objects.requireNonNull(answers.get(group)).isCompletedExceptionally())
-                            .map(ClusterMap.Group::label)
+                    List<String> silent = answers.entrySet().stream()
+                            .filter(answer -> answer.getValue().isCompletedExceptionally())
+                            .map(answer -> answer.getKey().label())
                             .toList();
                     throw new HopmailException(
                             Problem.TIMEOUT,
-                            "the revocation of " + identity.name() + " is recorded but pending, since "
-                                    + Names.summary(silent)
-                                    + " did not confirm it and may still obey that identity. Look at hopmail status, and revoke it again");
+                            what + " is recorded but pending, since " + Names.summary(silent)
+                                    + " did not confirm it and may not go by it yet. Look at hopmail status, and repeat it");
                 });
     }
 }

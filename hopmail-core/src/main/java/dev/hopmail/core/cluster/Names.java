@@ -7,6 +7,9 @@ import java.util.stream.IntStream;
 
 /** What the parts of a cluster may be called. Each check returns its argument. */
 public final class Names {
+    /** What the names of broadcasts' own agents begin with. */
+    public static final String BROADCASTS = "broadcast/";
+
     // These become file names and certificates' subjects.
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
     private static final Pattern ADDRESS = Pattern.compile("([A-Za-z0-9._-]+|\\[[0-9A-Fa-f:.]+]):([0-9]{1,5})");

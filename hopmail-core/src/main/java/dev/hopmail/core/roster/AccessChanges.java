@@ -42,6 +42,7 @@ final class AccessChanges {
                         "a server's identity is revoked by removing it: hopmail servers remove " + server.name());
             }
         }
+        dropGrantsOf(entry);
         decision.records.addAll(LockDesk.bequests(state, List.of(entry)));
         decision.records.add(RosterRecord.Edited.ofRevoked(List.of(entry)));
         if (Admissions.admittedBy(entry).isEmpty()) {
@@ -54,6 +55,15 @@ final class AccessChanges {
         Admissions.admittedBy(entry)
                 .ifPresentOrElse(
                         client -> decision.audit("admit", client, ""), () -> decision.audit("revoke", entry, ""));
+    }
+
+    /** A grant has only a name, so a host that took a revoked client's would inherit it. */
+    private void dropGrantsOf(String entry) {
+        List<CreationGrant> grants = new ArrayList<>(state.map().grants());
+        if (grants.removeIf(grant -> state.topology().host(grant.sender()) == null
+                && entry.equals(ClusterMap.revocationOf(new Identity(Identity.Role.SEND, grant.sender()))))) {
+            decision.records.add(new RosterRecord.Granted(grants));
+        }
     }
 
     void allow(CreationGrant grant, boolean allowed) {
@@ -76,6 +86,11 @@ final class AccessChanges {
             grants.add(grant);
         }
         decision.records.add(new RosterRecord.Granted(grants));
+        if (!allowed) {
+            // It bars nobody. Logs count these entries, so a leader can tell that its map still has the grant.
+            decision.records.add(
+                    RosterRecord.Edited.ofRevoked(List.of("grant:" + state.map().version())));
+        }
         decision.audit(
                 allowed ? "allow" : "disallow",
                 grant.sender(),
@@ -106,7 +121,7 @@ final class AccessChanges {
 
     Answer redeem(long attempt) {
         RosterRecord.Token token = state.tokens.get(decision.caller);
-        if (token == null || token.expiresMicros() < decision.micros) {
+        if (token == null || token.expiresMicros() <= decision.micros) {
             throw new HopmailException(
                     Problem.DENIED,
                     "this token has expired, has been cancelled or is not from this cluster; ask for a new one");

@@ -10,7 +10,6 @@ import dev.hopmail.client.SourceRecord;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.client.SourceWriters;
 import dev.hopmail.core.cluster.CreationGrant;
-import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.core.source.SourceMark;
 import dev.hopmail.gateway.http.Fields;
 import dev.hopmail.gateway.http.HttpProblem;
@@ -151,7 +150,7 @@ final class SourceRoutes {
     private static void allow(Call call, boolean allowed) {
         Fields body = call.body("sender", "type", "prefix");
         CreationGrant grant = new CreationGrant(body.text("sender"), body.text("type"), body.text("prefix"));
-        call.operator(grant).ask(new RosterRequest.Allow(grant, allowed));
+        call.operator(grant).allow(grant, allowed);
         call.context().status(204);
     }
 }

@@ -10,6 +10,7 @@ import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.client.Precondition;
 import dev.hopmail.core.client.Revocation;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Reshaper;
 import dev.hopmail.core.cluster.Topology;
@@ -330,7 +331,13 @@ public final class Operator {
 
     /** Bars an identity for good, and ends its links. */
     public void revoke(Identity identity) {
-        await(new Revocation(client, identity).order());
+        await(Revocation.of(client, identity));
+    }
+
+    /** Gives a grant, or takes it back and waits until no home goes by it. */
+    public void allow(CreationGrant grant, boolean allowed) {
+        CompletableFuture<Answer> order = start(new RosterRequest.Allow(grant, allowed));
+        await(allowed ? order : Revocation.ofGrant(client, order));
     }
 
     /**
@@ -453,10 +460,13 @@ public final class Operator {
 
     /** Calls the roster. */
     public Answer ask(Request request) {
-        return await(
-                given != null && request instanceof RosterRequest.Change change
-                        ? client.order(change, given)
-                        : client.call(ClusterMap.ROSTER, request));
+        return await(start(request));
+    }
+
+    private CompletableFuture<Answer> start(Request request) {
+        return given != null && request instanceof RosterRequest.Change change
+                ? client.order(change, given)
+                : client.call(ClusterMap.ROSTER, request);
     }
 
     private static <T> T poll(Duration timeout, Supplier<T> read, Predicate<T> done, Function<T, String> complaint) {

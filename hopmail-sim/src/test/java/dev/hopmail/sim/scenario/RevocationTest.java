@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.OpenLane;
+import dev.hopmail.client.Problem;
+import dev.hopmail.client.Source;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.client.Revocation;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.roster.RosterFrame;
 import dev.hopmail.core.roster.RosterRequest;
@@ -23,6 +26,8 @@ import org.junit.jupiter.api.Test;
 
 /** The simulator's links know nothing of revocation, so each caller here is as one behind a gateway that has not heard. */
 class RevocationTest {
+    private static final CreationGrant GRANT = new CreationGrant("leaver", Rig.TYPE, "");
+
     private final Rig rig = new Rig();
 
     @Test
@@ -106,8 +111,48 @@ class RevocationTest {
         assertThat(rig.awaitDiary("crew", 2)).containsExactly("kept", "saved");
     }
 
+    @Test
+    void aGrantsRemovalIsPendingUntilEveryHomeHasIt() {
+        Source source = grantedSource();
+        Runnable heal = withholdMapsFrom(rig.leaderOf(rig.home()));
+        ClientNode boss = admin("boss");
+        Runnable remove = () -> rig.await(
+                Revocation.ofGrant(boss, boss.call(ClusterMap.ROSTER, new RosterRequest.Allow(GRANT, false))));
+
+        assertThatThrownBy(remove::run).hasMessageContaining("pending");
+        assertThatThrownBy(remove::run).as("a repeat").hasMessageContaining("pending");
+        heal.run();
+        assertThatThrownBy(remove::run).hasMessageContaining("no such grant");
+
+        assertThat(rig.await(source.send("late", 1, "trip")).problem()).isEqualTo(Problem.DENIED);
+    }
+
+    @Test
+    void aRevokedClientLeavesNoGrantForAHostOfItsName() {
+        grantedSource();
+        revokeLeaver();
+
+        assertThat(rig.leaderOf(rig.home()).map().grants()).isEmpty();
+    }
+
+    @Test
+    void aGrantForAnyNameDoesNotCoverABroadcasts() {
+        assertThat(rig.await(grantedSource().send("broadcast/shed-load", 1, "trip"))
+                        .problem())
+                .isEqualTo(Problem.DENIED);
+    }
+
+    private Source grantedSource() {
+        rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.Allow(GRANT, true)));
+        ClientNode leaver = rig.cluster.connect(
+                rig.cluster.addClientMachine(), Duration.ofSeconds(30), new Identity(Identity.Role.SEND, "leaver"));
+        Source source = leaver.source("leaver/alarms", rig.await(leaver.era())).creating(Rig.TYPE);
+        assertThat(rig.await(source.send("early", 1, "trip")).acknowledged()).isTrue();
+        return source;
+    }
+
     private void revokeLeaver() {
-        rig.await(new Revocation(admin("boss"), new Identity(Identity.Role.ADMIN, "leaver")).order());
+        rig.await(Revocation.of(admin("boss"), new Identity(Identity.Role.ADMIN, "leaver")));
     }
 
     private Runnable withholdMapsFrom(SimServer server) {
