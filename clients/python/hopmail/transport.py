@@ -12,6 +12,7 @@ from pathlib import Path
 
 from .errors import HopmailError
 from .messages import Json, decode
+from .revoked import RevokedServers
 
 CONNECT_SECONDS = 3.0
 # A server waits 15 s for the cluster, and then says so.
@@ -53,6 +54,7 @@ class Transport:
         self._lock = threading.Lock()
         self._current = random.randrange(len(servers))
         self._idle: list[tuple[http.client.HTTPSConnection, float]] = []
+        self._revoked = RevokedServers(len(servers), self._ask_revoked)
 
     def _stamps(self) -> list[int]:
         return [(self._credentials / name).stat().st_mtime_ns for name in CREDENTIALS]
@@ -67,6 +69,22 @@ class Transport:
         with contextlib.suppress(OSError):
             if (stamps := self._stamps()) != self._loaded:
                 self._tls, self._loaded = self._load(), stamps
+
+    def _ask_revoked(self, server: int) -> list[str] | None:
+        host, port = self._servers[server]
+        connection = http.client.HTTPSConnection(host, port, timeout=CONNECT_SECONDS, context=self._tls)
+        with contextlib.closing(connection), contextlib.suppress(OSError, ValueError, http.client.HTTPException):
+            connection.request("GET", "/v1/revoked-servers")
+            names: list[str] | None = self._read(connection.getresponse())[1].get("servers")
+            return names
+        return None
+
+    def _require_unrevoked(self, connection: http.client.HTTPSConnection) -> None:
+        certificate: Json = connection.sock.getpeercert() or {}
+        for part in certificate["subject"]:
+            for key, name in part:
+                if key == "commonName" and name in self._revoked:
+                    raise ssl.SSLCertVerificationError(f"the server {name} has been revoked")
 
     @staticmethod
     def _parse(server: str) -> tuple[str, int]:
@@ -85,6 +103,7 @@ class Transport:
         untrusted = set()
         while True:
             server, connection = self._borrow()
+            self._revoked.refresh((deadline - time.monotonic()) / 2)
             left = max(deadline - time.monotonic(), FIRST_PAUSE_SECONDS)
             sent = False
             try:
@@ -92,6 +111,7 @@ class Transport:
                     connection.timeout = min(CONNECT_SECONDS, left)
                     connection.connect()
                 assert connection.sock is not None
+                self._require_unrevoked(connection)
                 connection.sock.settimeout(min(ANSWER_SECONDS + wait, left))
                 sent = True
                 connection.request(method, path, body, {"Content-Type": "application/json", **(headers or {})})

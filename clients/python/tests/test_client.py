@@ -14,6 +14,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 from pathlib import Path
+from unittest import mock
 
 from hopmail import Client, DeadLetters, FeedBreak, Filter, HopmailError, Message, Record, Sender, Unsettled
 
@@ -43,6 +44,7 @@ class ClientTest(unittest.TestCase):
     def setUp(self):
         self.answers = []
         self.requests = []
+        self.revoked = {}
         self.credentials = issue(self.folder())
         self.servers = [self.serve(), self.serve()]
         self.client = self.connect()
@@ -63,10 +65,15 @@ class ClientTest(unittest.TestCase):
 
         class Handler(http.server.BaseHTTPRequestHandler):
             def do_GET(self):
+                if self.path == "/v1/revoked-servers":
+                    self.give((200, {"servers": test.revoked.get(f"127.0.0.1:{self.server.server_port}", [])}))
+                    return
                 self.text = self.rfile.read(int(self.headers.get("Content-Length", 0)))
                 self.body = json.loads(self.text or "null")
                 test.requests.append(self)
-                answer = test.answers.pop(0) if test.answers else HANG_UP
+                self.give(test.answers.pop(0) if test.answers else HANG_UP)
+
+            def give(self, answer):
                 if answer is not HANG_UP:
                     text = answer[1] if isinstance(answer[1], bytes) else json.dumps(answer[1]).encode()
                     self.send_response_only(answer[0])
@@ -335,6 +342,24 @@ class ClientTest(unittest.TestCase):
         self.credentials = issue(self.folder())
 
         self.assertEqual(self.failure(HopmailError, self.connect().era).code, "untrusted")
+
+    def test_a_server_that_another_calls_revoked_is_sent_nothing(self):
+        self.answers = [(200, {"era": 7})]
+        self.revoked[self.servers[1]] = ["test"]
+
+        with mock.patch("hopmail.revoked.PATIENCE_SECONDS", 10):
+            self.assertEqual(self.failure(HopmailError, self.client.era).code, "untrusted")
+        self.assertEqual(self.requests, [])
+
+    def test_a_running_client_hears_of_a_revocation_and_of_a_restore_that_undoes_it(self):
+        self.answers = [(200, {"era": 7}), (200, {"era": 8})]
+        with mock.patch.multiple("hopmail.revoked", REFRESH_SECONDS=0, PATIENCE_SECONDS=10):
+            self.revoked[self.servers[0]] = ["another"]
+            self.assertEqual(self.client.era(), 7)
+            self.revoked[self.servers[0]] = ["test"]
+            self.assertEqual(self.failure(HopmailError, self.client.era).code, "untrusted")
+            self.revoked.clear()
+            self.assertEqual(self.client.era(), 8)
 
     def test_credentials_that_are_replaced_are_used_without_a_restart(self):
         right, self.credentials = self.credentials, issue(self.folder())

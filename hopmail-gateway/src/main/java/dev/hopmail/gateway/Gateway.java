@@ -47,13 +47,18 @@ public final class Gateway implements AutoCloseable {
         Api api = new Api(door, StatusFeed.of(watcher), network.credentials().authorityId(), metrics::served);
         site = Site.start(Addresses.parse(address), network.credentials().sslContext(), config -> {
             config.routes.before(context -> {
-                // An HTTP client cannot learn that a server was removed, so the server itself hangs up.
+                // An HTTP client may not ask which servers were removed, so the server itself hangs up.
                 if (network.isRevoked(network.credentials().identity())) {
                     Site.hangUp(context);
                 }
             });
             api.mount(config.routes);
             mountMonitoring(config.routes);
+            // Apart from the API, where each caller takes one of the door's few clients.
+            Handlers.get(config.routes, "/v1/revoked-servers", context -> {
+                door.identify(context);
+                Json.respond(context, 200, Map.of("servers", network.serversToShun()));
+            });
         });
     }
 

@@ -461,6 +461,20 @@ class ApiTest {
     }
 
     @Test
+    void aRevocationThatWouldMissWhoeverWasMeantIsRefused() {
+        admin.post("/v1/revocations", "{'kind':'client','name':''}").expect(400);
+        admin.post("/v1/revocations", "{'kind':'client','name':'host-1'}").expect(409, "conflict");
+        admin.post("/v1/revocations", "{'kind':'host','name':'server-1'}").expect(409, "conflict");
+        admin.post("/v1/revocations", "{'kind':'host','name':'hots-1'}").expect(409, "conflict");
+        String stray = "{'kind':'server','name':'never-added'}";
+        admin.post("/v1/revocations", stray).expect(409, "conflict");
+
+        admin.post("/v1/revocations?confirm=true", stray).expect(204);
+        admin.post("/v1/revocations", stray).expect(204);
+        await(() -> admin.get("/v1/revoked-servers"), seen -> seen.toString().contains("never-added"));
+    }
+
+    @Test
     void aQueryThatCannotBeDecodedIsRefused() throws Exception {
         try (Socket socket = connect("admin")) {
             socket.getOutputStream()

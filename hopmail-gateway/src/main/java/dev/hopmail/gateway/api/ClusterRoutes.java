@@ -1,8 +1,11 @@
 package dev.hopmail.gateway.api;
 
+import dev.hopmail.api.Limits;
+import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Quorums;
+import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.gateway.api.EntityTags.Subject;
@@ -74,7 +77,7 @@ final class ClusterRoutes {
                         .needingTag(),
                 Route.post("/v1/servers/{server}/trust-disk", ClusterRoutes::trustDisk, "confirm")
                         .needingTag(),
-                Route.post("/v1/revocations", ClusterRoutes::revoke));
+                Route.post("/v1/revocations", ClusterRoutes::revoke, "confirm"));
     }
 
     private static Operator operator(Call call) {
@@ -254,7 +257,24 @@ final class ClusterRoutes {
         if (role == null) {
             throw HttpProblem.invalid("kind must be client, host or server");
         }
-        operator(call).revoke(new Identity(role, body.text("name")));
+        Identity identity = new Identity(role, Limits.checkName("a revoked identity's", body.text("name")));
+        body.require(!identity.name().isBlank(), "name", "the name in a certificate");
+        if (!call.queryFlag("confirm", false)) {
+            requireKind(identity, new Topology(operator(call).map()));
+        }
+        operator(call).revoke(identity);
         call.context().status(204);
+    }
+
+    /** After a slip, whoever was meant would go on. */
+    private static void requireKind(Identity identity, Topology topology) {
+        String name = identity.name();
+        String known = topology.server(name) != null ? "server" : topology.host(name) != null ? "host" : "client";
+        if (KINDS.get(known) != identity.role() && !topology.revokes(identity)) {
+            throw HttpProblem.of(
+                    Problem.CONFLICT,
+                    (known.equals("client") ? "no host or server is named " + name : name + " is a " + known)
+                            + "; check the kind and the name, or add ?confirm=true if both are right");
+        }
     }
 }

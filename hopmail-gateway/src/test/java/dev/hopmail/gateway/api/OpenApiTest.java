@@ -33,8 +33,15 @@ class OpenApiTest {
                                         parameter.path("in").asString("").equals("query"))
                                 .map(parameter -> parameter.get("name").stringValue())
                                 .toList())));
-        Map<String, List<String>> served =
-                new TreeMap<>(Map.of("GET /healthz", List.of(), "GET /readyz", List.of(), "GET /metrics", List.of()));
+        Map<String, List<String>> served = new TreeMap<>(Map.of(
+                "GET /healthz",
+                List.of(),
+                "GET /readyz",
+                List.of(),
+                "GET /metrics",
+                List.of(),
+                "GET /v1/revoked-servers",
+                List.of()));
         Api.routes(new StatusFeed(() -> null), "")
                 .forEach(route -> served.put(route.method() + " " + route.path(), route.query()));
         assertThat(described).isEqualTo(served);

@@ -60,6 +60,7 @@ public final class Network implements AutoCloseable {
     private volatile @Nullable LoopThread sharedThread;
     private long warningsSince = System.nanoTime();
     private volatile Set<Identity> revoked = Set.of();
+    private volatile List<String> serversToShun = List.of();
     private volatile Admissions admissions = Admissions.OPEN;
     private volatile BiConsumer<String, String> onDialFailure = (_, _) -> {};
 
@@ -140,10 +141,17 @@ public final class Network implements AutoCloseable {
     /** For a server: refuses whoever that map revokes or holds. */
     public void bar(ClusterMap map) {
         admissions = new Admissions(map.revoked());
+        // A drill revokes the servers in use.
+        serversToShun = map.drill() ? List.of() : map.revokedServers();
         revoke(map.revokedIdentities());
         if (admissions.holdsAny()) {
             loops.forEach(NodeLoop::dropRevoked);
         }
+    }
+
+    /** For a server: the revoked servers, which its HTTP clients must refuse. */
+    public List<String> serversToShun() {
+        return serversToShun;
     }
 
     /** Why it refuses an identity that {@link #isRevoked}. */
