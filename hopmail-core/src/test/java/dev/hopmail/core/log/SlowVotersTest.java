@@ -103,4 +103,19 @@ class SlowVotersTest {
         group.commit();
         assertThat(group.leader()).isEqualTo(group.member(1));
     }
+
+    @Test
+    void aNewcomerThatKeepsPaceSecondsBehindBecomesAVoterUnderLoad() {
+        TestGroup loaded = TestGroup.running(1, 3);
+        TestMember newcomer = loaded.add("s3");
+        newcomer.disk.syncDelay(1_500 * TestGroup.MILLI, 1_500 * TestGroup.MILLI);
+        newcomer.start();
+        loaded.aimFor(List.of("s0", "s1", "s3"));
+        for (int entry = 0; entry < 2_000; entry++) {
+            loaded.leader().propose();
+            loaded.run(20);
+        }
+
+        assertThat(loaded.leader().log.status().voters()).containsExactly("s0", "s1", "s3");
+    }
 }
