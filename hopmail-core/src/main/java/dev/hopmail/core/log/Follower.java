@@ -15,6 +15,7 @@ final class Follower implements Role {
     private final String leader;
     private final long term;
     private final long silenceMillis;
+    private final long since;
     private long heardAt;
 
     // The log agrees with this leader's through here, though it may not all be synced.
@@ -37,7 +38,8 @@ final class Follower implements Role {
         this.leader = leader;
         this.term = replica.term();
         this.silenceMillis = Candidate.firstSilenceMillis(replica, leader);
-        this.heardAt = replica.now();
+        this.since = replica.now();
+        this.heardAt = since;
     }
 
     @Override
@@ -231,7 +233,9 @@ final class Follower implements Role {
 
     @Override
     public void tick() {
-        if (replica.now() - heardAt >= silenceMillis + replica.patience.extraMillis(replica.now())) {
+        if (replica.now() - heardAt
+                >= replica.patience.forLeader(silenceMillis, heardAt - since)
+                        + replica.patience.extraMillis(replica.now())) {
             Candidate candidate = Candidate.after(replica, 0);
             replica.become(candidate);
             candidate.tick();
@@ -258,7 +262,8 @@ final class Follower implements Role {
     public boolean opposes(String member) {
         return !member.equals(leader)
                 && replica.now() - heardAt
-                        < replica.tuning.loyaltyMillis() + replica.patience.extraMillis(replica.now()) * 2 / 3;
+                        < replica.patience.forLeader(replica.tuning.loyaltyMillis(), heardAt - since)
+                                + replica.patience.extraMillis(replica.now()) * 2 / 3;
     }
 
     @Override
@@ -274,5 +279,10 @@ final class Follower implements Role {
     @Override
     public String waitingFor() {
         return "";
+    }
+
+    @Override
+    public void end() {
+        replica.patience.leaderEnded(heardAt - since, replica.now() - heardAt >= replica.tuning.loyaltyMillis());
     }
 }

@@ -10,9 +10,12 @@ final class Patience {
     private static final long OUTAGE_SILENCES = 8;
 
     private static final int MOST_DOUBLINGS = 5;
+    private static final int MOST_DOUBLINGS_FOR_A_TAKEOVER = 3;
+    private static final long TAKEOVER_MILLIS = 10_000;
 
     private final LogTuning tuning;
     private int termsSinceCommit;
+    private int failedTakeovers;
     private long extraMillis;
     private long halvedAt;
 
@@ -40,6 +43,18 @@ final class Patience {
 
     long extraMillis(long now) {
         return extraMillis >> Math.min((now - halvedAt) / HALF_LIFE_MILLIS, Long.SIZE - 1);
+    }
+
+    /** It had heard its last leader for that long. */
+    void leaderEnded(long heardMillis, boolean fellSilent) {
+        failedTakeovers = fellSilent && heardMillis < TAKEOVER_MILLIS ? failedTakeovers + 1 : 0;
+    }
+
+    /** That wait, doubled while one new leader after another falls silent, since taking over may be what silences them. */
+    long forLeader(long millis, long heardMillis) {
+        return heardMillis < TAKEOVER_MILLIS
+                ? millis << Math.clamp(failedTakeovers - 1L, 0, MOST_DOUBLINGS_FOR_A_TAKEOVER)
+                : millis;
     }
 
     void termBegan() {

@@ -9,6 +9,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A quorum that can talk elects a leader and keeps it, however slow its disks and lines are. */
 class SlowVotersTest {
@@ -117,5 +118,22 @@ class SlowVotersTest {
         }
 
         assertThat(loaded.leader().log.status().voters()).containsExactly("s0", "s1", "s3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 5})
+    void electionsEndThoughEveryTakeoverSilencesItsLeaderForSeconds(int size) {
+        TestGroup busy = TestGroup.running(1, size);
+        for (int election = 0; election < 12; election++) {
+            TestMember leader = busy.leader();
+            long term = leader.log.term();
+            leader.pause(3_000 * TestGroup.MILLI);
+            if (!busy.runUntil(
+                    20_000, () -> busy.leader() != null && busy.leader().log.term() > term)) {
+                break;
+            }
+        }
+
+        assertThat(busy.leader().log.term()).isLessThan(10);
     }
 }
