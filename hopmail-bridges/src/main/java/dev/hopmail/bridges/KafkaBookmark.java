@@ -14,15 +14,16 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * its note has only a zero before the era.
  *
  * @param rewoundTo the earliest time that the partition has been rewound to in this era, or {@link #NEVER}
- * @param reusedBelow up to where Kafka is using offsets again, after cutting its log
+ * @param reusedFrom from where Kafka is using offsets again, after cutting its log
+ * @param reusedBelow up to where
  * @param predatesId whether its source was named before the topic had an id
  */
 record KafkaBookmark(
-        OffsetAndMetadata place, String topicId, long era, long rewoundTo, long reusedBelow, boolean predatesId) {
+        OffsetAndMetadata place, String topicId, long era, long rewoundTo, long reusedFrom, long reusedBelow, boolean predatesId) {
     static final long NEVER = Long.MAX_VALUE;
 
     private static final Pattern NOTE = Pattern.compile("hopmail (?<topic>[^\\s,]+)(?:,rewound=(?<rewound>\\d+))?"
-            + "(?:,reused=(?<reused>\\d+))? (?<predates>0)?(?<era>\\d+)(?: (?<epoch>\\d+))?");
+            + "(?:,reused=(?<from>\\d+)-(?<reused>\\d+))? (?<predates>0)?(?<era>\\d+)(?: (?<epoch>\\d+))?");
 
     /** Empty if an operator has set it. */
     static Optional<KafkaBookmark> of(OffsetAndMetadata stored) {
@@ -35,6 +36,7 @@ record KafkaBookmark(
                 note.group("topic"),
                 number(note, "era").orElseThrow(),
                 number(note, "rewound").orElse(NEVER),
+number(note, "from").orElse(0L),
                 number(note, "reused").orElse(0L),
                 note.group("predates") != null));
     }
@@ -43,13 +45,25 @@ record KafkaBookmark(
         return Optional.ofNullable(note.group(group)).map(Long::valueOf);
     }
 
-    KafkaBookmark at(OffsetAndMetadata next, long reused) {
-        return new KafkaBookmark(next, topicId, era, rewoundTo, Math.max(reusedBelow, reused), predatesId);
+    KafkaBookmark(OffsetAndMetadata place, String topicId, long era, long rewoundTo, boolean predatesId) {
+        this(place, topicId, era, rewoundTo, 0, 0, predatesId);
+    }
+
+    KafkaBookmark at(OffsetAndMetadata next) {
+        return new KafkaBookmark(next, topicId, era, rewoundTo, reusedFrom, reusedBelow, predatesId);
+    }
+
+    KafkaBookmark reusing(long from, long below) {
+        return below <= from ? this : new KafkaBookmark(place, topicId, era, rewoundTo, reusedBelow == 0 ? from : Math.min(from, reusedFrom), Math.max(below, reusedBelow), predatesId);
+    }
+
+    boolean isReused(long offset) {
+        return offset >= reusedFrom && offset < reusedBelow;
     }
 
     OffsetAndMetadata stored() {
         String facts = (rewoundTo == NEVER ? "" : ",rewound=" + rewoundTo)
-                + (reusedBelow <= place.offset() ? "" : ",reused=" + reusedBelow);
+                + (reusedBelow <= place.offset() ? "" : ",reused=" + reusedFrom + "-" + reusedBelow);
         return new OffsetAndMetadata(
                 place.offset(),
                 "hopmail " + topicId + (predatesId ? " 0" : facts + " ") + era

@@ -46,7 +46,7 @@ final class KafkaPartition {
 
     /** Whoever starts here passes no unsettled record. */
     KafkaBookmark safe() {
-        return start.at(unsettled.isEmpty() ? next : unsettled.getFirst(), 0);
+        return start.at(unsettled.isEmpty() ? next : unsettled.getFirst());
     }
 
     static long weight(ConsumerRecord<byte[], byte[]> record) {
@@ -65,7 +65,7 @@ final class KafkaPartition {
                 record.value(),
                 field -> part(record, field));
         Instant time = record.timestamp() > 0 ? Instant.ofEpochMilli(record.timestamp()) : null;
-        Place.Past past = offset < start.reusedBelow() ? Place.Past.MAYBE_REUSED : Place.Past.MAYBE_REPLAYED;
+        Place.Past past = start.isReused(offset) ? Place.Past.MAYBE_REUSED : Place.Past.MAYBE_REPLAYED;
         OffsetAndMetadata place = new OffsetAndMetadata(offset, record.leaderEpoch(), "");
         unsettled.add(place);
         bridge.deliver(inbound, () -> new Place(name, source, offset, time, past), this, () -> {

@@ -1,5 +1,6 @@
 package dev.hopmail.bridges;
 
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import java.time.Instant;
@@ -45,17 +46,18 @@ final class KafkaStart {
         }
         KafkaBookmark mark = KafkaBookmark.of(stored)
                 .orElseGet(() -> new KafkaBookmark(
-                        new OffsetAndMetadata(stored.offset()), topicId, bridge.era(), KafkaBookmark.NEVER, 0, false));
+                        new OffsetAndMetadata(stored.offset()), topicId, bridge.era(), KafkaBookmark.NEVER, false));
         if (mark.topicId().equals(Uuid.ZERO_UUID.toString())) {
             // An upgrade of Kafka has given the topic its id.
-            mark = new KafkaBookmark(mark.place(), topicId, mark.era(), mark.rewoundTo(), 0, true);
+            mark = new KafkaBookmark(mark.place(), topicId, mark.era(), mark.rewoundTo(), true);
         } else if (!mark.topicId().equals(topicId)) {
             gap("the group's offset is from another topic of this name, so the bridge reads this one from its start");
             return at(oldest(consumer, partition), false);
         }
         boolean restored = mark.era() != bridge.era();
         if (rewindTo < (restored ? KafkaBookmark.NEVER : mark.rewoundTo())) {
-            return at(Math.min(mark.place().offset(), rewound()), mark.predatesId());
+            long kept = keptUpTo(mark.place());
+            return at(Math.min(kept, rewound()), mark.predatesId()).reusing(mark.reusedFrom(), mark.reusedBelow()).reusing(kept, mark.place().offset());
         } else if (restored) {
             throw new HopmailException(
                     Problem.WENT_BACK,
@@ -68,6 +70,31 @@ final class KafkaStart {
                             + " has been read again from that time since the last restore, so it goes on from its offset");
         }
         return mark;
+    }
+
+    /** How much of the log before that place Kafka has not cut off. It would say so only to a bridge that read on from there. */
+    private long keptUpTo(OffsetAndMetadata place) {
+        long end = Objects.requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
+        long kept = Math.min(end, validated(place));
+        if (kept < place.offset()) {
+            gap("Kafka has cut its log back from offset " + place.offset() + " to " + kept + ", and the restored cluster may lack those records");
+        }
+        return kept;
+    }
+
+    private long validated(OffsetAndMetadata place) {
+        consumer.seek(partition, place);
+        while (true) {
+            try {
+                return consumer.position(partition);
+            } catch (LogTruncationException cut) {
+                // Another partition's cut is raised again when that one is read.
+                if (cut.partitions().contains(partition)) {
+                    OffsetAndMetadata fork = cut.divergentOffsets().get(partition);
+                    return fork == null ? 0 : fork.offset();
+                }
+            }
+        }
     }
 
     /** Kafka finds no record that lacks a timestamp, and too early is safe. */
@@ -89,7 +116,7 @@ final class KafkaStart {
     }
 
     private KafkaBookmark at(long offset, boolean predatesId) {
-        return new KafkaBookmark(new OffsetAndMetadata(offset), topicId, bridge.era(), rewindTo, 0, predatesId);
+        return new KafkaBookmark(new OffsetAndMetadata(offset), topicId, bridge.era(), rewindTo, predatesId);
     }
 
     private void gap(String detail) {

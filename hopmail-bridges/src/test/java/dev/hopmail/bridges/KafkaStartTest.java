@@ -1,5 +1,7 @@
 package dev.hopmail.bridges;
 
+import java.util.List;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -21,6 +23,8 @@ class KafkaStartTest {
     private static final TopicPartition PARTITION = new TopicPartition("alarms", 0);
 
     private final Path deadLetters;
+    private long end = 200;
+    private @Nullable OffsetAndMetadata fork;
 
     KafkaStartTest(@TempDir Path home) {
         deadLetters = home.resolve("dead");
@@ -34,8 +38,18 @@ class KafkaStartTest {
                     Map<TopicPartition, Long> times) {
                 return Map.of();
             }
+
+            @Override
+            public synchronized long position(TopicPartition partition) {
+                if (fork != null) {
+                    throw new LogTruncationException(Map.of(partition, 100L), Map.of(partition, fork));
+                }
+                return super.position(partition);
+            }
         };
         consumer.updateBeginningOffsets(Map.of(PARTITION, oldest));
+        consumer.updateEndOffsets(Map.of(PARTITION, end));
+ consumer.assign(List.of(PARTITION));
         try (Bridge bridge = new BridgeTest().bridge(deadLetters)) {
             return new KafkaStart(bridge, consumer, PARTITION, "id", rewindTo)
                     .from(note == null ? null : new OffsetAndMetadata(100, note));
@@ -79,11 +93,21 @@ class KafkaStartTest {
     @Test
     void theLastReleaseTakesNoNoteForAnOperators() {
         for (boolean predatesId : new boolean[] {false, true}) {
-            var mark = new KafkaBookmark(new OffsetAndMetadata(5, Optional.of(3), ""), "id", 0, 7, 9, predatesId);
+            var mark = new KafkaBookmark(new OffsetAndMetadata(5, Optional.of(3), ""), "id", 0, 7, 2, 9, predatesId);
             assertThat(mark.stored().metadata()).matches("hopmail \\S+ \\d+ 3");
             assertThat(KafkaBookmark.of(mark.stored()))
                     .hasValue(
-                            predatesId ? new KafkaBookmark(mark.place(), "id", 0, KafkaBookmark.NEVER, 0, true) : mark);
+                            predatesId ? new KafkaBookmark(mark.place(), "id", 0, KafkaBookmark.NEVER, true) : mark);
         }
+    }
+
+    @Test
+    void aRewindHidesNoCutOfTheLog() throws IOException {
+        end = 60;
+        assertThat(start(0, "hopmail id 0", Instant.EPOCH).isReused(99)).isTrue();
+        end = 200;
+        fork = new OffsetAndMetadata(50);
+        assertThat(start(0, "hopmail id 0 3", Instant.EPOCH)).matches(mark -> mark.isReused(50) && !mark.isReused(49));
+        assertThat(deadLetters).content().contains("from offset 100 to 60", "from offset 100 to 50");
     }
 }
