@@ -6,7 +6,7 @@
 
 **Cause.** Such records are proved by the end of their run. The server sees one request of 1,000, and Java took any lull for the end.
 
-**Fix.** An HTTP receipt says `provable`, and Python judges the run across its requests. A Java run earns a millisecond of patience with each record, up to 5 s for one lull.
+**Fix.** An HTTP receipt says `provable`, and Python judges the run across its requests. Java [waits longer for a longer run](paged-replay-is-dead-letters.md).
 A reader that waits for each page's receipts still gets `too-old`: [nothing tells it from a restarted counter](new-record-passes-for-duplicate.md).
 
 **Test.** `test_a_replay_is_proved_across_requests…`, `SourceReceiptsTest.aLongReplayWithNoTimes…`, and seeds without times in `SourceSeedsTest`.

@@ -13,15 +13,19 @@ import java.util.function.Consumer;
  */
 final class Replay {
     private static final long LONGEST_PROOF_NANOS = 30_000_000_000L;
-    private static final long LONGEST_EARNED_LULL_NANOS = 5_000_000_000L;
     private static final long NANOS_A_RECORD = 1_000_000;
 
     private record Held(SourceEntry entry, Fate fate) {}
 
     private final Queue<Held> held = new ArrayDeque<>(0);
+    private final ReplayLull lull;
     private long lastPosition;
     private long heldSince;
     private int matches;
+
+    Replay(ReplayLull lull) {
+ this.lull = lull;
+}
 
     void take(SourceEntry entry, Fate told, long nanos) {
         Fate fate =
@@ -35,6 +39,7 @@ final class Replay {
             return;
         }
         heldSince = held.isEmpty() ? nanos : heldSince;
+        lull.count(1);
         held.add(new Held(entry, fate));
         matches = fate != Fate.DUPLICATE ? 0 : entry.position() > lastPosition ? matches + 1 : matches;
         lastPosition = entry.position();
@@ -47,12 +52,9 @@ final class Replay {
         return !held.isEmpty();
     }
 
-    /** How long to wait for the next record. A long run earns more time, and one that trickles must end some day. */
-    long lullNanos(long least, long now) {
-        long earned = held.size() * NANOS_A_RECORD;
-        return now - heldSince < LONGEST_PROOF_NANOS + earned
-                ? Math.max(least, Math.min(earned, LONGEST_EARNED_LULL_NANOS))
-                : 0;
+    /** How long to wait for the next record. A run that only trickles must end some day. */
+    long lullNanos(long now) {
+        return now - heldSince < LONGEST_PROOF_NANOS + held.size() * NANOS_A_RECORD ? lull.nanos() : 0;
     }
 
     void endUnproven() {
@@ -60,6 +62,7 @@ final class Replay {
     }
 
     private void release(Fate verdict) {
+lull.count(-held.size());
         for (Held each = held.poll(); each != null; each = held.poll()) {
             each.entry().settle(each.fate() == Fate.UNPROVEN ? verdict : each.fate());
         }
@@ -67,6 +70,7 @@ final class Replay {
 
     /** Hands back what it holds, unsettled. */
     void drain(Consumer<SourceEntry> taker) {
+lull.count(-held.size());
         for (Held each = held.poll(); each != null; each = held.poll()) {
             taker.accept(each.entry());
         }

@@ -37,7 +37,6 @@ final class SourceWriter {
     private final Env env;
     private final SourceWriters.Carrier carrier;
     private final SourceWriters.Key key;
-    private final long replayLullNanos;
     private final Runnable onIdle;
     private final SequencedMap<SourceEntry.Id, SourceEntry> entries = new LinkedHashMap<>(2);
     private final SequencedCollection<SourceEntry> queue = entries.sequencedValues();
@@ -46,7 +45,7 @@ final class SourceWriter {
     /** The positions that later records may pass, until one has told the agent so. */
     private final NavigableSet<Long> givenUp = new TreeSet<>();
 
-    private final Replay replay = new Replay();
+    private final Replay replay;
     private boolean busy;
     private boolean withdrawn;
     private boolean showsAhead;
@@ -54,11 +53,11 @@ final class SourceWriter {
     private long batches;
     private long pauseNanos = FIRST_PAUSE_NANOS;
 
-    SourceWriter(Env env, SourceWriters.Carrier carrier, SourceWriters.Key key, long replayLullNanos, Runnable onIdle) {
+    SourceWriter(Env env, SourceWriters.Carrier carrier, SourceWriters.Key key, ReplayLull lull, Runnable onIdle) {
         this.env = env;
         this.carrier = carrier;
         this.key = key;
-        this.replayLullNanos = replayLullNanos;
+        this.replay = new Replay(lull);
         this.onIdle = onIdle;
     }
 
@@ -137,7 +136,7 @@ final class SourceWriter {
             busy = false;
             withdrawn = false;
             showsAhead = false;
-            awaitRestOfReplay();
+            awaitRestOfReplay(env.nanos());
             endIfIdle();
             return;
         }
@@ -163,16 +162,20 @@ final class SourceWriter {
                 .toList();
     }
 
-    private void awaitRestOfReplay() {
-        if (replay.holdsAny()) {
-            long before = batches;
-            env.schedule(replay.lullNanos(replayLullNanos, env.nanos()), () -> {
-                if (batches == before && !busy) {
-                    replay.endUnproven();
-                    endIfIdle();
-                }
-            });
+    /** It asks again after each wait, since other agents' records may have earned more time. */
+    private void awaitRestOfReplay(long quietSince) {
+        long left = replay.holdsAny() ? quietSince + replay.lullNanos(env.nanos()) - env.nanos() : 0;
+        if (left <= 0) {
+            replay.endUnproven();
+            return;
         }
+        long before = batches;
+        env.schedule(left, () -> {
+            if (batches == before && !busy) {
+                awaitRestOfReplay(quietSince);
+                endIfIdle();
+            }
+        });
     }
 
     private List<SourceLetter> nextLetters() {

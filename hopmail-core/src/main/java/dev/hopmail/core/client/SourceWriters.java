@@ -45,7 +45,7 @@ public final class SourceWriters {
     private final Predicate<Runnable> handOver;
     private final Observer observer;
     private final Map<Key, SourceWriter> writers = new LinkedHashMap<>();
-    private volatile long replayLullNanos = 20_000_000;
+    private final ReplayLull replayLull = new ReplayLull();
     private volatile BooleanSupplier pause = () -> false;
     private volatile boolean closed;
 
@@ -69,7 +69,7 @@ public final class SourceWriters {
 
     /** Sets how long the records that a {@link Replay} holds wait for the next to be sent. */
     public void allowLullInReplays(Duration lull) {
-        replayLullNanos = lull.toNanos();
+        replayLull.fix(lull.toNanos());
     }
 
     /** Whether its record would have been a duplicate, had its run gone on through the latest that its agent keeps. */
@@ -104,7 +104,7 @@ public final class SourceWriters {
 
     private SourceWriter writer(Key key) {
         return writers.computeIfAbsent(
-                key, _ -> new SourceWriter(env, carrier, key, replayLullNanos, () -> writers.remove(key)));
+                key, _ -> new SourceWriter(env, carrier, key, replayLull, () -> writers.remove(key)));
     }
 
     private boolean admit(String agent, Payload payload, boolean patient) {

@@ -233,4 +233,18 @@ class SourceReceiptsTest {
         }
         assertThat(replay.stream().map(rig::await)).allMatch(Receipt::acknowledged);
     }
+
+    @Test
+    void soMayOneWhosePagesAreShortAndForManyAgents() {
+        source = source.creating(Rig.TYPE);
+        sendAll(0, 1_000, i -> source.send("a" + i % 10, i, "x"));
+        List<CompletableFuture<Receipt>> replay = new ArrayList<>();
+        for (int position = 0; position < 1_000; position++) {
+            replay.add(source.send("a" + position % 10, position, "x"));
+            if (position % 100 == 99) {
+                rig.world.runFor(400 * World.MILLI);
+            }
+        }
+        assertThat(replay.stream().map(rig::await)).allMatch(Receipt::acknowledged);
+    }
 }
