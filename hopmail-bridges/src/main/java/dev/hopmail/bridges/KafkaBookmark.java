@@ -19,7 +19,13 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * @param predatesId whether its source was named before the topic had an id
  */
 record KafkaBookmark(
-        OffsetAndMetadata place, String topicId, long era, long rewoundTo, long reusedFrom, long reusedBelow, boolean predatesId) {
+        OffsetAndMetadata place,
+        String topicId,
+        long era,
+        long rewoundTo,
+        long reusedFrom,
+        long reusedBelow,
+        boolean predatesId) {
     static final long NEVER = Long.MAX_VALUE;
 
     private static final Pattern NOTE = Pattern.compile("hopmail (?<topic>[^\\s,]+)(?:,rewound=(?<rewound>\\d+))?"
@@ -36,7 +42,7 @@ record KafkaBookmark(
                 note.group("topic"),
                 number(note, "era").orElseThrow(),
                 number(note, "rewound").orElse(NEVER),
-number(note, "from").orElse(0L),
+                number(note, "from").orElse(0L),
                 number(note, "reused").orElse(0L),
                 note.group("predates") != null));
     }
@@ -54,7 +60,16 @@ number(note, "from").orElse(0L),
     }
 
     KafkaBookmark reusing(long from, long below) {
-        return below <= from ? this : new KafkaBookmark(place, topicId, era, rewoundTo, reusedBelow == 0 ? from : Math.min(from, reusedFrom), Math.max(below, reusedBelow), predatesId);
+        return below <= from
+                ? this
+                : new KafkaBookmark(
+                        place,
+                        topicId,
+                        era,
+                        rewoundTo,
+                        reusedBelow == 0 ? from : Math.min(from, reusedFrom),
+                        Math.max(below, reusedBelow),
+                        predatesId);
     }
 
     boolean isReused(long offset) {

@@ -180,7 +180,8 @@ final class KafkaSession implements ConsumerRebalanceListener {
             KafkaBookmark safe = progress(partition).safe();
             startAt(
                     partition,
-                    safe.at(new OffsetAndMetadata(Math.min(from, safe.place().offset()))).reusing(from, fork == null ? 0 : offset));
+                    safe.at(new OffsetAndMetadata(Math.min(from, safe.place().offset())))
+                            .reusing(from, fork == null ? 0 : offset));
         } else {
             consumer.seek(partition, from);
             progress(partition).readUpTo(new OffsetAndMetadata(from));

@@ -1,6 +1,5 @@
 package dev.hopmail.bridges;
 
-import org.apache.kafka.clients.consumer.LogTruncationException;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import java.time.Instant;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.TopicPartition;
@@ -57,7 +57,9 @@ final class KafkaStart {
         boolean restored = mark.era() != bridge.era();
         if (rewindTo < (restored ? KafkaBookmark.NEVER : mark.rewoundTo())) {
             long kept = keptUpTo(mark.place());
-            return at(Math.min(kept, rewound()), mark.predatesId()).reusing(mark.reusedFrom(), mark.reusedBelow()).reusing(kept, mark.place().offset());
+            return at(Math.min(kept, rewound()), mark.predatesId())
+                    .reusing(mark.reusedFrom(), mark.reusedBelow())
+                    .reusing(kept, mark.place().offset());
         } else if (restored) {
             throw new HopmailException(
                     Problem.WENT_BACK,
@@ -74,10 +76,12 @@ final class KafkaStart {
 
     /** How much of the log before that place Kafka has not cut off. It would say so only to a bridge that read on from there. */
     private long keptUpTo(OffsetAndMetadata place) {
-        long end = Objects.requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
+        long end =
+                Objects.requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
         long kept = Math.min(end, validated(place));
         if (kept < place.offset()) {
-            gap("Kafka has cut its log back from offset " + place.offset() + " to " + kept + ", and the restored cluster may lack those records");
+            gap("Kafka has cut its log back from offset " + place.offset() + " to " + kept
+                    + ", and the restored cluster may lack those records");
         }
         return kept;
     }

@@ -1,14 +1,14 @@
 package dev.hopmail.bridges;
 
-import java.util.List;
-import org.apache.kafka.clients.consumer.LogTruncationException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
@@ -49,7 +49,7 @@ class KafkaStartTest {
         };
         consumer.updateBeginningOffsets(Map.of(PARTITION, oldest));
         consumer.updateEndOffsets(Map.of(PARTITION, end));
- consumer.assign(List.of(PARTITION));
+        consumer.assign(List.of(PARTITION));
         try (Bridge bridge = new BridgeTest().bridge(deadLetters)) {
             return new KafkaStart(bridge, consumer, PARTITION, "id", rewindTo)
                     .from(note == null ? null : new OffsetAndMetadata(100, note));
@@ -96,8 +96,7 @@ class KafkaStartTest {
             var mark = new KafkaBookmark(new OffsetAndMetadata(5, Optional.of(3), ""), "id", 0, 7, 2, 9, predatesId);
             assertThat(mark.stored().metadata()).matches("hopmail \\S+ \\d+ 3");
             assertThat(KafkaBookmark.of(mark.stored()))
-                    .hasValue(
-                            predatesId ? new KafkaBookmark(mark.place(), "id", 0, KafkaBookmark.NEVER, true) : mark);
+                    .hasValue(predatesId ? new KafkaBookmark(mark.place(), "id", 0, KafkaBookmark.NEVER, true) : mark);
         }
     }
 

@@ -2,9 +2,11 @@ package dev.hopmail.cli.bridge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,6 +27,9 @@ class DeviceEventsTest {
             }
             yard.awaitExactly(log, "f-relay", EventBuffer.EVENTS);
             yard.awaitText(log, "it has had that one");
+            try (Stream<Path> kept = Files.find(home, 4, (file, _) -> file.endsWith("dead-letters.jsonl"))) {
+                assertThat(kept.findAny().orElseThrow()).content().contains("host-1/rtu/wrapped", "-32768");
+            }
         }
     }
 }

@@ -6,6 +6,7 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.cluster.MapUpdate;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.core.node.Identity;
@@ -58,6 +59,7 @@ public sealed interface ServerAnswer extends Answer {
      * @param roster present while it leads the roster
      * @param passedOver while it leads, why the group's first member is too slow to, or else empty
      * @param awaited while it leads a home, the depots for whose answer its creations wait
+     * @param alerts about the calls that it has taken
      */
     @Tag(5)
     record MemberStatus(
@@ -70,7 +72,8 @@ public sealed interface ServerAnswer extends Answer {
             @Nullable DepotStatus depot,
             @Nullable RosterStatus roster,
             String passedOver,
-            List<Integer> awaited)
+            List<Integer> awaited,
+            @Since(7) List<DepotStatus.Alert> alerts)
             implements ServerAnswer {
         public MemberStatus(
                 int group,
@@ -80,7 +83,7 @@ public sealed interface ServerAnswer extends Answer {
                 Map<String, Long> counters,
                 long agents,
                 @Nullable DepotStatus depot) {
-            this(group, server, leading, log, counters, agents, depot, null, "", List.of());
+            this(group, server, leading, log, counters, agents, depot, null, "", List.of(), List.of());
         }
     }
 

@@ -82,7 +82,7 @@ public final class ClientNode implements Node, Client {
         this.env = env;
         this.calls = new Calls(env, pool, seeds, onBehalfOf, timeout.toNanos());
         this.rosterOrders = new RosterOrders(env, calls);
-        this.sources = separateSources();
+        this.sources = newSources();
         this.onClose = onClose;
     }
 
@@ -401,6 +401,13 @@ public final class ClientNode implements Node, Client {
 
     /** Sources that keep no order with this client's others, as for one request to a gateway. They must not be told to retry. */
     public SourceWriters separateSources() {
+        SourceWriters separate = newSources();
+        // No page follows the records of one request.
+        separate.allowLullInReplays(Duration.ofMillis(20));
+        return separate;
+    }
+
+    private SourceWriters newSources() {
         return new SourceWriters(
                 env, (agent, ingest) -> calls.start(calls.toAgent(agent, ingest)), pool, this::handOver);
     }

@@ -24,8 +24,8 @@ final class Replay {
     private int matches;
 
     Replay(ReplayLull lull) {
- this.lull = lull;
-}
+        this.lull = lull;
+    }
 
     void take(SourceEntry entry, Fate told, long nanos) {
         Fate fate =
@@ -62,7 +62,7 @@ final class Replay {
     }
 
     private void release(Fate verdict) {
-lull.count(-held.size());
+        lull.count(-held.size());
         for (Held each = held.poll(); each != null; each = held.poll()) {
             each.entry().settle(each.fate() == Fate.UNPROVEN ? verdict : each.fate());
         }
@@ -70,7 +70,7 @@ lull.count(-held.size());
 
     /** Hands back what it holds, unsettled. */
     void drain(Consumer<SourceEntry> taker) {
-lull.count(-held.size());
+        lull.count(-held.size());
         for (Held each = held.poll(); each != null; each = held.poll()) {
             taker.accept(each.entry());
         }

@@ -145,4 +145,9 @@ public interface GroupContext<R> {
     default boolean mayShipTo(int depot) {
         return connected(depot);
     }
+
+    /** Only a member that reports its status need keep one. */
+    default SourceWaits sourceWaits() {
+        return new SourceWaits(env());
+    }
 }

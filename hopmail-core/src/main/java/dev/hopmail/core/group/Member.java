@@ -72,6 +72,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final Seen seen;
     private final Witnesses witnesses;
     private final Strangers strangers;
+    private final SourceWaits sourceWaits;
     private final CrossCheck crossCheck;
     private final BackupDesk backups;
     private Topology topology;
@@ -114,6 +115,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         this.backups = new BackupDesk(this, log, state, cut, freeze);
         this.witnesses = new Witnesses(this, service, log);
         this.strangers = new Strangers(env, log);
+        sourceWaits = new SourceWaits(env);
         this.crossCheck = new CrossCheck(this, leaders, log);
         this.longSteps = new LongSteps(env::nanos, this::beatNow);
         this.tenure = new Tenure(this, service, log, peers, standbyLinks);
@@ -421,6 +423,11 @@ public final class Member<R> implements Node, GroupContext<R> {
         return named;
     }
 
+    @Override
+    public SourceWaits sourceWaits() {
+        return sourceWaits;
+    }
+
     private ServerAnswer.MemberStatus status(@Nullable DepotStatus depot) {
         return new ServerAnswer.MemberStatus(
                 group,
@@ -432,7 +439,8 @@ public final class Member<R> implements Node, GroupContext<R> {
                 depot == null ? null : depot.with(strangers.alerts()),
                 service.rosterStatus(),
                 tenure.passedOver(),
-                leading ? crossCheck.overdue() : List.of());
+                leading ? crossCheck.overdue() : List.of(),
+                sourceWaits.alerts());
     }
 
     @Override

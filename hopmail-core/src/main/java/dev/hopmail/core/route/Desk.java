@@ -9,6 +9,7 @@ import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.group.SourceWaits;
 import dev.hopmail.core.mail.Causes;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
@@ -47,10 +48,13 @@ public final class Desk {
             link.send(CallFrame.Return.of(id, refusal));
             return null;
         }
-        AgentRequest.Op op = request.op() instanceof AgentRequest.Ingest ingest
-                ? ingest.by(caller, context.env().levels().current())
-                : request.op();
-        return Envelope.of(request.agent(), request.seek(), new Body.Query(ticket(link, id, caller), op));
+        Ticket ticket = ticket(link, id, caller);
+        AgentRequest.Op op = request.op();
+        if (op instanceof AgentRequest.Ingest ingest) {
+            op = ingest.by(caller, context.env().levels().current());
+            context.sourceWaits().asked(ticket.session(), id, new SourceWaits.Line(ingest.source(), request.agent()));
+        }
+        return Envelope.of(request.agent(), request.seek(), new Body.Query(ticket, op));
     }
 
     private ServerAnswer.@Nullable Refused refusal(Identity caller, AgentRequest.ToAgent request) {
@@ -112,6 +116,8 @@ public final class Desk {
     }
 
     public void relay(RouteFrame.Relay relay) {
+        context.sourceWaits()
+                .answered(relay.session(), relay.answer().id(), relay.answer().answer());
         Link link = links.get(relay.session());
         if (link != null
                 && (!mustWaitForRoom(relay.answer().answer())

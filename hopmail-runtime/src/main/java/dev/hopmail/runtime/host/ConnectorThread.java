@@ -2,6 +2,7 @@ package dev.hopmail.runtime.host;
 
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
+import dev.hopmail.api.Payload;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Source;
 import dev.hopmail.client.SourceRecord;
@@ -16,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +31,7 @@ final class ConnectorThread implements Connector, AutoCloseable {
 
     private final String name;
     private final Connector connector;
+    private final DeadEvents deadEvents;
     private final ExecutorService thread;
     private final Map<Command, CompletableFuture<?>> underWay = Collections.synchronizedMap(new IdentityHashMap<>());
     /** In order, on a thread that ends when it is idle. */
@@ -43,7 +46,8 @@ final class ConnectorThread implements Connector, AutoCloseable {
     private volatile CompletableFuture<Void> stopped = CompletableFuture.completedFuture(null);
     private volatile boolean closed;
 
-    ConnectorThread(String name, Connector connector) {
+    ConnectorThread(String name, Connector connector, DeadEvents deadEvents) {
+        this.deadEvents = deadEvents;
         this.name = name;
         this.connector = connector;
         this.thread = Executors.newSingleThreadExecutor(
@@ -92,7 +96,11 @@ final class ConnectorThread implements Connector, AutoCloseable {
 
                     @Override
                     public Source source(String device) {
-                        return new Relayed(inlet.source(device), receipts);
+                        String source = inlet.host() + "/" + name + "/" + device;
+                        return new Relayed(
+                                inlet.source(device),
+                                receipts,
+                                (event, receipt) -> deadEvents.review(source, event, receipt));
                     }
                 }));
     }
@@ -110,20 +118,26 @@ final class ConnectorThread implements Connector, AutoCloseable {
     }
 
     /** Gives receipts off the host's thread, since a connector may block as it acknowledges an event. */
-    private record Relayed(Source source, Executor receipts) implements Source {
+    private record Relayed(Source source, Executor receipts, BiFunction<SourceRecord, Receipt, Receipt> review)
+            implements Source {
         @Override
-        public CompletableFuture<Receipt> send(SourceRecord record) {
-            return source.send(record).thenApplyAsync(receipt -> receipt, receipts);
+        public CompletableFuture<Receipt> send(SourceRecord given) {
+            // The connector may use its array for the next event.
+            Payload payload =
+                    new Payload(given.payload().kind(), given.payload().bytes().clone());
+            SourceRecord record =
+                    new SourceRecord(given.agent(), given.position(), given.time(), payload, given.traceparent());
+            return source.send(record).thenApplyAsync(receipt -> review.apply(record, receipt), receipts);
         }
 
         @Override
         public Source creating(String type) {
-            return new Relayed(source.creating(type), receipts);
+            return new Relayed(source.creating(type), receipts, review);
         }
 
         @Override
         public Source retrying(Patience patience) {
-            return new Relayed(source.retrying(patience), receipts);
+            return new Relayed(source.retrying(patience), receipts, review);
         }
 
         @Override

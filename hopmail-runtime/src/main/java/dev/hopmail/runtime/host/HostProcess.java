@@ -92,7 +92,9 @@ public final class HostProcess implements AutoCloseable {
 
         seen = folder == null ? Seen.in(new HashMap<>()) : SeenFile.open(folder);
         network.eras().heard(era);
-        connectors.forEach((name, connector) -> connectorThreads.put(name, new ConnectorThread(name, connector)));
+        DeadEvents deadEvents = new DeadEvents(folder);
+        connectors.forEach(
+                (name, connector) -> connectorThreads.put(name, new ConnectorThread(name, connector, deadEvents)));
         life = newLife();
         health = healthAddress == null
                 ? null

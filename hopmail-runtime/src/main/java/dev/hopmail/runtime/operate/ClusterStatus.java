@@ -193,6 +193,9 @@ public record ClusterStatus(
             if (leader != null && !leader.awaited().isEmpty()) {
                 alerts.add(creationsWait(group, leader.awaited()));
             }
+            if (leader != null) {
+                alerts.addAll(leader.alerts());
+            }
             if (leader != null && leader.roster() != null) {
                 alerts.addAll(leader.roster().alerts());
             }

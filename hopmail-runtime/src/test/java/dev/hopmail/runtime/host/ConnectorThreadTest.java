@@ -37,7 +37,7 @@ class ConnectorThreadTest {
     @Test
     @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void aConnectorThatBlocksHoldsUpOnlyItsOwnAttemptsAndNoneBeginsLate() {
-        try (ConnectorThread connector = new ConnectorThread("yard", new Blocking())) {
+        try (ConnectorThread connector = new ConnectorThread("yard", new Blocking(), new DeadEvents(null))) {
             var first = connector.perform(command("first", Instant.MAX));
             var late = connector.perform(command("late", Instant.EPOCH));
             var last = connector.perform(command("last", Instant.MAX));

@@ -142,7 +142,7 @@ class ClusterStatusTest {
     void aLeaderWhoseCreationsWaitNamesTheDepots() {
         MemberStatus up = leader(true);
         MemberStatus waiting =
-                new MemberStatus(1, "a", true, up.log(), Map.of(), 0, up.depot(), null, "", List.of(3, 4));
+                new MemberStatus(1, "a", true, up.log(), Map.of(), 0, up.depot(), null, "", List.of(3, 4), List.of());
         ClusterStatus status = status(waiting, follower("b"), follower("c"));
         assertThat(status.healthy()).isFalse();
         assertThat(status.alerts()).singleElement().satisfies(alert -> {

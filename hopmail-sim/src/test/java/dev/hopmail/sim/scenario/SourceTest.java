@@ -12,6 +12,8 @@ import dev.hopmail.client.SourcePosition;
 import dev.hopmail.core.backup.Backup;
 import dev.hopmail.core.backup.BackupJob;
 import dev.hopmail.core.backup.MemoryStore;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.CreationGrant;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SourceTest {
@@ -152,6 +155,8 @@ class SourceTest {
         slow.until(() -> !heard.isEmpty());
         assertThat(heard).containsOnly(Problem.OVERLOADED);
         assertThat(sent.getLast()).isNotDone();
+        slow.runSeconds(40);
+        assertThat(alertsOfLeaders(slow)).contains("source-waits a");
         unblock.run();
         assertThat(sent.stream().map(slow::await)).allMatch(Receipt::acknowledged);
         slow.until(() -> slow.handled("a") == count);
@@ -208,5 +213,29 @@ class SourceTest {
         assertThat(rig.awaitDiary("a", 1)).containsExactly("trip");
         rig.runSeconds(5);
         assertThat(rig.breakerActions).hasSize(1);
+    }
+
+    private static List<String> alertsOfLeaders(Rig rig) {
+        return Stream.concat(rig.cluster.founding().homes().stream(), rig.cluster.founding().depots().stream())
+                .map(group -> rig.client.callMember(
+                        rig.leaderOf(group).machine().name(), group, new ServerRequest.GetStatus()))
+                .flatMap(status -> ((ServerAnswer.MemberStatus) rig.await(status)).alerts().stream())
+                .map(alert -> alert.kind() + " " + alert.subject())
+                .toList();
+    }
+
+    @Test
+    void recordsThatWaitForLongRaiseAnAlertUntilTheyAreSaved() {
+        CompletableFuture<Receipt> sent =
+                source(rig.client).retrying((_, _) -> true).send("a", 1, "trip");
+        rig.runSeconds(20);
+        assertThat(alertsOfLeaders(rig)).isEmpty();
+        rig.runSeconds(20);
+        assertThat(alertsOfLeaders(rig)).containsExactly("source-waits a");
+        rig.create("a", "host-1");
+        rig.await(sent);
+        // The call that succeeded may have gone to another leader.
+        rig.runSeconds(16);
+        assertThat(alertsOfLeaders(rig)).isEmpty();
     }
 }

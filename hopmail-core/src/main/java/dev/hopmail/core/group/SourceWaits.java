@@ -1,0 +1,94 @@
+package dev.hopmail.core.group;
+
+import dev.hopmail.core.call.AgentAnswer;
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.node.Env;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
+
+/** Notices records that a leader sees refused again and again. They wait outside the cluster, where no status looks. */
+public final class SourceWaits {
+    private static final long LONG_NANOS = 30_000_000_000L;
+    /** Well over a sender's longest pause between two attempts. */
+    private static final long QUIET_NANOS = 15_000_000_000L;
+
+    private static final int MOST_KEPT = 4_096;
+    private static final int MOST_ALERTS = 20;
+
+    public record Line(String source, String agent) {}
+
+    private record Call(long session, long id) {}
+
+    private record Wait(Line line, long since, long latest, String reason) {}
+
+    private final Env env;
+    private final SequencedMap<Call, Line> calls = new LinkedHashMap<>();
+    /** The one that has been quiet for longest is first. */
+    private final SequencedMap<Line, Wait> waits = new LinkedHashMap<>();
+
+    SourceWaits(Env env) {
+        this.env = env;
+    }
+
+    public void asked(long session, long id, Line line) {
+        calls.put(new Call(session, id), line);
+        if (calls.size() > MOST_KEPT) {
+            calls.pollFirstEntry();
+        }
+    }
+
+    public void answered(long session, long id, Answer answer) {
+        Line line = calls.isEmpty() ? null : calls.remove(new Call(session, id));
+        if (line == null) {
+            return;
+        }
+        switch (answer) {
+            case ServerAnswer.Refused refusal -> refused(line, refusal);
+            case AgentAnswer.CopyRefused copy -> refused(line, copy.refusal());
+            case AgentAnswer.Ingested ingested -> {
+                ServerAnswer.Refused hindrance = ingested.hindrance();
+                if (hindrance != null && ingested.fates().isEmpty()) {
+                    refused(line, hindrance);
+                } else {
+                    waits.remove(line);
+                }
+            }
+            default -> {}
+        }
+    }
+
+    private void refused(Line line, ServerAnswer.Refused refusal) {
+        dropQuiet();
+        Wait before = waits.remove(line);
+        if (waits.size() < MOST_KEPT) {
+            waits.put(
+                    line, new Wait(line, before == null ? env.nanos() : before.since(), env.nanos(), refusal.detail()));
+        }
+    }
+
+    private void dropQuiet() {
+        while (!waits.isEmpty() && env.nanos() - waits.firstEntry().getValue().latest() > QUIET_NANOS) {
+            waits.pollFirstEntry();
+        }
+    }
+
+    List<DepotStatus.Alert> alerts() {
+        dropQuiet();
+        return waits.values().stream()
+                .filter(wait -> wait.latest() - wait.since() >= LONG_NANOS)
+                .sorted(Comparator.comparingLong(Wait::since))
+                .limit(MOST_ALERTS)
+                .map(wait -> new DepotStatus.Alert(
+                        "source-waits",
+                        wait.line().agent(),
+                        "the records of " + wait.line().source() + " have been refused for "
+                                + TimeUnit.NANOSECONDS.toSeconds(wait.latest() - wait.since()) + " s: "
+                                + wait.reason()))
+                .toList();
+    }
+}
