@@ -5,6 +5,8 @@ import dev.hopmail.api.Message;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
+import dev.hopmail.api.Undeliverable;
+import dev.hopmail.core.mail.Recall;
 import java.time.Duration;
 import java.util.List;
 
@@ -54,6 +56,14 @@ public final class Coordinator implements Agent {
         // No sooner, since a courier that finds it retired gives up.
         if (now.sent() == plan.receivers()) {
             turn.setTimer("forget", KEPT);
+        }
+    }
+
+    /** A courier that is never started would keep the broadcast from being done. */
+    @Override
+    public void onUndeliverable(Turn turn, Undeliverable mail) {
+        if (mail.reason().equals(Recall.REASON)) {
+            turn.send(mail.receiver(), mail.payload());
         }
     }
 

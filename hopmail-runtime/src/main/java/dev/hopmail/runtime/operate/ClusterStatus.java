@@ -6,6 +6,7 @@ import dev.hopmail.core.call.ServerAnswer.MemberStatus;
 import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Exposure;
+import dev.hopmail.core.depot.leader.query.Rejections;
 import dev.hopmail.core.log.LogStatus;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -254,7 +255,7 @@ public record ClusterStatus(
                 accounts.stream()
                         .anyMatch(account ->
                                 account.roster() != null && !account.roster().balancing()),
-                alerts,
+                Rejections.merged(alerts),
                 Exposure.of(map));
     }
 

@@ -13,6 +13,21 @@ class RecalledCourierTest {
     private final Rig rig = new Rig();
 
     @Test
+    void aRecallOfItsStartDoesNotStrandIt() {
+        rig.create("a", "host-1");
+        Runnable mend = rig.drop(frame -> Rig.carries(frame, Body.Mail.class));
+        for (String id : Rig.numbered("storm", 4)) {
+            rig.await(rig.client.broadcast(id, AgentFilter.all().ofType(Rig.TYPE), id));
+            rig.runSeconds(1);
+            rig.await(rig.client.recall("broadcast/" + id, null, false));
+        }
+        mend.run();
+        rig.runSeconds(10);
+
+        assertThat(rig.diary("a")).containsExactlyInAnyOrderElementsOf(Rig.numbered("storm", 4));
+    }
+
+    @Test
     void aRecallThatTakesBackAReportLeavesTheCourierAtWork() {
         Rig.numbered("a", 400).stream()
                 .map(name -> rig.client.create(name, Rig.TYPE, "host-1", null))
