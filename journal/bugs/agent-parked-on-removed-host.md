@@ -6,7 +6,7 @@
 
 **Cause.** That of [drain-safe-before-depot-knows](drain-safe-before-depot-knows.md), in the check before a removal.
 
-**Fix.** The same. Another depot with an old map can still send a staying agent there. It then raises the alert of [revoked-host-hides-parked-agents](revoked-host-hides-parked-agents.md), and waits for `hopmail move`.
+**Fix.** The same. Another depot with an old map can still send a staying agent there, which [is then diverted](agent-lands-on-removed-host.md).
 
 **Test.** Those of the two.
 

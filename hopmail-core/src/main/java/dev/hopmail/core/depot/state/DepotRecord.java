@@ -57,6 +57,7 @@ public sealed interface DepotRecord {
      * @param chain the depots that the agent will have passed since its home last heard of it
      * @param evensOut nothing forces it, so it is dropped unless {@link Binding#freeToReturn} still holds
      * @param hostAheadMicros as in {@link Attach}, of the host that it leaves
+     * @param hostRemoved that host was removed before the agent had run there, so even one that stays may go
      */
     @Tag(6)
     record Depart(
@@ -67,11 +68,22 @@ public sealed interface DepotRecord {
             Arrival.Cause cause,
             int chain,
             @Since(3) boolean evensOut,
-            @Since(4) long hostAheadMicros)
+            @Since(4) long hostAheadMicros,
+            @Since(REMOVAL_LEVEL) boolean hostRemoved)
             implements DepotRecord {
+        public static final int REMOVAL_LEVEL = 7;
+
         Depart diverted() {
             return new Depart(
-                    agent, incarnation, depot, host, Arrival.Cause.DIVERTED, chain, evensOut, hostAheadMicros);
+                    agent,
+                    incarnation,
+                    depot,
+                    host,
+                    Arrival.Cause.DIVERTED,
+                    chain,
+                    evensOut,
+                    hostAheadMicros,
+                    hostRemoved);
         }
     }
 

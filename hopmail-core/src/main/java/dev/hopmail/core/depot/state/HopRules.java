@@ -44,7 +44,7 @@ final class HopRules {
         if (outdated
                 || !(depart.cause() == Arrival.Cause.HOPPED
                         ? mayHop(agent, depart.host())
-                        : mayRescue(agent, depart.host()))) {
+                        : depart.hostRemoved() || mayRescue(agent, depart.host()))) {
             rules.events.stayed(agent);
             return;
         }
@@ -99,7 +99,7 @@ final class HopRules {
         return !rules.follows(OldRule.DIVERSIONS_GUESSED)
                 && depart.cause() != Arrival.Cause.HOPPED
                 && !depart.evensOut()
-                && !agent.staying
+                && (!agent.staying || depart.hostRemoved())
                 && agent.arrival != null
                 && agent.arrival.cause() == Arrival.Cause.HOPPED;
     }

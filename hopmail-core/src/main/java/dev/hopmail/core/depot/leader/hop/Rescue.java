@@ -254,7 +254,7 @@ public final class Rescue {
 
     private Destinations.@Nullable Move move(Resident agent) {
         HostSession session = hosts.session(agent.host);
-        if (agent.staying) {
+        if (agent.staying && !departures.cameTooLate(agent)) {
             return parkOrSendOn(agent, session);
         }
         ClusterMap.Host host = destinations.choose(agent, session.down);
@@ -263,7 +263,9 @@ public final class Rescue {
 
     /** False of an agent that stays where it is, and need not be parked or has been. */
     private boolean needsHelp(Resident agent) {
-        if (!agent.staying || !Binding.destination(agent).isEmpty()) {
+        if (!agent.staying
+                || departures.cameTooLate(agent)
+                || !Binding.destination(agent).isEmpty()) {
             return true;
         }
         ClusterMap.Host host = context.topology().host(agent.host);
