@@ -101,7 +101,9 @@ final class HopRules {
                 && !depart.evensOut()
                 && (!agent.staying || depart.hostRemoved())
                 && agent.arrival != null
-                && agent.arrival.cause() == Arrival.Cause.HOPPED;
+                && (agent.arrival.cause() == Arrival.Cause.HOPPED
+                        || (agent.arrival.cause() == Arrival.Cause.DIVERTED
+                                && !rules.follows(OldRule.DIVERSIONS_FORGOTTEN)));
     }
 
     /** Turns that were in flight when the hop was decided may have recorded effects that it would strand. */

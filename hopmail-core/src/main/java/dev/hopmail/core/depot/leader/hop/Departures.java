@@ -337,7 +337,15 @@ public final class Departures implements Reviewer {
         int chain = nextChain(agent);
         long ahead = stay.host == null ? 0 : stay.host.clockAheadMicros();
         context.propose(new DepotRecord.Depart(
-                agent.name, agent.incarnation, host.depot(), host.name(), cause, chain, evensOut, ahead, cameTooLate(agent)));
+                agent.name,
+                agent.incarnation,
+                host.depot(),
+                host.name(),
+                cause,
+                chain,
+                evensOut,
+                ahead,
+                cameTooLate(agent)));
         if (host.depot() != context.group()) {
             shipper.reserve(host.depot(), agent.parcelFootprint());
         }
@@ -345,7 +353,9 @@ public final class Departures implements Reviewer {
 
     /** Whether its host was removed before it had run there. An old map or a slow parcel can bring that about. */
     boolean cameTooLate(Resident agent) {
-        return agent.arrival != null && context.topology().removedHost(agent.host) && context.env().levels().current() >= DepotRecord.Depart.REMOVAL_LEVEL;
+        return agent.arrival != null
+                && context.topology().removedHost(agent.host)
+                && context.env().levels().current() >= DepotRecord.Depart.REMOVAL_LEVEL;
     }
 
     /** Sends it after its host, to that host's depot. */

@@ -85,6 +85,11 @@ final class Destinations {
         meanAgents = agents / Math.max(1, district.size());
     }
 
+    /** It has been declared down since this tick began. */
+    void lost(String host) {
+        live.removeIf(each -> each.name().equals(host));
+    }
+
     /** Whether half of the district's hosts can take agents. */
     boolean roomHere() {
         return roomHere;

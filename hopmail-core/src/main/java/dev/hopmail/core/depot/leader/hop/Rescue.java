@@ -246,6 +246,7 @@ public final class Rescue {
         context.count(Counter.HOSTS_FAILED);
         context.event("host-down", session.host, "declared down, with " + session.agents.size() + " agents");
         session.down = true;
+        destinations.lost(session.host);
         Uplinks.Uplink uplink = uplinks.of(session.host);
         if (uplink != null) {
             uplinks.close(uplink);
