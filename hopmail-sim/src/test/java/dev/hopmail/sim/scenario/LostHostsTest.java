@@ -103,6 +103,22 @@ class LostHostsTest {
     }
 
     @Test
+    void lossesDoNotAddUpWhileItGetsOnWithItsBacklog() {
+        rig.create("busy", "host-1");
+        rig.allowBlocking();
+        rig.on("job", (_, _) -> Fiber.sleep(500 * World.MILLI));
+        Stream.generate(() -> rig.sender.send("busy", "job"))
+                .limit(100)
+                .toList()
+                .forEach(rig::await);
+        for (int loss = 0; loss < 4; loss++) {
+            rig.runSeconds(2);
+            cutOffHostOf("busy");
+            assertThat(rig.alerts()).doesNotContain("lost-hosts busy");
+        }
+    }
+
+    @Test
     void aWatchdogTimerDoesNotMakeLossesAddUp() {
         rig.on("reading", (turn, _) -> turn.setTimer("silence", Duration.ofSeconds(1)));
         rig.create("meter", "host-1");

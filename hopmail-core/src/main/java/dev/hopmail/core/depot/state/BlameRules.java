@@ -29,8 +29,7 @@ final class BlameRules {
             return;
         }
         Deaths deaths = agent.health.deaths();
-        // Its work may not have passed only because it waits for room.
-        boolean afresh = !deaths.implicated() && Suspicion.lapsed(agent.health, rules.micros);
+        boolean afresh = !deaths.implicated() && suspicion.hasAnotherCause(agent.health);
         agent.health = agent.health.afterLoss((afresh ? deaths.afterHeadway() : deaths).afterLoss(), suspicion);
     }
 
@@ -147,6 +146,7 @@ final class BlameRules {
             Suspicion left = before == null ? null : before.afterTurn(agent, input, rules.micros);
             Deaths deaths = agent.health.deaths().at(rules.micros);
             agent.health = agent.health.suspecting(left).afterTurn(input, left == null && suspects.isEmpty());
+            deaths = input.kind() == Input.Kind.ENTRY ? deaths.afterMail() : deaths;
             deaths = left == null ? deaths.afterHeadway() : deaths;
             if (!deaths.equals(agent.health.deaths())) {
                 agent.health = agent.health.with(deaths);

@@ -12,10 +12,11 @@ import java.util.stream.Stream;
  * @param losses of hosts under it, since the work that it had then has passed
  * @param resting it may not run yet, after the last of those
  * @param implicated its handler was running in a crash among them
+ * @param handledMail since the last of them
  * @param crashes the latest, whatever has passed since
  */
-public record Deaths(int losses, boolean resting, boolean implicated, List<Witnessed> crashes) {
-    static final Deaths NONE = new Deaths(0, false, false, List.of());
+public record Deaths(int losses, boolean resting, boolean implicated, boolean handledMail, List<Witnessed> crashes) {
+    static final Deaths NONE = new Deaths(0, false, false, false, List.of());
 
     /** How many hosts an agent may end. */
     static final int MOST_HOSTS = 4;
@@ -58,7 +59,7 @@ public record Deaths(int losses, boolean resting, boolean implicated, List<Witne
     }
 
     Deaths afterLoss() {
-        return new Deaths(losses + 1, restMicros(losses + 1) > 0, implicated, crashes);
+        return new Deaths(losses + 1, restMicros(losses + 1) > 0, implicated, false, crashes);
     }
 
     Deaths after(Crash crash, long micros) {
@@ -67,6 +68,7 @@ public record Deaths(int losses, boolean resting, boolean implicated, List<Witne
                 losses,
                 resting,
                 implicated || crash.input() != null,
+                handledMail,
                 Stream.concat(
                                 kept.stream().skip(Math.max(0, kept.size() + 1 - CRASHES_KEPT)),
                                 Stream.of(new Witnessed(crash.boot(), micros, crash.onlyHandler(), crash.attempt())))
@@ -74,18 +76,22 @@ public record Deaths(int losses, boolean resting, boolean implicated, List<Witne
     }
 
     Deaths rested() {
-        return new Deaths(losses, false, implicated, crashes);
+        return new Deaths(losses, false, implicated, handledMail, crashes);
+    }
+
+    Deaths afterMail() {
+        return new Deaths(losses, resting, implicated, losses > 0, crashes);
     }
 
     Deaths afterHeadway() {
-        return new Deaths(0, false, false, crashes);
+        return new Deaths(0, false, false, false, crashes);
     }
 
     /** Without its crashes, if the last is long ago. */
     Deaths at(long micros) {
         return crashes.isEmpty() || micros - crashes.getLast().micros() < CRASHES_KEPT_MICROS
                 ? this
-                : new Deaths(losses, resting, implicated, List.of());
+                : new Deaths(losses, resting, implicated, handledMail, List.of());
     }
 
     /** An operator has dealt with it, so a host that reports late must not pause it again. */
@@ -94,6 +100,7 @@ public record Deaths(int losses, boolean resting, boolean implicated, List<Witne
                 losses,
                 false,
                 implicated,
+                handledMail,
                 crashes.stream()
                         .map(old -> new Witnessed(old.boot(), old.micros(), false, old.attempt()))
                         .toList());

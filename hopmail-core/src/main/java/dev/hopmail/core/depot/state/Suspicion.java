@@ -3,6 +3,7 @@ package dev.hopmail.core.depot.state;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Input;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,8 @@ public record Suspicion(long micros, int entries, List<String> timers) {
     private static final long LAPSE_MICROS = 600_000_000;
     /** The same if no crash speaks against it, or a watchdog timer would let losses add up that are minutes apart. */
     private static final long BRIEF_LAPSE_MICROS = 2_000_000;
+
+    private static final long AT_ONCE_MICROS = 1_000_000;
 
     /** Null if the agent had nothing to run. */
     static @Nullable Suspicion of(Resident agent, long micros, long hostAheadMicros) {
@@ -76,8 +79,20 @@ public record Suspicion(long micros, int entries, List<String> timers) {
         return lapsed(health, nowMicros);
     }
 
-    /** Whether it has had a host for so long since its last loss that the next has another cause. */
-    static boolean lapsed(Health health, long nowMicros) {
+    /**
+     * Whether this loss is unlike the agent's last. Either that is long ago, or the agent has since got on with its mail, and
+     * no timer was due at both. What lies deep in a backlog lets mail pass too, but strikes again at once.
+     */
+    boolean hasAnotherCause(Health before) {
+        Suspicion earlier = before.suspicion();
+        return earlier == null
+                || lapsed(before, micros)
+                || (before.deaths().handledMail()
+                        && micros - before.restEndMicros() > AT_ONCE_MICROS
+                        && Collections.disjoint(timers, earlier.timers));
+    }
+
+    private static boolean lapsed(Health health, long nowMicros) {
         return nowMicros - health.restEndMicros() > LAPSE_MICROS;
     }
 }
