@@ -152,7 +152,7 @@ class LostHostsTest {
         unblock.run();
     }
 
-    /** Its handler ends hosts as a power cut would. Gives how many, once it has been at that for a minute. */
+    /** Its handler ends hosts as a kill from outside would. Gives how many, once it has been at that for a minute. */
     private AtomicInteger killWithoutTrace() {
         // A leader of two hosts would hand over as both fell silent, and its successor would miss that loss.
         rig = new Rig(8, 8, Tuning.DEFAULT);
@@ -160,7 +160,7 @@ class LostHostsTest {
         rig.create("bad", "host-1");
         rig.on("poison", (_, host) -> {
             killed.incrementAndGet();
-            host.machine().cutPower();
+            host.machine().kill();
             rig.world.after(3 * World.SECOND, () -> rig.cluster.restart(host.machine()));
         });
         rig.send("bad", "poison");
