@@ -17,6 +17,7 @@ import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.Chunks;
+import dev.hopmail.core.group.ClaimFrame;
 import dev.hopmail.core.group.EntryHeader;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.RecordLayout;
@@ -149,6 +150,8 @@ public final class Depot implements Service<DepotRecord> {
                     intake.addTurns(uplink, bytes);
                 }
             }
+        } else if (fromServer && frame instanceof ClaimFrame claim) {
+            context.headroom().claims().receive(link.peer().name(), link.peerGroup(), claim, link::send);
         } else if (fromServer && frame instanceof RouteFrame.Bulletin bulletin) {
             Bulletins.read(link.peerGroup(), bulletin, hints);
         } else if (fromServer && !mapCheck.takes(link, frame) && leader != null) {

@@ -1,7 +1,9 @@
 package dev.hopmail.core.group;
 
 import dev.hopmail.core.node.BytePool;
+import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.MemoryBudget;
+import dev.hopmail.core.node.RoomLedger;
 import dev.hopmail.core.node.SpillDisk;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +33,7 @@ public final class Headroom {
     private final LongSupplier held;
     private final Map<String, Heard> heard = new HashMap<>();
     private final DiskRoom disk;
+    private final Claims claims;
     private GroupFrame.MemoryUse own;
     private GroupFrame.MemoryUse reported;
     private Heap tightest;
@@ -47,6 +50,17 @@ public final class Headroom {
         this.reported = own;
         this.tightest = new Heap(budget.bytes(), 0);
         this.reportAt = context.env().nanos();
+        this.claims = new Claims(context, budget.ledger(), this::freeHere);
+    }
+
+    /** What this server could still give to agents that grow or hop in. */
+    private RoomLedger.Room freeHere() {
+        return new RoomLedger.Room(
+                spare(new Heap(own.budget(), own.others())) - own.own(), own.diskQuota() / 8 * 7 - own.diskUsed());
+    }
+
+    public Claims claims() {
+        return claims;
     }
 
     /** A report of the server's former process may come late. Its clock may have been set back too, so none rules for long. */
@@ -58,7 +72,8 @@ public final class Headroom {
         }
     }
 
-    void tick(BiConsumer<String, GroupFrame> send) {
+    void tick(BiConsumer<String, Frame> send) {
+        claims.tick(send);
         long now = context.env().nanos();
         List<String> members = context.topology().members(context.group());
         long mine = held.getAsLong();

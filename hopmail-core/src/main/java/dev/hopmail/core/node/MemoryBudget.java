@@ -13,6 +13,7 @@ public final class MemoryBudget {
     private final long bytes;
     private final Map<Integer, Long> byGroup = new HashMap<>();
     private final BytePool pool = new BytePool(() -> WORKING_BYTES / 2 + bytes() / 8);
+    private final RoomLedger ledger = new RoomLedger();
     private long used;
 
     public MemoryBudget(long bytes) {
@@ -35,6 +36,10 @@ public final class MemoryBudget {
     /** For copies in transit. A group's own windows always let one large one through, which is too many for a server with many groups. */
     public BytePool pool() {
         return pool;
+    }
+
+    public RoomLedger ledger() {
+        return ledger;
     }
 
     public synchronized long heldBy(int group) {

@@ -13,6 +13,7 @@ import dev.hopmail.core.codec.Unions;
 import dev.hopmail.core.depot.state.AgentImage;
 import dev.hopmail.core.feed.FeedAnswer;
 import dev.hopmail.core.feed.FeedRequest;
+import dev.hopmail.core.group.ClaimFrame;
 import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.link.TrunkFrame;
 import dev.hopmail.core.log.LogFrame;
@@ -43,6 +44,7 @@ public final class WireTypes implements Unions {
                                 LogFrame.class,
                                 CallFrame.class,
                                 GroupFrame.class,
+                                ClaimFrame.class,
                                 RosterFrame.class,
                                 DistrictFrame.class,
                                 RouteFrame.class,

@@ -5,7 +5,8 @@ import dev.hopmail.core.group.Headroom;
 
 /**
  * Keeps the depots of one server from all taking the same room at the same moment, since each hears of the others' growth a little
- * late. At once, a depot may take only its part of what is left. For more it waits, each depot one step longer than the one before.
+ * late. At once, a depot may take only its part of what is left. For more it waits, each depot one step longer than the one before,
+ * and then has it reserved.
  */
 final class GrowthPace {
     /** Ample for word of growth to go round. */

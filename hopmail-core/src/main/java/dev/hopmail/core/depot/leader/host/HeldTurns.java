@@ -8,6 +8,7 @@ import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.Headroom;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.StoredEntry;
+import dev.hopmail.core.node.RoomLedger;
 import dev.hopmail.core.store.Footprint;
 import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.Action;
@@ -97,6 +98,9 @@ public final class HeldTurns {
                 bundleOf(agent));
         if (fits(hold, false)) {
             stay.holds().awaitedBytes -= Math.max(0, hold.state());
+            if (stay.holds().awaitedBytes <= 0) {
+                endReservation(agent, stay.holds());
+            }
             idleMailboxes.count(hold, shortages);
             countUntilCommitted(
                     hold, turn.actions() > FEW_ACTIONS || outgrows(agent, hold.state() + UNCOMMITTED_BYTES));
@@ -105,6 +109,7 @@ public final class HeldTurns {
         keep(hold);
         stay.holds().heldAttachment = turn.attachment();
         stay.holds().heldAtNanos = context.env().nanos();
+        endReservation(agent, stay.holds());
         stay.holds().awaitedBytes = hold.state();
         stay.holds().waitEndNanos = pace.waitEndNanos();
         context.propose(
@@ -247,8 +252,9 @@ public final class HeldTurns {
             return true;
         } else if (outgrows(agent, hold.state() + Math.min(uncommittedGrowth, UNCOMMITTED_BYTES))) {
             return false;
-        } else if (hold.state() + uncommittedGrowth + margin
-                <= context.headroom().spare() - (waited ? 0 : pace.withheld())) {
+        }
+        long spare = context.headroom().spare() - hold.state() - uncommittedGrowth - margin;
+        if (spare >= pace.withheld() || (spare >= 0 && waited && isReserved(hold, past))) {
             return true;
         }
         long own = agent.memory().footprint() + agent.effects.footprint();
@@ -257,6 +263,26 @@ public final class HeldTurns {
             past.footprintBeforeShortage = own;
         }
         return Math.max(0, own - past.footprintBeforeShortage) + hold.state() <= memory.share();
+    }
+
+    /** Once reserved it may run, however long it takes. Or a slow turn would lose its room each time. */
+    private boolean isReserved(Hold hold, Holds past) {
+        past.reserved = past.reserved
+                || context.headroom()
+                        .claims()
+                        .has(
+                                context.group(),
+                                hold.agent().name,
+                                new RoomLedger.Room(hold.state(), 0),
+                                2_000_000L * context.tuning().handlerMillis());
+        return past.reserved;
+    }
+
+    private void endReservation(Resident agent, Holds own) {
+        if (own.reserved) {
+            own.reserved = false;
+            context.headroom().claims().taken(context.group(), agent.name);
+        }
     }
 
     /** An agent whose mail leaves is no cause of a shortage, and may be draining the backlog that is. So it may go further. */

@@ -15,6 +15,9 @@ final class Holds {
     boolean timersFirst;
     /** When its last held turn may have the room that {@link GrowthPace} withholds. */
     long waitEndNanos;
+    /** Whether its servers have reserved room for its last held turn. */
+    boolean reserved;
+
     /** How much growth it has waited for, and not yet had. */
     long awaitedBytes;
     /** The shortage of memory in which it last grew, and its size when that began. */
