@@ -1,5 +1,6 @@
 package dev.hopmail.sim.scenario;
 
+import static dev.hopmail.sim.scenario.WaitsEndTest.padded;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +18,7 @@ import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.route.Place;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
@@ -90,6 +92,30 @@ class BroadcastTest {
 
         assertThat(rig.diary("a")).containsExactly("join", "brace");
         assertThat(rig.alerts()).isEmpty();
+    }
+
+    /** Their depot's answers are forged, since filling so many mailboxes would take minutes. */
+    @Test
+    void fullMailboxesHoldUpNoOtherReceiver() {
+        createTagged(Rig.numbered("full-", 40), "host-1");
+        createTagged(Rig.numbered("full-too-", 40), "host-3");
+        createTagged(List.of("last"), "host-5");
+        Runnable drain = rig.drop(frame -> frame instanceof Envelope envelope
+                && envelope.to().startsWith("full-")
+                && envelope.body() instanceof Body.RoomRequest);
+        rig.network.forge((_, frame) -> frame instanceof Envelope envelope
+                        && envelope.to().startsWith("full-")
+                        && envelope.body() instanceof Body.Mail mail
+                ? mail.answer(envelope.to(), Place.UNKNOWN, Body.Verdict.FULL)
+                : frame);
+        rig.await(rig.client.broadcast("storm", FEEDER, padded("brace", 15_000)));
+        rig.runSeconds(5);
+
+        assertThat(rig.diary("last")).containsExactly("join", "brace");
+        assertThat(rig.await(rig.client.broadcastStatus("storm")).done()).isFalse();
+        rig.network.forge((_, frame) -> frame);
+        drain.run();
+        awaitDone();
     }
 
     @Test

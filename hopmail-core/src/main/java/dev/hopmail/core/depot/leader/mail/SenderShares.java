@@ -69,6 +69,10 @@ final class SenderShares {
         boolean tooLong = letters >= ReceiverQueue.BACKLOG_MESSAGES || bytes >= ReceiverQueue.BACKLOG_BYTES;
         boolean waits = transmission.list != null && transmission.list.waiting;
         long waitingBytes = waits ? bytes + (long) Transmission.LETTER_OVERHEAD * letters : 0;
+        if (transmission.waitlist != null && transmission.sender.type.equals(Courier.TYPE)) {
+            // Mail that waits for its receiver is ahead of nobody's, so for this a courier has a whole share.
+            waitingBytes /= COURIERS_PER_SHARE;
+        }
         if (waitingBytes == transmission.waitingBytes && !tooLong && !transmission.tooLong) {
             return;
         }
