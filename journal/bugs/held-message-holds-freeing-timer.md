@@ -9,6 +9,6 @@
 **Fix.** If it has waited 10 s and a timer is due, it is loaded again, and is sent no mail until its due timers have fired. Then the message is tried again.
 Keeping it loaded would fire timers on time, but a timer and a message could then both wait, and one agent has one wait.
 
-**Left.** Timers that are themselves held, because too much of their agent's mail waits, get no such turn.
+**Left.** Timers that are themselves held, because too much of their agent's mail waits, got no such turn [until later](agent-waits-for-room-that-it-would-free.md).
 
 **Test.** `ShortHeapTest`.

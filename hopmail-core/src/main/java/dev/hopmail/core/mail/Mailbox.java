@@ -7,6 +7,7 @@ import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.store.Arena;
 import dev.hopmail.core.store.Name;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -206,6 +207,22 @@ public final class Mailbox {
 
     public @Nullable StoredEntry oldestFrom(String sender) {
         return oldestFrom(Name.of(sender));
+    }
+
+    /**
+     * The oldest entry of any other sender. It reads only the runs that have another's mark, and senders share marks.
+     *
+     * @param thorough whether to read the other runs too, unless the mailbox is far over its cap
+     */
+    public @Nullable StoredEntry oldestNotFrom(Set<String> senders, boolean thorough) {
+        long theirs = thorough && footprint() <= 2L * Limits.QUEUE_BYTES
+                ? 0
+                : senders.stream()
+                        .mapToLong(sender -> StoredEntry.markOf(Name.of(sender)))
+                        .reduce(0, (one, other) -> one | other);
+        int address = find(agent, ~theirs, entry -> !senders.contains(entry.peer()));
+        // A run that was not read may have an older one of that sender.
+        return address == NONE ? null : oldestFrom(at(agent, address).peer());
     }
 
     public @Nullable StoredEntry entry(Name sender, long seq) {

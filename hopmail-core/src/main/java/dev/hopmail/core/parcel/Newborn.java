@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * letters}, or the first of a source's {@code records}.
  *
  * @param records the source's call, which is applied and answered as the agent lands
- * @param awaitedSeq the number of a first message that follows behind its creator's earlier mail, or 0
+ * @param awaitedSeq the number of an agent's creating message, or 0. Unless that is among the letters, it follows its creator's earlier mail
  */
 @Tag(1)
 public record Newborn(

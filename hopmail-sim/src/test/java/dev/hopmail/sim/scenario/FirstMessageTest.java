@@ -62,6 +62,26 @@ class FirstMessageTest {
         assertThat(rig.awaitDiary("newborn", 4)).containsExactly("timer a", "timer b", "first", "other");
     }
 
+    /** By then other mail would have passed any later message. */
+    @ParameterizedTest
+    @ValueSource(strings = {"agent", "client", "source"})
+    void norDoesItAfterALongWait(String creator) {
+        limitMemory(rig, 16 << 20);
+        rig.create("creator", "host-3");
+        rig.on("create", (turn, _) -> turn.create("newborn", Rig.TYPE, "host-1", "first"));
+        rig.on("first", (turn, _) -> turn.set(StateKey.bytes("ballast"), new byte[13 << 20]));
+        switch (creator) {
+            case "agent" -> rig.send("creator", "create");
+            case "client" -> rig.await(rig.client.create("newborn", Rig.TYPE, "host-1", "first"));
+            default -> rig.await(creatingSource().send("newborn", 1, "first"));
+        }
+        rig.until(() -> rig.alerts().contains("memory-held newborn"));
+        rig.send("newborn", "other");
+        rig.runSeconds(13);
+
+        assertThat(rig.inspect("newborn").mailbox()).isEqualTo(2);
+    }
+
     @Test
     void returnedMailDoesNotPassIt() {
         rig.create("archive", "host-3");

@@ -22,7 +22,7 @@ public abstract class AgentHeader extends MailHeader {
     @Nullable
     PutOff putOff;
 
-    /** Until it is saved or recalled. */
+    /** Until it is handled or recalled. */
     public @Nullable FirstMessage awaitedFirst;
     /** Present exactly while it is resident and this member leads. Not replicated. */
     public Resident.@Nullable LeaderData session;

@@ -112,7 +112,7 @@ public record AgentImage(
                 null,
                 List.of(),
                 0,
-                newborn.awaitedSeq() == 0 ? null : new FirstMessage(newborn.creator(), newborn.awaitedSeq()));
+                FirstMessage.of(newborn));
     }
 
     /** Without all that {@link AgentParts} writes apart. */

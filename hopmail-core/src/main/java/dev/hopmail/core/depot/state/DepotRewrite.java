@@ -55,7 +55,9 @@ public final class DepotRewrite {
 
     /** Among logs of different moments, a creator may no longer have the message that its agent waits for. */
     public void awaitNoFirstMessages() {
-        state.agents().forEach(agent -> agent.awaitedFirst = null);
+        state.agents().stream()
+                .filter(agent -> agent.awaitedFirst != null && !agent.awaitedFirst.saved())
+                .forEach(agent -> agent.awaitedFirst = null);
     }
 
     /** Copies the backlog of an agent that has landed without it, from the state of its source. */

@@ -99,7 +99,7 @@ public final class Deliveries {
 
     static void feed(HostSession host, Resident agent) {
         AgentSession stay = AgentSession.of(agent);
-        if (stay.holds != null && stay.holds.timersFirst) {
+        if (stay.holds != null && stay.holds.pass != null) {
             return;
         }
         while (stay.delivered < AGENT_ENTRIES && stay.deliveredBytes < AGENT_BYTES) {
@@ -115,9 +115,13 @@ public final class Deliveries {
                 host.window.hungry.add(agent);
                 return;
             }
-            sent(host, agent, next);
-            next.writeTo(beginDelivery(host, agent));
-            host.send(host.delivery);
+            send(host, agent, next);
         }
+    }
+
+    static void send(HostSession host, Resident agent, StoredEntry entry) {
+        sent(host, agent, entry);
+        entry.writeTo(beginDelivery(host, agent));
+        host.send(host.delivery);
     }
 }

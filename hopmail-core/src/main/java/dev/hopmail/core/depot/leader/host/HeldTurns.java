@@ -7,6 +7,7 @@ import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.Headroom;
 import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.node.RoomLedger;
 import dev.hopmail.core.store.Footprint;
@@ -46,7 +47,7 @@ public final class HeldTurns {
     private final MemoryGuard memory;
     private final EarlyDelivery earlyDelivery;
     private final GrowthPace pace;
-    private final TimersFirst timersFirst;
+    private final Passes passes;
     private final IdleMailboxes idleMailboxes;
     private final ArrayDeque<Hold> holds = new ArrayDeque<>();
     /** Rises with each shortage, so that an agent's growth is counted from the start of this one. */
@@ -65,7 +66,7 @@ public final class HeldTurns {
         this.state = state;
         this.memory = memory;
         this.pace = new GrowthPace(context);
-        this.timersFirst = new TimersFirst(context.env());
+        this.passes = new Passes(context.env());
         this.idleMailboxes = new IdleMailboxes(state, memory, context.env().spill());
     }
 
@@ -90,7 +91,7 @@ public final class HeldTurns {
                 turn.attachment(),
                 input.kind() == Input.Kind.TIMER,
                 growth,
-                sent - consumed(agent, turn),
+                sent - consumed(agent, turn) - unblocking(agent, actions),
                 opensQueue(agent, actions),
                 // One that frees more than it sends may be the only way to make room.
                 growth + sent <= 0 ? List.of() : idleMailboxes.writtenBy(actions),
@@ -108,7 +109,9 @@ public final class HeldTurns {
         }
         keep(hold);
         stay.holds().heldAttachment = turn.attachment();
-        stay.holds().heldAtNanos = context.env().nanos();
+        if (!hold.timer()) {
+            passes.held(agent, input.key());
+        }
         endReservation(agent, stay.holds());
         stay.holds().awaitedBytes = hold.state();
         stay.holds().waitEndNanos = pace.waitEndNanos();
@@ -187,6 +190,21 @@ public final class HeldTurns {
             }
         }
         return sent;
+    }
+
+    /** What it sends to create a name for which its agent's mail waits. That lets the mail go, and so needs only the last room. */
+    private long unblocking(Resident agent, List<Action> actions) {
+        for (Action action : actions) {
+            ReceiverQueue waiting = action instanceof Action.Send send && send.spawn() != null
+                    ? agent.outbox().queueFor(send.receiver())
+                    : null;
+            if (waiting != null
+                    && agent.outbox().footprint() > memory.share()
+                    && waiting.creations().findAny().isEmpty()) {
+                return Math.min(sent(List.of(action)), Math.max(memory.share(), memory.lastRoom()));
+            }
+        }
+        return 0;
     }
 
     private static boolean opensQueue(Resident agent, List<Action> actions) {
@@ -305,14 +323,14 @@ public final class HeldTurns {
 
     public void tick() {
         pace.tick();
-        timersFirst.tick();
+        passes.tick();
         if (memory.isShort() != wasShort) {
             wasShort = !wasShort;
             shortages += wasShort ? 1 : 0;
         }
         for (int left = Math.min(holds.size(), REVIEWS_PER_TICK); left > 0; left--) {
             Hold hold = holds.remove();
-            if (current(hold) && !mayRun(hold) && !timersFirst.begin(hold)) {
+            if (current(hold) && !mayRun(hold) && !passes.begin(hold)) {
                 holds.add(hold);
             } else if (current(hold)) {
                 release(hold);
@@ -343,6 +361,9 @@ public final class HeldTurns {
         Resident agent = hold.agent();
         AgentSession stay = AgentSession.of(agent);
         stay.holds().hold = null;
+        if (stay.holds().pass == null) {
+            stay.holds().leastMailbox = Long.MAX_VALUE;
+        }
         HostSessions.tell(agent, new DepotFrame.HoldTimers(agent.attachment, stay.timersWait()));
         if (!hold.timer()) {
             context.propose(new DepotRecord.Attach(agent.name, agent.incarnation, 0, false));

@@ -1,5 +1,7 @@
 package dev.hopmail.core.depot.leader.host;
 
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What {@link HeldTurns} keeps for an agent whose turns it has had to measure. */
@@ -10,9 +12,16 @@ final class Holds {
     /** The last attachment on which a turn was held, which fences the turns behind that. */
     long heldAttachment;
 
-    long heldAtNanos;
-    /** Whether {@link TimersFirst} keeps its mail from its host. */
-    boolean timersFirst;
+    // These are for Passes.
+    Passes.@Nullable Pass pass;
+    long passAtNanos;
+    /** Those whose messages have had to wait, since its oldest was last tried. */
+    final Set<String> waitingSenders = new HashSet<>();
+    /** The least footprint that its mailbox has had during this wait. */
+    long leastMailbox = Long.MAX_VALUE;
+    /** How late its held timers must be for their next pass. */
+    long timerLateMicros;
+
     /** When its last held turn may have the room that {@link GrowthPace} withholds. */
     long waitEndNanos;
     /** Whether its servers have reserved room for its last held turn. */

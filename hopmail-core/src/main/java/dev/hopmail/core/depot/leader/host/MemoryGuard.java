@@ -78,6 +78,11 @@ public final class MemoryGuard {
         return roomForNewWork() >= 0 || agent.mailbox().footprint() + footprint <= share();
     }
 
+    /** The same for that sender's message. One that may pass a waiting turn must get in to do so. */
+    public boolean admits(Resident agent, String sender, long footprint) {
+        return admits(agent, footprint) || admits(agent, footprint - Passes.passable(agent, sender));
+    }
+
     /** Whether it would handle a message at once. That empties an outbox somewhere, so it is let in even past the budget. */
     public boolean wouldConsume(Resident agent) {
         return agent.mailbox().size() == 0 && agent.attachment != 0 && headroom.left() > -headroom.budget() / 8;

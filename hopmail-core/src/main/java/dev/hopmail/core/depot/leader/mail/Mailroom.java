@@ -68,7 +68,7 @@ public final class Mailroom {
         boolean noRoom = memory.roomForNewWork() < 0
                 && !memory.wouldConsume(agent)
                 && !(awaited instanceof Body.Mail mail
-                        && memory.admits(agent, mail.letter().footprint()));
+                        && memory.admits(agent, mail.sender(), mail.letter().footprint()));
         return (noRoom || MailboxRoom.isFull(agent) || FirstMessage.holdsBack(agent, awaited.sender()))
                 && !agent.mailbox().closed();
     }

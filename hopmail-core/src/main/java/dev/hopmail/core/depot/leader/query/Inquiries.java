@@ -178,7 +178,7 @@ public final class Inquiries implements Reviewer {
             return new ServerAnswer.Refused(
                     Problem.OVERLOADED,
                     agent.name + " takes no other mail until the message that created it has arrived");
-        } else if (!memory.admits(agent, footprint)) {
+        } else if (!memory.admits(agent, "@" + sender, footprint)) {
             return memory.refusal("mail for " + agent.name);
         } else if (Backpressure.slows(agent, "@" + sender)) {
             return new ServerAnswer.Refused(

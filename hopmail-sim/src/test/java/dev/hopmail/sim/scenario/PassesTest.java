@@ -1,0 +1,82 @@
+package dev.hopmail.sim.scenario;
+
+import static dev.hopmail.sim.scenario.WaitsEndTest.padded;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.api.StateKey;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A turn that waits for room holds up only its own sender's mail. */
+class PassesTest {
+    private static final int MIB = 1 << 20;
+
+    /** Each sender has sent its samples, and the collector has no room for them all. */
+    private static Rig fillCollector(int senders) {
+        Rig rig = Rig.forBacklogs();
+        WaitsEndTest.limitMemory(rig, 8 * MIB);
+        rig.await(rig.client.create("collector", Rig.TYPE, "host-1", "first"));
+        rig.on("sample", (turn, _) -> turn.set(StateKey.bytes("page " + turn.get(Rig.COUNT, 0)), new byte[500_000]));
+        rig.on("flush", (turn, _) -> Rig.numbered("page ", 20).forEach(page -> turn.remove(StateKey.bytes(page))));
+        var meters = Rig.numbered("ops/meter-", senders).stream()
+                .map(rig.client::sender)
+                .toList();
+        for (int i = 0; i < 16; i++) {
+            rig.await(meters.get(i % senders).send("collector", "sample"));
+        }
+        rig.until(() -> rig.alerts().contains("memory-held collector"));
+        rig.runSeconds(5);
+        return rig;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 16})
+    void aMessageThatWouldFreeMemoryPassesAnotherSendersThatWaitsForIt(int senders) {
+        Rig rig = fillCollector(senders);
+        rig.send("collector", "flush");
+        rig.runSeconds(30);
+
+        assertThat(rig.inspect("collector").mailbox()).isZero();
+        assertThat(rig.diary("collector")).hasSize(18);
+    }
+
+    @Test
+    void mailThatPassesKeepsItsOrderAndTakesNoRoomThatIsNotThere() {
+        Rig rig = fillCollector(1);
+        int waiting = rig.inspect("collector").mailbox();
+        List<String> notes = Rig.numbered("note ", 8);
+        notes.forEach(note -> rig.send("collector", note));
+        rig.send("collector", "sample");
+        rig.send("collector", "flush");
+        rig.runSeconds(40);
+
+        assertThat(rig.inspect("collector").mailbox()).isEqualTo(waiting + 2);
+        WaitsEndTest.limitMemory(rig, 64 * MIB);
+        rig.runSeconds(5);
+        assertThat(rig.diary("collector")).hasSize(27).containsSequence(notes);
+    }
+
+    @Test
+    void aTimerThatWouldFreeTheDiskFiresWhileAMessageWaitsForIt() {
+        Rig rig = Rig.forBacklogs();
+        WaitsEndTest.limitMemory(rig, 16 * MIB);
+        rig.cluster.servers().forEach(server -> server.quota(16 * MIB));
+        rig.create("reporter", "host-1");
+        rig.on("begin", (turn, _) -> {
+            Rig.numbered("", 500).forEach(_ -> turn.send("reporter", "order"));
+            turn.setTimer("found", Duration.ofSeconds(10));
+        });
+        rig.on("order", (turn, _) -> turn.send("archive", padded("report", 50_000)));
+        rig.on("timer found", (turn, _) -> turn.create("archive", Rig.TYPE, "host-3", "first"));
+        rig.send("reporter", "begin");
+        rig.until(() -> rig.alerts().contains("memory-held reporter"));
+
+        rig.runSeconds(60);
+
+        var reporter = rig.inspect("reporter");
+        assertThat(reporter.mailbox()).as("%s", reporter).isZero();
+    }
+}
