@@ -6,6 +6,7 @@ import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Observer;
+import dev.hopmail.core.node.RoomLedger.Room;
 import dev.hopmail.core.node.SpillDisk;
 import dev.hopmail.core.store.Footprint;
 import java.util.ArrayDeque;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's work on its outbound channels: sends each parcel until its target has committed it. A piece is sent again only when it is known to be lost. */
 public final class Shipper {
+    /** On its way a parcel is at its target three times: in pieces, joined, and decoded. */
+    public static final int COPIES = 3;
+
     private static final int CREDIT_BULKY = 3;
     private static final long CREDIT_SMALL_BYTES = 8 << 20;
     private static final int LEAST_WINDOW_PIECES = 8;
@@ -29,6 +33,7 @@ public final class Shipper {
     private static final class Shipment {
         final Parcel parcel;
         final long footprint;
+        final Room room;
         final Observer.@Nullable Hop hop;
 
         @Nullable
@@ -46,6 +51,7 @@ public final class Shipper {
             this.parcel = parcel;
             this.footprint = parcel.cargo().footprint() + Math.min(backlogBytes, Parcel.BACKLOG_IN_HEAP_BYTES);
             this.hop = hop;
+            this.room = roomFor(footprint, Math.max(0, backlogBytes - Parcel.BACKLOG_IN_HEAP_BYTES));
         }
 
         Position sent() {
@@ -148,6 +154,26 @@ public final class Shipper {
         Debt debt = debts.get(target);
         return backlog * (1 + (debt == null ? 0 : debt.bulky))
                 <= context.grantFrom(target).largestBacklog();
+    }
+
+    /** Whether that depot's servers have reserved room for the agent, or need not. The caller must ask again until they have. */
+    public boolean hasReserved(int target, String agent, long footprint, long backlog) {
+        if (!bulky(footprint)) {
+            return true;
+        }
+        Room room = roomFor(footprint, backlog);
+        return isSlight(target, room) || context.headroom().claims().has(target, agent, room);
+    }
+
+    private static Room roomFor(long footprint, long backlog) {
+        return new Room(COPIES * footprint, backlog);
+    }
+
+    /** Whether every depot could send that much at once, and together take little of the room. */
+    private boolean isSlight(int target, Room room) {
+        Grant grant = context.grantFrom(target);
+        int parts = 8 * context.topology().depots().size();
+        return room.heap() / COPIES <= grant.largestParcel() / parts && room.disk() <= grant.largestBacklog() / parts;
     }
 
     /** How many parcels are on their way to that depot. */
@@ -281,6 +307,11 @@ public final class Shipper {
         int probes = 0;
         for (Shipment shipment : shipments.values()) {
             Parcel.Id id = shipment.parcel.id();
+            if (bulky(shipment.footprint) && !isSlight(id.group(), shipment.room)) {
+                context.headroom()
+                        .claims()
+                        .keep(id.group(), shipment.parcel.cargo().name(), shipment.room);
+            }
             if (!context.connected(id.group())) {
                 dropEncoding(shipment);
             } else if (shipment.cutter == null && hasRoom(encodedBytes, shipment.footprint)) {

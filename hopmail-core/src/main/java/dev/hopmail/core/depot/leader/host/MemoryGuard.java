@@ -5,6 +5,7 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.Headroom;
+import dev.hopmail.core.parcel.Shipper;
 import dev.hopmail.core.uplink.HostFrame;
 import org.jspecify.annotations.Nullable;
 
@@ -101,8 +102,8 @@ public final class MemoryGuard {
 
     /** The footprint of the largest agent that may hop in. In steps, since each change is announced. */
     public long largestParcel() {
-        // On its way it is here three times: in pieces, joined, and decoded.
-        long largest = Math.max(headroom.spare() / 3, headroom.left() > headroom.budget() / 8 ? share() : 0);
+        long largest =
+                Math.max(headroom.spare() / Shipper.COPIES, headroom.left() > headroom.budget() / 8 ? share() : 0);
         // Rounded up, by an eighth at most, so that no agent which fits is turned away.
         long step = Math.max(1, Long.highestOneBit(largest) / 8);
         return Math.min(Math.ceilDiv(largest, step) * step, 1 << 30);
