@@ -12,6 +12,8 @@ had no backlog. And the creating turn would have waited too, since it sends a le
 Held timers get a pass each time they are
 twice as late. A letter that creates a name for which mail waits needs only the last room. `FirstMessage` now lasts until the creating message is handled, so that nothing passes that.
 
+The first try went through all senders every 10 s, and `WaitsEndTest.aCascadeComesToRest` failed. A sender is now tried again only after a turn has committed.
+
 **Not fixed.** If the freeing message follows from the same sender, order forbids it to pass, and the first does not fit. One timer that waits for room still holds the agent's others.
 Senders whose mail frees nothing can use up that share first, and an agent's mail that was refused earlier is not called for again.
 In a mailbox of over 64 MiB, about one sender in sixty is not seen among the spilled mail of one that waits.

@@ -15,8 +15,12 @@ final class Holds {
     // These are for Passes.
     Passes.@Nullable Pass pass;
     long passAtNanos;
-    /** Those whose messages have had to wait, since its oldest was last tried. */
+    /** Those whose messages have had to wait, since it had that many turns. */
     final Set<String> waitingSenders = new HashSet<>();
+
+    long turnsThen;
+    /** Whether the message that waits is another than its oldest. */
+    boolean heldInPass;
     /** The least footprint that its mailbox has had during this wait. */
     long leastMailbox = Long.MAX_VALUE;
     /** How late its held timers must be for their next pass. */

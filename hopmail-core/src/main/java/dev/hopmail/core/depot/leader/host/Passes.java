@@ -49,11 +49,14 @@ final class Passes {
     void held(Resident agent, String sender) {
         Holds own = AgentSession.of(agent).holds();
         own.leastMailbox = Math.min(own.leastMailbox, agent.mailbox().footprint());
-        if (own.pass == null) {
+        own.heldInPass = own.pass != null;
+        // With no turn since, each would only wait again, and agents that multiply mail would be loaded for ever.
+        if (!own.heldInPass && own.turnsThen != agent.turns) {
+            own.turnsThen = agent.turns;
             own.waitingSenders.clear();
         }
         own.waitingSenders.add(sender);
-        own.passAtNanos = env.nanos() + (own.pass == null ? GAP_NANOS : NEXT_SENDER_NANOS);
+        own.passAtNanos = env.nanos() + (own.heldInPass ? NEXT_SENDER_NANOS : GAP_NANOS);
         own.pass = null;
     }
 
@@ -76,7 +79,7 @@ final class Passes {
         pass.timers = takesTimerPass(agent, own);
         pass.mail = nextToPass(agent, own, true) != null;
         // Once each sender has been tried the oldest message is tried again, since it may need less than the last.
-        if (!pass.timers && !pass.mail && own.waitingSenders.size() == 1) {
+        if (!pass.timers && !pass.mail && !own.heldInPass) {
             own.passAtNanos = env.nanos() + GAP_NANOS;
             return false;
         }
