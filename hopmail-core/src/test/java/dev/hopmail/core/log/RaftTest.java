@@ -303,22 +303,29 @@ class RaftTest {
         assertThat(group.history).hasSize(2);
     }
 
-    @Test
-    void membersThatLeftAndRejoinDoNotElectADiskFromTheirFirstStay() {
+    /** Two empty disks would elect nobody anyway. A single one is stopped only by what it noted as it left. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void membersThatLeftAndRejoinDoNotElectADiskFromTheirFirstStay(int oldDisks) {
         TestGroup group = TestGroup.running(1, 3);
-        MemoryStorage old = group.member(0).disk.copy();
+        List<MemoryStorage> old =
+                List.of(group.member(0).disk.copy(), group.member(1).disk.copy());
         List<String> heirs = List.of("s3", "s4", "s5");
         heirs.forEach(name -> group.add(name).start());
         group.aimFor(heirs);
         group.awaitAgreement();
         group.commit();
         group.members.values().forEach(TestMember::powerCut);
-        for (TestMember former : List.of(group.member(1), group.member(2))) {
-            LogPosition end = former.disk.end();
-            former.emptyDisk();
-            former.disk.rejoinAfter(end);
+        for (int i = 0; i < 3; i++) {
+            TestMember former = group.member(i);
+            if (i < oldDisks) {
+                former.disk = old.get(i);
+            } else {
+                LogPosition end = former.disk.end();
+                former.emptyDisk();
+                former.disk.rejoinAfter(end);
+            }
         }
-        group.member(0).disk = old;
         group.aimFor(group.founders);
         group.founders.forEach(name -> group.members.get(name).start());
 
