@@ -24,12 +24,16 @@ class RestoreRulesTest {
     private Resident withCommand(String name) {
         Resident agent =
                 rules.state.add(AgentImage.of(new Newborn(name, "Type", "host-0", "@admin", null, List.of()), 1));
+        command(agent, "host-0", 0);
+        return agent;
+    }
+
+    private static void command(Resident agent, String host, long nonce) {
         agent.effects.record(
-                new Action.Act("gear", "breaker", Payload.EMPTY, 0, true, "host-0", 0, false, null, false, 0, "", 0)
+                new Action.Act("gear", "breaker", Payload.EMPTY, 0, true, host, nonce, false, null, false, 0, "", 0)
                         .recordedAt(5),
                 false,
                 SteadyTime.NONE);
-        return agent;
     }
 
     @BeforeEach
@@ -44,6 +48,19 @@ class RestoreRulesTest {
         assertThat(before.attachment).isZero();
         assertThat(before.epochs).isEqualTo(STAMP);
         assertThat(before.effects.all()).singleElement().matches(Effects.Pending::unknown);
+    }
+
+    @Test
+    void aWithheldCommandHidesNoStrandedOneAheadOfIt() {
+        command(before, "host-1", 1);
+        long stranded = before.effects.recorded();
+        command(before, "host-1", 3);
+        rules.restores.withhold(before, stranded);
+        assertThat(before.effects.all().map(Effects.Pending::unknown)).containsExactly(true, false, true);
+
+        assertThat(before.effects.newestWhile(effect -> Stranded.why(before, effect) != null))
+                .extracting(Effects.Pending::number)
+                .containsExactly(stranded);
     }
 
     @ParameterizedTest
