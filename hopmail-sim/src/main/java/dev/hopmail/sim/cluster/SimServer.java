@@ -37,6 +37,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +67,7 @@ public final class SimServer {
     private Folder folder;
     private MemorySpill spill = new MemorySpill();
     private long quotaBytes = Long.MAX_VALUE;
-    private boolean realSizes;
+    private @Nullable LongFunction<SpillDisk.Sizes> spillSizes;
     private boolean spills = true;
     private boolean rebuilding;
     private long memoryBytes = AMPLE_MEMORY;
@@ -102,7 +103,12 @@ public final class SimServer {
 
     /** From its next start it spills when a real server would, and not by the dice. */
     public void useRealSpillSizes() {
-        realSizes = true;
+        spillSizes(SpillDisk.Sizes::withCache);
+    }
+
+    /** Sets how it spills from its next start, given the cache that its memory allows. */
+    public void spillSizes(LongFunction<SpillDisk.Sizes> forCacheBytes) {
+        spillSizes = forCacheBytes;
     }
 
     /** Its members' spill files, which end with its process. */
@@ -238,7 +244,7 @@ public final class SimServer {
             long cacheBytes =
                     memory.mailCacheBytes() / Math.max(1, topology.depots().size());
             MemorySpill.Disk disk = spill.disk(
-                    realSizes ? SpillDisk.Sizes.withCache(cacheBytes) : SimSpill.sizes(seed, cacheBytes),
+                    spillSizes != null ? spillSizes.apply(cacheBytes) : SimSpill.sizes(seed, cacheBytes),
                     group.kind() == ClusterMap.Kind.DEPOT);
             spilled.put(group.id(), disk);
             thread.spillTo(disk);
