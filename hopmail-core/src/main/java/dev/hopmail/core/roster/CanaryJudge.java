@@ -38,6 +38,8 @@ final class CanaryJudge {
     private final long judgedRejections;
     /** By depot. */
     private final Map<Integer, Long> turns = new TreeMap<>();
+
+    private final Map<Integer, Long> oldTurns = new TreeMap<>();
     /** By depot, the answer with the most harm. Its counts only rise, so that is its latest. */
     private final Map<Integer, CanaryHealth> worst = new TreeMap<>();
     /** Of this round, by depot. */
@@ -70,6 +72,7 @@ final class CanaryJudge {
         if (answer.canary().equals(step) && answer.round() == round) {
             answers.put(depot, answer);
             turns.merge(depot, answer.turns(), Math::max);
+            oldTurns.merge(depot, answer.oldTurns(), Math::max);
             worst.merge(
                     depot,
                     answer,
@@ -92,7 +95,10 @@ final class CanaryJudge {
         List<Integer> silent = silent();
         if (silent.isEmpty() || now - roundNanos > ROUND_NANOS) {
             endRound(silent, now);
-            if (cleanRounds >= CLEAN_ROUNDS && soakedNanos >= soakNanos && turns() >= plan.turns()) {
+            if (cleanRounds >= CLEAN_ROUNDS
+                    && soakedNanos >= soakNanos
+                    && turns() >= plan.turns()
+                    && tolerated(turns())) {
                 return new Verdict(step, true, turns() + " turns on " + step.share() + "%", rejections());
             }
         }
@@ -130,11 +136,16 @@ final class CanaryJudge {
         boolean heardOut = plan.maxRejectedPercent() == 0
                 || now - beganNanos > ROUND_NANOS
                 || turns.keySet().containsAll(context.topology().depots());
-        if (heardOut && 100 * rejected > plan.maxRejectedPercent() * Math.max(turns(), plan.turns())) {
+        // The old code's rejections are counted too. Its turns excuse them here, but widen no step.
+        if (heardOut && !tolerated(Math.max(turns() + sum(oldTurns), plan.turns()))) {
             return (rejected == 1 ? "a message was rejected. " : rejected + " messages were rejected. ")
                     + example(worst.values(), CanaryHealth::rejection);
         }
         return "";
+    }
+
+    private boolean tolerated(long amongTurns) {
+        return 100 * (rejections() - judgedRejections) <= plan.maxRejectedPercent() * amongTurns;
     }
 
     private static String example(Collection<CanaryHealth> reports, Function<CanaryHealth, String> text) {
@@ -146,7 +157,11 @@ final class CanaryJudge {
     }
 
     private long turns() {
-        return turns.values().stream().mapToLong(Long::longValue).sum();
+        return sum(turns);
+    }
+
+    private static long sum(Map<Integer, Long> byDepot) {
+        return byDepot.values().stream().mapToLong(Long::longValue).sum();
     }
 
     private long rejections() {
@@ -157,6 +172,7 @@ final class CanaryJudge {
     String progress() {
         return "soaked for " + TimeUnit.NANOSECONDS.toSeconds(Math.min(soakedNanos, soakNanos)) + " of "
                 + plan.soakSeconds() + " s, with " + Math.min(turns(), plan.turns()) + " of " + plan.turns() + " turns"
+                + (tolerated(turns()) ? "" : "; too many rejections for so few turns")
                 + doubt;
     }
 

@@ -71,6 +71,7 @@ public sealed interface RosterFrame extends Frame {
      * @param rejected messages, since the canary began
      * @param paused agents that a failure has paused there since then
      * @param failing an agent of the share that may yet be paused
+     * @param oldTurns those of the share there in that step, before the candidate's jar had arrived
      */
     @Tag(227)
     @Since(Canary.LEVEL)
@@ -83,7 +84,8 @@ public sealed interface RosterFrame extends Frame {
             String rejection,
             int paused,
             String pause,
-            String failing)
+            String failing,
+            @Since(Canary.HARM_LEVEL) long oldTurns)
             implements RosterFrame, Control {}
 
     /** Measures the line between two servers. {@code sentAt} is on the sender's clock, and comes back in the answer. */

@@ -27,6 +27,7 @@ import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -202,6 +203,29 @@ class CanaryTest {
         rig.until(() -> !canaries.latest().running() || canaries.latest().share() == 60);
 
         assertThat(canaries.latest().state()).isEqualTo(State.RUNNING);
+    }
+
+    @Test
+    void usualRejectionsBeforeTheJarArrivesDoNotWithdrawIt() {
+        CompletableFuture<Void> fetched = new CompletableFuture<>();
+        rig.cluster.hosts().forEach(host -> host.holdCodeUntil(fetched));
+        rig.on("odd", (turn, _) -> turn.reject("as usual"));
+        start(BRIEF.tolerating(0, 10));
+        rig.runSeconds(2);
+        giveTurns(30);
+        rig.send(SECOND, "odd");
+        rig.runSeconds(3);
+        fetched.complete(null);
+        rig.runSeconds(2);
+        giveTurns(5);
+        rig.runSeconds(5);
+        assertThat(canaries.latest().running()).isTrue();
+        assertThat(canaries.latest().share())
+                .as("the old code's turns widen nothing")
+                .isEqualTo(30);
+
+        giveTurns(5);
+        rig.until(() -> canaries.latest().share() == 60);
     }
 
     @Test

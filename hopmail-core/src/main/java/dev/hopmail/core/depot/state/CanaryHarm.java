@@ -19,20 +19,13 @@ public final class CanaryHarm {
     private final SequencedMap<Long, Harm> byCanary = new LinkedHashMap<>();
 
     public Harm of(long canary) {
-        return Objects.requireNonNullElseGet(byCanary.get(canary), () -> new Harm(canary, 0, "", 0, "", 0, 0));
+        return Objects.requireNonNullElseGet(byCanary.get(canary), () -> new Harm(canary, 0, "", 0, "", null));
     }
 
     void rejected(long canary, Resident agent, String sender, String reason) {
         Harm before = of(canary);
         String example = clip(agent.name + " rejected one from " + sender + ": " + reason);
-        put(new Harm(
-                canary,
-                before.rejected() + 1,
-                example,
-                before.paused(),
-                before.pause(),
-                before.share(),
-                before.turns()));
+        put(new Harm(canary, before.rejected() + 1, example, before.paused(), before.pause(), before.tried()));
     }
 
     /** After a failure. An agent counts once, however often it is paused, and in whichever depots. */
@@ -45,32 +38,18 @@ public final class CanaryHarm {
             agent.pausedUnder = canary;
             Harm before = of(canary);
             String example = clip(agent.name + ": " + agent.health.reason());
-            put(new Harm(
-                    canary,
-                    before.rejected(),
-                    before.rejection(),
-                    before.paused() + 1,
-                    example,
-                    before.share(),
-                    before.turns()));
+            put(new Harm(canary, before.rejected(), before.rejection(), before.paused() + 1, example, before.tried()));
         }
     }
 
-    public long turns(Canary step) {
-        Harm harm = of(step.id());
-        return harm.share() == step.share() ? harm.turns() : 0;
+    public DepotRecord.Tried turnsIn(Canary step) {
+        DepotRecord.Tried latest = of(step.id()).tried();
+        return latest != null && latest.step().equals(step) ? latest : new DepotRecord.Tried(step, 0, 0);
     }
 
     void tried(DepotRecord.Tried tried) {
         Harm before = of(tried.step().id());
-        put(new Harm(
-                before.canary(),
-                before.rejected(),
-                before.rejection(),
-                before.paused(),
-                before.pause(),
-                tried.step().share(),
-                tried.turns()));
+        put(new Harm(before.canary(), before.rejected(), before.rejection(), before.paused(), before.pause(), tried));
     }
 
     void put(Harm harm) {

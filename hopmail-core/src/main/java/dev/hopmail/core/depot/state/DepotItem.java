@@ -17,6 +17,7 @@ import dev.hopmail.core.source.SourceMark;
 import dev.hopmail.core.uplink.Memory;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What a depot's snapshot holds. */
 public sealed interface DepotItem {
@@ -85,10 +86,11 @@ public sealed interface DepotItem {
     @Tag(4)
     record Shipping(Parcel parcel) implements DepotItem {}
 
-    /** What a canary has done in this depot. Each text is the latest example, or empty. The turns are of the step with that share. */
+    /** What a canary has done in this depot. Each text is the latest example, or empty. */
     @Tag(80)
     @Since(Canary.HARM_LEVEL)
-    record Harm(long canary, long rejected, String rejection, int paused, String pause, int share, long turns)
+    record Harm(
+            long canary, long rejected, String rejection, int paused, String pause, DepotRecord.@Nullable Tried tried)
             implements DepotItem {}
 
     @Tag(70)

@@ -193,10 +193,10 @@ public sealed interface DepotRecord {
     @Since(Canary.LEVEL)
     record Pardon(String agent, long canary) implements DepotRecord {}
 
-    /** The candidate has had so many turns here in that step. */
+    /** In that step, the share has had so many turns here on the candidate, and so many before its jar arrived. */
     @Tag(88)
     @Since(Canary.HARM_LEVEL)
-    record Tried(Canary step, long turns) implements DepotRecord {}
+    record Tried(Canary step, long turns, long oldTurns) implements DepotRecord {}
 
     /** An agent that has lost several hosts in a row may run again. */
     @Tag(85)

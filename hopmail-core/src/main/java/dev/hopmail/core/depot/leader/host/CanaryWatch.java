@@ -37,7 +37,8 @@ public final class CanaryWatch {
 
     private @Nullable Canary step;
     private long turns;
-    private long proposedTurns;
+    private long oldTurns;
+    private boolean unproposed;
 
     /** An agent that has just left while it was failing, or empty. No round is clean meanwhile. */
     private String leaver = "";
@@ -65,11 +66,14 @@ public final class CanaryWatch {
     }
 
     public void turned(Resident agent) {
-        if (step != null && step.includes(agent.name)) {
+        if (step != null && step.includes(agent.name) && SystemAgents.ofType(agent.type) == null) {
             Uplinks.Uplink uplink = uplinks.of(agent.host);
-            if (uplink != null && step.equals(uplink.trying) && SystemAgents.ofType(agent.type) == null) {
+            if (uplink != null && step.equals(uplink.trying)) {
                 turns++;
+            } else {
+                oldTurns++;
             }
+            unproposed = true;
         }
     }
 
@@ -104,7 +108,8 @@ public final class CanaryWatch {
                 harm.rejection(),
                 harm.paused(),
                 harm.pause(),
-                failing);
+                failing,
+                oldTurns);
     }
 
     /** Whether it is of the share, and may yet be paused. */
@@ -139,12 +144,12 @@ public final class CanaryWatch {
         ClusterMap map = context.topology().map();
         if (!Objects.equals(step, map.canary())) {
             step = map.canary();
-            turns = step == null ? 0 : state.harm.turns(step);
-            proposedTurns = turns;
+            turns = step == null ? 0 : state.harm.turnsIn(step).turns();
+            oldTurns = step == null ? 0 : state.harm.turnsIn(step).oldTurns();
         }
-        if (step != null && turns > proposedTurns && isCounted()) {
-            proposedTurns = turns;
-            context.propose(new DepotRecord.Tried(step, turns));
+        if (step != null && unproposed && isCounted()) {
+            unproposed = false;
+            context.propose(new DepotRecord.Tried(step, turns, oldTurns));
         }
         if (++ticks % PARDON_TICKS == 0 && (step != null || !marked.isEmpty())) {
             noteLeavers();
