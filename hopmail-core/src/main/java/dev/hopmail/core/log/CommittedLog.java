@@ -120,7 +120,13 @@ public final class CommittedLog {
 
     public Pedigree pedigree() {
         long commit = log.commit();
-        return Pedigree.of(log.end(), log.roll(), new LogPosition(commit, log.termAt(commit)), log.rollAt(commit));
+        return Pedigree.of(
+                log.end(),
+                log.roll(),
+                new LogPosition(commit, log.termAt(commit)),
+                log.rollAt(commit),
+                log.digestAt(log.lastIndex()),
+                log.rivals());
     }
 
     public long commitIndex() {

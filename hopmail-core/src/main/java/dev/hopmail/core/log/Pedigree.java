@@ -1,6 +1,7 @@
 package dev.hopmail.core.log;
 
 import dev.hopmail.core.log.History.Relation;
+import java.util.List;
 
 /**
  * What a log tells of its past, so that a backup or a salvage can compare it with another.
@@ -9,8 +10,10 @@ import dev.hopmail.core.log.History.Relation;
  * @param committed the last entry that it knows to have committed
  * @param history without the key
  * @param halted whether its group has found that it lost a commit
+ * @param digest the log's at its last entry, or 0
+ * @param rivals the same of other logs, which its member has found to have other entries from the same leader
  */
-public record Pedigree(Mark last, Mark committed, History history, boolean halted) {
+public record Pedigree(Mark last, Mark committed, History history, boolean halted, long digest, List<Long> rivals) {
     /**
      * Names one entry among all that a group's members have ever written.
      *
@@ -30,19 +33,33 @@ public record Pedigree(Mark last, Mark committed, History history, boolean halte
         }
     }
 
-    static Pedigree of(LogPosition end, MembershipEntry roll, LogPosition commit, MembershipEntry rollAtCommit) {
+    static Pedigree of(
+            LogPosition end,
+            MembershipEntry roll,
+            LogPosition commit,
+            MembershipEntry rollAtCommit,
+            long digest,
+            List<Long> rivals) {
         History history = roll.history();
         return new Pedigree(
                 Mark.of(end, history),
                 Mark.of(commit, rollAtCommit.history()),
                 new History(history.boot(), "", history.earlier(), Digests.UNKNOWN),
-                !roll.halt().isEmpty());
+                !roll.halt().isEmpty(),
+                digest,
+                rivals);
     }
 
     /** A disk knows of no commit after its snapshot. */
     public static Pedigree of(Storage.Recovered disk) {
         Snapshot snapshot = disk.snapshot();
-        return of(disk.end(), disk.roll(), new LogPosition(snapshot.index(), snapshot.term()), snapshot.roll());
+        return of(
+                disk.end(),
+                disk.roll(),
+                new LogPosition(snapshot.index(), snapshot.term()),
+                snapshot.roll(),
+                Digests.UNKNOWN,
+                List.of());
     }
 
     /** As {@link History#relationTo}. */
@@ -58,5 +75,10 @@ public record Pedigree(Mark last, Mark committed, History history, boolean halte
     /** Whether it is known to share no entry with the logs of that founding. */
     public boolean foundedApartFrom(long founding) {
         return last.known() && founding != 0 && founding != last.founding();
+    }
+
+    /** Whether they are known to have forked within one term, which no history shows. */
+    public boolean isRivalOf(Pedigree other) {
+        return rivals.contains(other.digest) || other.rivals.contains(digest);
     }
 }

@@ -116,15 +116,17 @@ final class LogChoice {
     }
 
     /**
-     * Whether that copy lacks a commit of the other. In a sound group, tails that differ never committed. A halt or a second
+     * Whether that copy lacks a commit of the other. In a sound group, tails that differ never committed. A halt, a rival or a second
      * founding shows that the group was not sound, and a member forgets in a restart how much had committed.
      */
     private static boolean misses(LogCopy copy, LogCopy other) {
         Pedigree own = copy.pedigree();
         Pedigree theirs = other.pedigree();
         boolean sound = own.halted() == theirs.halted()
+                && theirs.rivals().isEmpty()
                 && !own.foundedApartFrom(theirs.last().founding());
-        return own.relationTo(sound ? theirs.committed() : theirs.last()).lacks();
+        return own.isRivalOf(theirs)
+                || own.relationTo(sound ? theirs.committed() : theirs.last()).lacks();
     }
 
     /** A copy that ends before the fork is on no side. */
