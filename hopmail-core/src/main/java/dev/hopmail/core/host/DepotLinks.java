@@ -14,7 +14,9 @@ import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +69,7 @@ final class DepotLinks {
     private final Consumer<Link> onLost;
     private final Runnable onCodeReady;
     private final DepotClock clock;
+    private final Map<Integer, District> formerDistricts = new TreeMap<>();
     private final List<Line> lines = new ArrayList<>();
     private Consumer<District> onDistrict = _ -> {};
     private @Nullable District district;
@@ -142,10 +145,7 @@ final class DepotLinks {
             if (answer.answer() instanceof ServerAnswer.YourDistrict yours) {
                 adopt(yours.district());
                 if (district != null && district.depot() != yours.district().depot()) {
-                    FormerDepot.testify(
-                            env,
-                            yours.district(),
-                            seen.of(era(), yours.district().depot()));
+                    formerDistricts.put(yours.district().depot(), yours.district());
                 }
             } else if (answer.answer() instanceof ServerAnswer.Refused refused && !complaint.equals(refused.detail())) {
                 complaint = refused.detail();
@@ -254,6 +254,8 @@ final class DepotLinks {
         district = newer;
         onDistrict.accept(newer);
         if (older != null && older.depot() != newer.depot()) {
+            formerDistricts.put(older.depot(), older);
+            formerDistricts.remove(newer.depot());
             clock.carryOver();
         }
         if (older == null || older.bundle() != newer.bundle()) {
@@ -432,6 +434,7 @@ final class DepotLinks {
         if (leaderlessBeats == 2 * SILENT_BEATS && district != null) {
             // Its depot may have halted, and a FormerDepot gone back with it.
             leaderlessBeats = 0;
+            formerDistricts.forEach((depot, former) -> FormerDepot.testify(env, former, seen.of(era(), depot)));
             lost |= seen.hasAnyBut(era(), district.depot());
         }
         if (lost && (seed == null || ++seedBeats > SILENT_BEATS || district != null)) {

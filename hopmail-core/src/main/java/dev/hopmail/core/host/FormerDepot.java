@@ -8,8 +8,8 @@ import dev.hopmail.core.node.Link;
 import java.util.List;
 
 /**
- * Bears witness to a depot that the host has left, when a server says that it still belongs there. That server's map may only
- * lag. But every server may have gone back to before the move, and then nobody else remembers that depot's later commits.
+ * Bears witness to a depot that the host has left, while its present one has no leader. Every server may
+ * have gone back to before the move, and then nobody else remembers that depot's later commits.
  */
 final class FormerDepot {
     private static final long LINGER_NANOS = 3_000_000_000L;

@@ -9,6 +9,7 @@ import dev.hopmail.sim.cluster.SimRestore;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 
 /** Two members have different entries from one leader, under one index and term. */
 class ForkedTermTest {
