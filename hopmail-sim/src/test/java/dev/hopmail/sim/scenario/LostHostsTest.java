@@ -6,6 +6,7 @@ import dev.hopmail.api.Effect;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.node.Tuning;
+import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.world.Fiber;
@@ -116,6 +117,24 @@ class LostHostsTest {
             cutOffHostOf("busy");
             assertThat(rig.alerts()).doesNotContain("lost-hosts busy");
         }
+    }
+
+    @Test
+    void hostsOnWhichItNeverRanCostOneShortWaitAtMost() {
+        rig = new Rig(8, 8, Tuning.DEFAULT);
+        rig.create("a", "host-1");
+        Runnable load = rig.drop(frame -> frame instanceof DepotFrame.Load || frame instanceof DepotFrame.Deliver);
+        rig.send("a", "job");
+        rig.runSeconds(1);
+        for (int loss = 1; loss <= 4; loss++) {
+            rig.machine(rig.hostOf("a")).kill();
+            rig.runSeconds(0.3);
+            assertThat(rig.alerts().contains("lost-hosts a")).isEqualTo(loss == 3);
+            rig.until(() -> !rig.alerts().contains("lost-hosts a"));
+        }
+        load.run();
+
+        assertThat(rig.awaitDiary("a", 1)).containsExactly("job");
     }
 
     @Test

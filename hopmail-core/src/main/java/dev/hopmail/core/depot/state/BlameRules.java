@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.state;
 
 import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.core.mail.OutsideLane;
+import dev.hopmail.core.uplink.Caution;
 import dev.hopmail.core.uplink.Crash;
 import dev.hopmail.core.uplink.Input;
 import java.util.List;
@@ -29,6 +30,10 @@ final class BlameRules {
             return;
         }
         Deaths deaths = agent.health.deaths();
+        if (deaths.caution() != Caution.NONE && agent.health.starting() == null) {
+            // It would have announced any turn, so none was running.
+            return;
+        }
         boolean afresh = !deaths.implicated() && suspicion.hasAnotherCause(agent.health);
         agent.health = agent.health.afterLoss((afresh ? deaths.afterHeadway() : deaths).afterLoss(), suspicion);
     }

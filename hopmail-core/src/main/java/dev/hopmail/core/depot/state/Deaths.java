@@ -37,12 +37,12 @@ public record Deaths(int losses, boolean resting, boolean implicated, boolean ha
         return rests < 0 ? 0 : (long) Math.min(FIRST_REST_MICROS * StrictMath.pow(3, rests), LONGEST_REST_MICROS);
     }
 
-    /** Announcing costs a commit for each turn, so it begins a loss later if nothing speaks against the agent. */
+    /** Announcing costs a commit for each turn, so at first it ends with one message if nothing speaks against the agent. */
     Caution caution() {
         if (implicated && losses >= MOST_HOSTS - 1) {
             return Caution.ALONE;
         }
-        return losses >= MOST_HOSTS ? Caution.ANNOUNCED : Caution.NONE;
+        return losses >= MOST_HOSTS - (handledMail ? 0 : 1) ? Caution.ANNOUNCED : Caution.NONE;
     }
 
     public boolean knows(Crash crash) {
