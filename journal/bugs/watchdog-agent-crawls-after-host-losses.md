@@ -6,7 +6,7 @@
 
 **Cause.** Two losses made an agent announce its turns. A timer that was due at a loss stayed suspected until it fired, which a watchdog never does.
 
-**Fix.** Announcing begins at the third loss if a host has [reported a crash](../whom-to-blame.md#from-060-evidence) under that agent, and otherwise at the fourth.
+**Fix.** Announcing begins at the third loss, and ends with the first message unless a host has [reported a crash](../whom-to-blame.md#from-060-evidence) under that agent.
 Without such a report, a timer that is no longer due is cleared after 2 s.
 
 **Test.** In `LostHostsTest`: `twoLossesDoNotSlowABacklog` and `aWatchdogTimerDoesNotMakeLossesAddUp`. Both scripts.
