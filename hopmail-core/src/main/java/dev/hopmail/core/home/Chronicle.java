@@ -15,6 +15,9 @@ final class Chronicle {
     /** Entries of earlier formats left no history when they first committed, so they must leave none when replayed. */
     private static final int FIRST_FORMAT = 5;
 
+    /** How far a history is saved once it has its retirement. */
+    static final long CLOSED = Long.MAX_VALUE;
+
     private final Names names;
     private final Feeds feeds;
     private int format;
@@ -38,8 +41,18 @@ final class Chronicle {
         write(newborn.name(), 0, new FeedItem(Feed.AGENTS, "created", "", details, null, cause));
     }
 
+    void close(String agent) {
+        HomeItem.Name name = names.get(agent);
+        if (name != null && saved(name) != CLOSED) {
+            retired(name);
+            names.put(name.withHistory(CLOSED));
+        }
+    }
+
     void retired(HomeItem.Name name) {
-        write(name.agent(), name.history() + 1, new FeedItem(Feed.AGENTS, "retired", "", Map.of(), null, null));
+        if (saved(name) != CLOSED) {
+            write(name.agent(), name.history() + 1, new FeedItem(Feed.AGENTS, "retired", "", Map.of(), null, null));
+        }
     }
 
     private void write(String agent, long sequence, FeedItem item) {
@@ -72,6 +85,6 @@ final class Chronicle {
 
     /** An agent ends only once its outbox is empty, so whatever comes later is a stray copy. */
     private static long saved(HomeItem.Name name) {
-        return name.retired() ? Long.MAX_VALUE : name.history();
+        return name.retired() ? CLOSED : name.history();
     }
 }

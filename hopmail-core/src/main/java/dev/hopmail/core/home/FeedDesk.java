@@ -54,6 +54,12 @@ final class FeedDesk {
         }
     }
 
+    void finished(String agent) {
+        if (chronicle.knows(agent) && chronicle.saved(agent) != Chronicle.CLOSED) {
+            context.propose(new HomeRecord.CloseHistory(agent));
+        }
+    }
+
     /** Says whether that much is saved, by the committed state. */
     void answer(Body.Awaited mail) {
         Body.Verdict verdict = chronicle.saved(mail.sender()) >= mail.seq() ? Body.Verdict.SAVED : Body.Verdict.GAP;

@@ -76,6 +76,7 @@ public final class Home implements Service<HomeRecord> {
                     chronicle.retired(name);
                     return name.retiredWith(lanes);
                 });
+            case HomeRecord.CloseHistory(String agent) -> chronicle.close(agent);
             case HomeRecord.Landed(Parcel.Id id) -> outbound.landed(id);
             case HomeRecord.RaiseFloor raise -> floor = Math.max(floor, raise.floor());
             case HomeRecord.Heard news -> LogPosition.raise(heard, news.positions());

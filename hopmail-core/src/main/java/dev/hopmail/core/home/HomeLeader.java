@@ -128,6 +128,7 @@ final class HomeLeader {
                     context.proposeLazily(new HomeRecord.Moved(from, report));
                 }
             }
+            case RouteFrame.Finished(String agent) -> feeds.finished(agent);
             case RouteFrame.Retired retired -> context.propose(new HomeRecord.Ended(from, retired));
             case ParcelFrame.Missing missing -> shipper.missing(from, missing);
             case ParcelFrame.Have have -> shipper.acknowledged(from, have);

@@ -1,5 +1,6 @@
 package dev.hopmail.core.home;
 
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.feed.FeedRequest;
 import dev.hopmail.core.log.LogPosition;
@@ -22,6 +23,10 @@ public sealed interface HomeRecord {
 
     @Tag(3)
     record Ended(int reporter, RouteFrame.Retired retired) implements HomeRecord {}
+
+    @Tag(18)
+    @Since(RouteFrame.Finished.LEVEL)
+    record CloseHistory(String agent) implements HomeRecord {}
 
     @Tag(4)
     record Landed(Parcel.Id parcel) implements HomeRecord {}

@@ -3,6 +3,7 @@ package dev.hopmail.core.route;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.uplink.DepotFrame;
@@ -17,6 +18,7 @@ public sealed interface RouteFrame extends Frame
                 RouteFrame.HostAnswer,
                 RouteFrame.Relay,
                 RouteFrame.Report,
+                RouteFrame.Finished,
                 RouteFrame.Retired,
                 RouteFrame.Recorded,
                 RouteFrame.Room,
@@ -67,6 +69,18 @@ public sealed interface RouteFrame extends Frame
     /** Tells a home where an agent is. */
     @Tag(44)
     record Report(String agent, Location location) implements RouteFrame {
+        @Override
+        public long orderKey() {
+            return agent.hashCode();
+        }
+    }
+
+    /** Lets a home close an ended agent's history, long before its lanes are swept. It has no answer. */
+    @Tag(58)
+    @Since(Finished.LEVEL)
+    record Finished(String agent) implements RouteFrame {
+        public static final int LEVEL = 7;
+
         @Override
         public long orderKey() {
             return agent.hashCode();

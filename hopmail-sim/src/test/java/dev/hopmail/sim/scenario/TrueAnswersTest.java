@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.FeedPage;
 import dev.hopmail.client.FeedQuery;
+import dev.hopmail.client.FeedRecord;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Sender;
@@ -135,6 +136,23 @@ class TrueAnswersTest {
                 .singleElement()
                 .satisfies(
                         alert -> assertThat(alert.detail()).contains("3 messages in 2 districts", "it makes no sense"));
+    }
+
+    @Test
+    void aRetirementHasOneRecordAsSoonAsTheAgentHasEnded() {
+        rig.send("a", "from outside");
+        rig.await(rig.client.retire("a"));
+        rig.runSeconds(0.2);
+        assertThat(life()).containsExactly("created", "retired");
+
+        rig.runSeconds(90);
+        assertThat(life()).containsExactly("created", "retired");
+    }
+
+    private List<String> life() {
+        return rig.await(rig.client.feed(FeedQuery.of("agents").agent("a"), FeedPage.START)).records().stream()
+                .map(FeedRecord::topic)
+                .toList();
     }
 
     @Test

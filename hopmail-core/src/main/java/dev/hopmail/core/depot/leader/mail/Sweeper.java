@@ -5,6 +5,7 @@ import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.depot.state.Walk;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.store.Name;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -33,6 +34,7 @@ public final class Sweeper {
     private final Consumer<Resident> onSweptClean;
     private final Consumer<Resident> onVisit;
     private final ArrayDeque<Ending> endings = new ArrayDeque<>();
+    private final ArrayDeque<Resident> justUnseated = new ArrayDeque<>();
     private final ArrayDeque<Question> questions = new ArrayDeque<>();
     private final Map<String, Long> seenEnded = new HashMap<>();
     private Iterator<Resident> round = Collections.emptyIterator();
@@ -92,6 +94,9 @@ public final class Sweeper {
 
     /** Unlike {@link #tick} it must keep its pace under overload, since creations do. */
     public void tickEndings() {
+        while (!justUnseated.isEmpty()) {
+            closeHistory(justUnseated.remove());
+        }
         long now = context.env().nanos();
         budget = QUESTIONS_PER_TICK;
         for (int visits = 0; visits < ENDINGS_PER_TICK && endingIsDue(now) && budget > 0; visits++) {
@@ -112,6 +117,13 @@ public final class Sweeper {
     public void unseating(Resident agent) {
         if (agent.mailbox().closed()) {
             visitSoon(agent, VISITS_AFTER_ENDING);
+            justUnseated.add(agent);
+        }
+    }
+
+    private void closeHistory(Resident agent) {
+        if (agent.ended && context.env().levels().current() >= RouteFrame.Finished.LEVEL) {
+            context.send(context.topology().homeOf(agent.name), new RouteFrame.Finished(agent.name));
         }
     }
 
@@ -158,6 +170,8 @@ public final class Sweeper {
         }
         if (agent.ended && callersHaveHadTime(agent) && agent.lanes().size() == 0) {
             onSweptClean.accept(agent);
+        } else {
+            closeHistory(agent);
         }
         agent.lanes().forEachIdle(agent.ended ? Long.MAX_VALUE : idleBefore, sender -> ask(agent, sender));
     }
