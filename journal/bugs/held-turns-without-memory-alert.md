@@ -6,8 +6,8 @@
 
 **Cause.** That alert needed the spare room to be overdrawn. A turn of 512 KiB is held with 323 KiB still spare.
 
-**Fix.** While a turn is held, the alert shows until the margin that lets held turns run again is spare, which is a 32nd of the budget.
+**Fix.** While a turn is held, the alert shows until the margin that lets held turns run again is spare, which is a 32nd of the budget, beside what the largest held turn would add to its state.
 
-**Test.** `SharedServerTest.depotsLeaveRoomForEachOtherOnAServerThatIsDown`.
+**Test.** `SharedServerTest.depotsLeaveRoomForEachOtherOnAServerThatIsDown`, and `ShortAlertsTest.aTurnThatIsLargerThanAllSpareRoomRaisesTheMemoryAlert`.
 
-**Cost.** None. A turn larger than that margin can still wait with only its own alert.
+**Cost.** None.

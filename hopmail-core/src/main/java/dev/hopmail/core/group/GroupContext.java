@@ -26,6 +26,11 @@ public interface GroupContext<R> {
 
     Topology topology();
 
+    /** Whether its log counts a revocation that its map lacks, so that it cannot tell whom to refuse. */
+    default boolean mapLacksRevocation() {
+        return false;
+    }
+
     Observer observer();
 
     Tuning tuning();

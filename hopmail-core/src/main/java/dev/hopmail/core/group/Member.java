@@ -325,6 +325,16 @@ public final class Member<R> implements Node, GroupContext<R> {
                 && !isDeviceEvent(caller, request)) {
             link.send(CallFrame.Return.of(
                     call.id(), new ServerAnswer.Refused(Problem.DENIED, caller.lacks(request.needs()))));
+        } else if (request instanceof AgentRequest
+                && request.needs() != Identity.Role.READ
+                && caller.may(Identity.Role.READ)
+                && topology.host(caller.name()) != null) {
+            // The roster does not know clients' names, and an agent could not tell this one's mail from that host's
+            // events.
+            link.send(CallFrame.Return.of(
+                    call.id(),
+                    new ServerAnswer.Refused(
+                            Problem.DENIED, caller.name() + " is a host's name; give this client another name")));
         } else if (isDeviceEvent(caller, request) && topology.host(caller.name()) == null) {
             // A join token names such a host. So does one that has just been added, which tries again.
             link.send(CallFrame.Return.of(
@@ -517,6 +527,11 @@ public final class Member<R> implements Node, GroupContext<R> {
     @Override
     public Topology topology() {
         return topology;
+    }
+
+    @Override
+    public boolean mapLacksRevocation() {
+        return topology.map().revoked().size() < state.revocations();
     }
 
     @Override

@@ -10,6 +10,7 @@ import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.parcel.Shipper;
 import dev.hopmail.core.roster.MapCheck;
@@ -96,7 +97,11 @@ final class Births {
         if (awaited.contains(ClusterMap.ROSTER) && !mapIsCurrent) {
             // It is usually only a moment behind, as at a cluster's start.
             mapCheck.ask(current -> {
-                if (current) {
+                Identity client =
+                        new Identity(Identity.Role.SEND, wish.creator().substring(1));
+                if (wish.creator().startsWith("@") && context.topology().revokes(client)) {
+                    refused.accept(ServerAnswer.Refused.revoked(client));
+                } else if (current) {
                     create(wish, token, created, refused, true);
                 } else {
                     refused.accept(silent(ClusterMap.ROSTER));

@@ -19,12 +19,12 @@ public final class SourceChecks {
     /** Links join one era only, so records that enter in the right one are judged in it. */
     static ServerAnswer.@Nullable Refused refusal(
             Identity caller, AgentRequest.Ingest ingest, Era era, Topology topology) {
-        // The roster does not know clients' names, so it cannot keep a host from taking one.
-        if (caller.may(Identity.Role.READ) && topology.host(caller.name()) != null) {
+        // Agents keep a removed host's positions, so this client's records could pass for duplicates.
+        if (caller.may(Identity.Role.READ) && topology.removedHost(caller.name())) {
             return new ServerAnswer.Refused(
                     Problem.DENIED,
                     caller.name()
-                            + " is a host's name, and its sources are that host's; give this client another name");
+                            + " was a host's name, and its sources are that host's; give this client another name");
         }
         if (!caller.owns(Limits.checkName("a source's", ingest.source()))) {
             return new ServerAnswer.Refused(

@@ -3,7 +3,9 @@ package dev.hopmail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hopmail.api.StateKey;
 import dev.hopmail.client.AgentInfo;
+import dev.hopmail.client.AgentState;
 import dev.hopmail.client.OpenLane;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Source;
@@ -17,6 +19,7 @@ import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.roster.RosterFrame;
 import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.route.Body;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.Network;
 import java.time.Duration;
@@ -138,6 +141,60 @@ class RevocationTest {
     @Test
     void aGrantForAnyNameDoesNotCoverABroadcasts() {
         assertThat(rig.await(grantedSource().send("broadcast/shed-load", 1, "trip"))
+                        .problem())
+                .isEqualTo(Problem.DENIED);
+    }
+
+    @Test
+    void anOrderThatWasOnItsWayDoesNotActAfterTheRevocation() {
+        rig.create("crew", "host-1");
+        ClientNode leaver = admin("leaver");
+        Source source = leaver.source("leaver/log", rig.await(leaver.era()));
+        Runnable release = rig.network.hold(frame -> Rig.carries(frame, Body.Query.class));
+        var _ = source.send("crew", 1, "late");
+        rig.runSeconds(0.5);
+
+        revokeLeaver();
+        release.run();
+        rig.runSeconds(2);
+
+        assertThat(rig.diary("crew")).isEmpty();
+    }
+
+    @Test
+    void aNewLeaderWithAnOldMapTakesNoTurnOfARevokedHost() {
+        rig.create("crew", "host-1");
+        int depot = rig.depotOf("host-1");
+        SimServer behind = rig.leaderOf(depot);
+        Runnable heal = withholdMapsFrom(behind);
+        Runnable rejoin = rig.isolate(behind.machine());
+        rig.await(Revocation.of(admin("boss"), new Identity(Identity.Role.HOST, "host-1")));
+        rig.on("timer roam", (turn, _) -> {
+            turn.set(StateKey.of("ran on " + turn.host(), Boolean.class), true);
+            turn.setTimer("roam", Duration.ofMillis(100));
+            if (!turn.host().equals("host-1")) {
+                turn.hop("host-1");
+            }
+        });
+        rig.on("start", (turn, _) -> turn.setTimer("roam", Duration.ZERO));
+        rig.until(() -> !rig.hostOf("crew").equals("host-1"));
+        rig.send("crew", "start");
+        rejoin.run();
+        rig.runSeconds(20);
+        heal.run();
+
+        AgentState state = rig.await(rig.client.peek("crew"));
+        assertThat(state.get(StateKey.of("ran on host-1", Boolean.class))).isEmpty();
+        assertThat(state.get(Rig.COUNT).orElseThrow())
+                .as("turns on sound hosts")
+                .isGreaterThan(100);
+    }
+
+    @Test
+    void aClientWithAHostsNameSendsNoMailUnderIt() {
+        rig.create("crew", "host-1");
+
+        assertThat(rig.await(admin("host-2").sender("host-2/rtu").send("crew", "trip"))
                         .problem())
                 .isEqualTo(Problem.DENIED);
     }

@@ -205,7 +205,7 @@ public final class DepotLeader implements DepotEvents {
         // The hop comes first, or the next effect of an agent that always has one would hold it again.
         reviews = new Reviews(
                 context.env(),
-                List.of(departures, effects),
+                List.of(departures, effects, alertEvents),
                 List.of(new HopWaits(context.env()), new Rests(context), recalls, roomRequests, inquiries));
         rounds = new AgentScan(context.env(), state, survey, this::heldUp);
         revokedLanes = new RevokedLanes(context, state.totals.directory);
@@ -407,17 +407,28 @@ public final class DepotLeader implements DepotEvents {
                 }
             }
             case Body.Bar _, Body.Barred _ -> context.propose(new DepotRecord.Accept(envelope));
-            case Body.Query query -> {
-                if (query.op() instanceof AgentRequest.Post post && inquiries.obstacle(agent, post) == null) {
-                    EarlyPosts.offer(context, agent, post);
-                }
-                inquiries.take(agent, envelope, query);
+            case Body.Query query -> takeQuery(agent, envelope, query);
+        }
+    }
+
+    /** Its caller may have been revoked since another group let it in. */
+    private void takeQuery(Resident agent, Envelope envelope, Body.Query query) {
+        Identity caller = query.ticket().identity(query.op(), context.topology());
+        if (context.topology().revokes(caller)) {
+            inquiries.answer(agent, envelope, ServerAnswer.Refused.revoked(caller));
+        } else if (!context.mapLacksRevocation()) {
+            if (query.op() instanceof AgentRequest.Post post && inquiries.obstacle(agent, post) == null) {
+                EarlyPosts.offer(context, agent, post);
             }
+            inquiries.take(agent, envelope, query);
         }
     }
 
     /** A host speaks only for the agents that are seated on it. */
     public void fromHost(Uplinks.Uplink uplink, HostFrame frame) {
+        if (context.mapLacksRevocation()) {
+            return;
+        }
         obey(uplink, HostFrameGuard.screen(frame, context.env().levels().current(), state.totals));
         if (frame.isLarge()) {
             largeRoom.arrived(uplink);
@@ -495,6 +506,9 @@ public final class DepotLeader implements DepotEvents {
     }
 
     private void takeTurn(Uplinks.Uplink uplink, TurnBytes turn) {
+        if (context.mapLacksRevocation()) {
+            return;
+        }
         judgeTurn(uplink, turn);
         if (turn.weight() > HostFrame.LARGE_BYTES) {
             largeRoom.arrived(uplink);
@@ -594,6 +608,8 @@ public final class DepotLeader implements DepotEvents {
         }
         if (ticks % AlertEvents.INTERVAL_TICKS == 0) {
             status(_ -> {});
+        } else if (ticks % AlertEvents.GLANCE_TICKS == 0) {
+            alertEvents.raise(status(new Census.Alerts(survey)).alerts());
         }
     }
 

@@ -330,6 +330,10 @@ public final class Effects {
         footprint -= footprint(effect);
     }
 
+    public boolean anyFailed() {
+        return errorsFootprint > 0;
+    }
+
     public long recorded() {
         return recorded;
     }

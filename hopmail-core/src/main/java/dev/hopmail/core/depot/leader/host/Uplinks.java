@@ -326,6 +326,10 @@ public final class Uplinks {
 
     /** On a thin line a large frame's parts are further apart than beats, and under a new leader it would begin again. */
     public int heardLately() {
+        if (context.mapLacksRevocation()) {
+            // It would obey none of them, so another member should lead.
+            return 0;
+        }
         return (int) byHost.values().stream()
                 .filter(uplink -> uplink.isHeard() || (uplink.open && ticks - uplink.partAt <= 2 * HEARD_TICKS))
                 .count();

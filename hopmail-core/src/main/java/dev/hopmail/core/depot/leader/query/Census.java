@@ -117,6 +117,7 @@ public final class Census {
         private final List<DepotStatus.Alert> found = new ArrayList<>();
         private final Set<DepotStatus.HeldCommand> held = HeldCommands.newSet();
         private final Survey survey;
+        private long largestHold;
 
         public Alerts(Survey survey) {
             this.survey = survey;
@@ -127,6 +128,7 @@ public final class Census {
                 return;
             }
             survey.see(agent);
+            largestHold = Math.max(largestHold, HoldAlerts.heapAwaited(agent));
             HeldCommands.of(agent.name, agent.effects.headStream()).forEach(held::add);
             addAlerts(agent, found);
             for (DepotStatus.Alert alert : found) {
@@ -145,7 +147,8 @@ public final class Census {
         return !alerts.isEmpty();
     }
 
-    private static void addAlerts(Resident agent, List<DepotStatus.Alert> alerts) {
+    /** Those that a failure or a hold causes. */
+    static void addTroubles(Resident agent, List<DepotStatus.Alert> alerts) {
         if (agent.health.isPaused() && !agent.ended) {
             alerts.add(new DepotStatus.Alert("paused", agent.name, agent.health.reason()));
         }
@@ -161,6 +164,10 @@ public final class Census {
         }
         HoldAlerts.addForAgent(agent, alerts);
         EffectAlerts.add(agent, alerts);
+    }
+
+    private static void addAlerts(Resident agent, List<DepotStatus.Alert> alerts) {
+        addTroubles(agent, alerts);
         for (ReceiverQueue queue : agent.outbox().queues()) {
             if (Transmission.awaitsUnknownName(queue)) {
                 alerts.add(new DepotStatus.Alert(
@@ -191,7 +198,12 @@ public final class Census {
         ofAgents.survey.seeAllIfFew();
         HoldAlerts.addForDisk(context, ofAgents.survey.largest(), alerts);
         MemoryAlerts.addForDepot(
-                context, state, ofAgents.survey.largest(), ofAgents.alerts.containsKey("memory-held"), alerts);
+                context,
+                state,
+                ofAgents.survey.largest(),
+                ofAgents.alerts.containsKey("memory-held"),
+                ofAgents.largestHold,
+                alerts);
         List<DepotStatus.HostStatus> described = new ArrayList<>();
         for (ClusterMap.Host host : context.topology().districtAndLeavers(context.group())) {
             HostSession session = hosts.session(host.name());

@@ -36,6 +36,12 @@ final class HoldAlerts {
         return agent.mailbox().footprint() + agent.outbox().footprint();
     }
 
+    /** What its held turn would add to its state, if more memory would let that run. */
+    static long heapAwaited(Resident agent) {
+        Hold hold = AgentSession.of(agent).hold();
+        return hold == null || HeldTurns.outgrows(agent, hold.state()) ? 0 : hold.state();
+    }
+
     static void addForAgent(Resident agent, List<DepotStatus.Alert> alerts) {
         Hold hold = agent.session == null ? null : AgentSession.of(agent).hold();
         if (hold != null) {

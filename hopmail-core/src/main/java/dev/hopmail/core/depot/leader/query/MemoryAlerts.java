@@ -30,9 +30,10 @@ final class MemoryAlerts {
             DepotState state,
             List<Resident> largest,
             boolean anyHeld,
+            long largestHold,
             List<DepotStatus.Alert> alerts) {
         // Large turns are held before the last of the room is used.
-        if (context.headroom().spare() < (anyHeld ? HeldTurns.heapMargin(context.headroom()) : 0)) {
+        if (context.headroom().spare() < (anyHeld ? largestHold + HeldTurns.heapMargin(context.headroom()) : 0)) {
             String holders = largest.stream()
                     .map(agent -> "; " + agent.name + " has " + size(agent.footprint()) + mostly(agent))
                     .collect(Collectors.joining());
