@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -361,6 +362,7 @@ final class Calls {
             lines.deadWithBacklog(now).forEach(this::drop);
         }
         sendAllQueued(now);
+        lines.closeSurplus(() -> pending.values().stream().flatMap(call -> Stream.ofNullable(call.line())));
         ticking = !retries.isEmpty();
         if (ticking) {
             env.schedule(TICK_NANOS, this::tick);

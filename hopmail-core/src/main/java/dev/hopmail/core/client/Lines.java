@@ -1,5 +1,7 @@
 package dev.hopmail.core.client;
 
+import dev.hopmail.core.call.BackupRequest;
+import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.MapHistory;
 import dev.hopmail.core.cluster.MapUpdate;
@@ -14,6 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A client's links to servers, and its guess at each group's leader. */
@@ -23,6 +28,8 @@ final class Lines {
     // About 8 Mbit/s, in whole steps, so that a small frame is allowed nothing.
     private static final int STEP_BYTES = 64 << 10;
     private static final long STEP_NANOS = 64_000_000;
+
+    private static final int FEW_LINES = 32;
 
     /** A link to one node. */
     static final class Line {
@@ -38,6 +45,9 @@ final class Lines {
         private final Key key;
         private long heardAt;
         private boolean crossing;
+        /** Its member keeps files for a backup for as long as the link lasts. */
+        private boolean backsUp;
+
         private boolean awaiting;
         private long awaitingSince;
 
@@ -157,6 +167,7 @@ final class Lines {
     long send(Line line, Frame frame, long now) {
         long before = line.link.backlogBytes();
         line.link.send(frame);
+        line.backsUp |= frame instanceof CallFrame.Call call && call.request() instanceof BackupRequest;
         long crossedAt = now + Math.max(0, line.link.backlogBytes() - before) / STEP_BYTES * STEP_NANOS;
         if (!line.awaiting) {
             line.awaiting = true;
@@ -253,6 +264,24 @@ final class Lines {
             tryAnother(line);
         }
         return line;
+    }
+
+    /** Closes the longest idle of those past its share. Lanes belong to no link, and the guesses at leaders stay. */
+    void closeSurplus(Supplier<Stream<Line>> awaited) {
+        int surplus = byKey.size() <= FEW_LINES ? 0 : byKey.size() - Math.max(FEW_LINES, env.mostLinks());
+        if (surplus <= 0) {
+            return;
+        }
+        Set<Line> inUse = awaited.get().collect(Collectors.toSet());
+        for (Line idle : byKey.values().stream()
+                .filter(line -> !line.backsUp && !inUse.contains(line))
+                .sorted((a, b) -> Long.signum(a.heardAt - b.heardAt))
+                .limit(surplus)
+                .toList()) {
+            byKey.remove(idle.key);
+            byLink.remove(idle.link);
+            idle.link.close();
+        }
     }
 
     /** Keeps only the addresses. */

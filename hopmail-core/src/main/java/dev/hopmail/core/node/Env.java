@@ -26,6 +26,11 @@ public interface Env extends Executor {
         return 0;
     }
 
+    /** How many links a client may keep open while it does not need them. */
+    default int mostLinks() {
+        return Integer.MAX_VALUE;
+    }
+
     /** Differs with each start of a process, since boot ids and tokens are drawn from it. */
     RandomGenerator random();
 

@@ -149,6 +149,11 @@ public final class Network implements AutoCloseable {
         }
     }
 
+    /** Half of the process's files stay free for its other work. */
+    int linksForEachNode() {
+        return Math.clamp(OpenFiles.LIMIT / 2 / Math.max(1, loops.size()), 1, Integer.MAX_VALUE);
+    }
+
     /** For a server: the revoked servers, which its HTTP clients must refuse. */
     public List<String> serversToShun() {
         return serversToShun;

@@ -220,6 +220,11 @@ public final class NodeLoop implements LinkOwner, AutoCloseable {
     }
 
     @Override
+    public int mostLinks() {
+        return network.linksForEachNode();
+    }
+
+    @Override
     public long tickNanos() {
         return thread.tickNanos();
     }
