@@ -32,6 +32,8 @@ public final class CanonicalJson extends ByteArrayOutputStream {
 
     private static final JsonMapper MAPPER = new JsonMapper(new ForgetfulFactory(JsonFactory.builder()));
 
+    private static final int SMALL_BYTES = 128 << 10;
+
     private CanonicalJson() {}
 
     /** Reads the value that begins at the parser's token. */
@@ -48,7 +50,16 @@ public final class CanonicalJson extends ByteArrayOutputStream {
     public static byte[] orAsItIs(byte[] json) {
         if (json.length == 0 || (json[0] != '{' && json[0] != '[')) {
             return json;
+        } else if (json.length <= SMALL_BYTES) {
+            return orAsItIsNow(json);
         }
+        // Sorting many keys takes twenty times their size for a moment, so large values take turns.
+        synchronized (MAPPER) {
+            return orAsItIsNow(json);
+        }
+    }
+
+    private static byte[] orAsItIsNow(byte[] json) {
         try (JsonParser in = MAPPER.createParser(json)) {
             in.nextToken();
             byte[] canonical = read(in);
