@@ -54,6 +54,8 @@ class RevocationTest {
         int depot = rig.depotOf("host-1");
         ClientNode leaver = admin("leaver");
         rig.await(leaver.inspect("crew"));
+        // Such a member is given the lead only while the others hear no host either.
+        List.of("host-1", "host-2").forEach(host -> rig.machine(host).kill());
         SimServer behind = rig.leaderOf(depot);
         Runnable heal = withholdMapsFrom(behind);
         Runnable rejoin = rig.isolate(behind.machine());
