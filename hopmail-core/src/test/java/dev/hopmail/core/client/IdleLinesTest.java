@@ -45,7 +45,7 @@ class IdleLinesTest {
     private Link link(Integer group) {
         open.add(group);
         return fake(Link.class, (_, method, _) -> switch (method.getName()) {
-            case "close" -> open.remove(group);
+            case "close" -> open.removeIf(group::equals);
             case "hashCode" -> group;
             default -> (Object) 0L;
         });
