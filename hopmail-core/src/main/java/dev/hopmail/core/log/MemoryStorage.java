@@ -140,6 +140,12 @@ public final class MemoryStorage implements Storage {
         return new Recovered(ballot, snapshot, log, damage);
     }
 
+    /** Whether that very entry has been synced there. */
+    public boolean holds(long index, LogEntry entry) {
+        Stored stored = entries.get(index);
+        return stored != null && stored.entry().equals(entry);
+    }
+
     /** Makes this a copy of files, which unlike an image of a disk can tell that it is one. */
     public void markCopied() {
         copied = true;

@@ -1,6 +1,7 @@
 package dev.hopmail.sim.check;
 
 import dev.hopmail.core.log.Landmark;
+import dev.hopmail.core.log.LogEntry;
 import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.LogStatus;
@@ -26,7 +27,15 @@ import java.util.Set;
  * lost if no disk and no running member had got that far just after the rollback.
  */
 public final class WitnessesHeard implements Network.Receipts {
+    /** A lost entry has reached the member with that disk, which may reject it. */
+    private record Offer(Landmark landmark, LogEntry entry, MemoryStorage disk) {
+        boolean taken() {
+            return disk.holds(landmark.position().index(), entry);
+        }
+    }
+
     private final SimCluster cluster;
+    private final Set<Offer> offers = new HashSet<>();
     private final Map<Landmark, Integer> lost = new HashMap<>();
     private final Set<Landmark> ofHosts = new HashSet<>();
     private final Map<SimServer.Running, Landmark> reached = new LinkedHashMap<>();
@@ -77,10 +86,7 @@ public final class WitnessesHeard implements Network.Receipts {
     @Override
     public void handled(SimNode node, Link link, Frame frame) {
         if (frame instanceof LogFrame.Append append) {
-            // It may have been on its way, or waiting for a paused member, when the disks went back.
-            lost.entrySet()
-                    .removeIf(each -> each.getValue() == link.peerGroup()
-                            && carries(append, each.getKey().position()));
+            noteOffers(node, link.peerGroup(), append);
         } else if (frame instanceof Testimony word
                 && lost.containsKey(word.seen())
                 && (ofHosts.contains(word.seen()) || link.peer().role() == Identity.Role.SERVER)) {
@@ -89,6 +95,8 @@ public final class WitnessesHeard implements Network.Receipts {
                     .filter(running -> running != null && running.thread().equals(node))
                     .forEach(running -> reached.put(running, word.seen()));
         }
+        // An entry may have been on its way, or waiting for a paused member, when the disks went back.
+        offers.stream().filter(Offer::taken).forEach(offer -> lost.remove(offer.landmark()));
         reached.forEach((running, landmark) -> {
             if (lost.containsKey(landmark) && running.member().leading()) {
                 throw new Violation("WitnessesHeard", running.thread() + " serves, though it has heard of " + landmark);
@@ -96,10 +104,27 @@ public final class WitnessesHeard implements Network.Receipts {
         });
     }
 
-    private static boolean carries(LogFrame.Append append, LogPosition entry) {
-        long place = entry.index() - append.previousIndex() - 1;
-        return place >= 0
-                && place < append.entries().size()
-                && append.entries().get((int) place).term() == entry.term();
+    private void noteOffers(SimNode receiver, int group, LogFrame.Append append) {
+        lost.forEach((landmark, itsGroup) -> {
+            long place = landmark.position().index() - append.previousIndex() - 1;
+            if (itsGroup != group || place < 0 || place >= append.entries().size()) {
+                return;
+            }
+            LogEntry entry = append.entries().get((int) place);
+            for (SimServer server : cluster.servers()) {
+                SimServer.Running running = server.members().get(group);
+                MemoryStorage disk = server.folder().disks().get(group);
+                if (running != null
+                        && running.thread().equals(receiver)
+                        && disk != null
+                        && entry.term() == landmark.position().term()) {
+                    offers.add(new Offer(
+                            landmark,
+                            new LogEntry(
+                                    entry.term(), entry.roll(), entry.data().copy()),
+                            disk));
+                }
+            }
+        });
     }
 }
