@@ -1,14 +1,20 @@
 package dev.hopmail.sim.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.hopmail.core.log.LogEntry;
 import dev.hopmail.core.log.LogFrame;
+import dev.hopmail.core.restore.LogCopy;
+import dev.hopmail.core.restore.Remains;
 import dev.hopmail.core.restore.ServerLogs;
+import dev.hopmail.sim.cluster.DiskCopy;
 import dev.hopmail.sim.cluster.SimRestore;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Two members have different entries from one leader, under one index and term. */
@@ -16,8 +22,8 @@ class ForkedTermTest {
     private final Rig rig = new Rig();
 
     /** The follower that hears last gets what a lost future of the same leader might have sent it. */
-    @Test
-    void aSalvageIsRefusedUntilASideIsChosen() {
+    @BeforeEach
+    void fork() {
         rig.create("a", "host-1");
         rig.runSeconds(2);
         AtomicInteger copies = new AtomicInteger();
@@ -48,9 +54,23 @@ class ForkedTermTest {
         });
         rig.send("a", "second");
         rig.runSeconds(5);
+    }
+
+    @Test
+    void aSalvageIsRefusedUntilASideIsChosen() {
         SimRestore restore = new SimRestore(rig.cluster);
 
         assertThatThrownBy(() -> new ServerLogs(restore, restore.site()).remains(null))
                 .hasMessageContaining("group " + rig.depotOf("host-1") + " has one history on");
+    }
+
+    @KnownIssue
+    void soIsOneFromTheirDisksAlone() {
+        List<LogCopy> disks = rig.cluster.servers().stream()
+                .<LogCopy>flatMap(server -> DiskCopy.of(server).stream())
+                .toList();
+
+        Throwable refusal = catchThrowable(() -> Remains.salvaged(disks, null, null));
+        ExpectedFailure.rightBehaviour(() -> assertThat(refusal).isNotNull());
     }
 }

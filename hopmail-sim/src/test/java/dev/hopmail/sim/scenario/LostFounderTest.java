@@ -190,4 +190,18 @@ class LostFounderTest {
         rig.await(rig.newClient().audit());
         assertThat(group().members()).doesNotContain(heir);
     }
+
+    @KnownIssue
+    void twoFoundersThatAreLostTogetherHoldUpNoQuery() {
+        String second = group().members().getLast();
+        added.machine().cutPower();
+        rig.cluster.machines().stream()
+                .filter(machine -> machine.name().equals(second))
+                .forEach(SimMachine::cutPower);
+        rig.runSeconds(20);
+
+        var audit = rig.newClient().audit();
+        rig.runSeconds(20);
+        ExpectedFailure.rightBehaviour(() -> assertThat(audit).isCompleted());
+    }
 }
