@@ -107,9 +107,8 @@ class HinderedMoveTest {
         assertAnswers("a");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aHostThatRestartsWhileItsMoveWaitsGoesOnWithItsOldDepot(boolean election) {
+    /** Its host-1 has died while it could not reach its new depot. */
+    private static Rig withMoveWaiting() {
         Rig wide = new Rig(9, 3, 1, Tuning.DEFAULT);
         wide.on("arrival", (turn, _) -> turn.stay());
         wide.create("a", "host-1");
@@ -127,6 +126,32 @@ class HinderedMoveTest {
         wide.await(wide.sender.ask("a", "before"));
 
         host.kill();
+        return wide;
+    }
+
+    @KnownIssue
+    void aWaitingMoveOutlastsARestartOfItsOldDepotWhileTheHostIsDown() {
+        Rig wide = withMoveWaiting();
+        List<String> members = wide.cluster.founding().members(wide.depotOf("host-1"));
+        List<SimMachine> old = wide.cluster.machines().stream()
+                .filter(machine -> members.contains(machine.name()))
+                .toList();
+        old.forEach(SimMachine::kill);
+        old.forEach(wide.cluster::restart);
+        wide.runSeconds(15);
+
+        wide.cluster.restart(wide.machine("host-1"));
+        var answer = wide.sender.ask("a", "after");
+        wide.runSeconds(25);
+
+        ExpectedFailure.rightBehaviour(() -> assertThat(answer).isCompleted());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHostThatRestartsWhileItsMoveWaitsGoesOnWithItsOldDepot(boolean election) {
+        Rig wide = withMoveWaiting();
+        SimMachine host = wide.machine("host-1");
         if (election) {
             SimMachine leader = wide.leaderOf(wide.depotOf("host-1")).machine();
             leader.kill();

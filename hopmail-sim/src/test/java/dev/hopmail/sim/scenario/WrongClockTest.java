@@ -515,17 +515,30 @@ class WrongClockTest {
 
     @Test
     void nobodyIsRescuedOntoAHostThatCannotCheckItsClock() {
+        assertThat(hostsAfterARescue()).doesNotContain("host-1", "host-2");
+    }
+
+    @KnownIssue
+    void norIsAnybodyFromAnotherDistrict() {
+        grid = new Substations(1, 1);
+        List<String> hosts = hostsAfterARescue();
+
+        assertThat(hosts).doesNotContain("host-2");
+        ExpectedFailure.rightBehaviour(() -> assertThat(hosts).doesNotContain("host-1"));
+    }
+
+    private List<String> hostsAfterARescue() {
         var _ = cutFromFollowers();
         grid.cluster.host("host-1").machine().skewClock(HOUR_MICROS);
-        List<String> agents = Rig.numbered("guest-", 8);
+        List<String> agents = Rig.numbered("guest-", 32);
         agents.forEach(agent -> grid.await(grid.client.create(agent, "Crew", "host-2", null)));
         grid.runSeconds(8);
 
         grid.kill("host-2");
         grid.runSeconds(5);
 
-        assertThat(agents)
+        return agents.stream()
                 .map(agent -> grid.await(grid.client.locate(agent)).host())
-                .doesNotContain("host-1", "host-2");
+                .toList();
     }
 }
