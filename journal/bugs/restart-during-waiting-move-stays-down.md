@@ -6,10 +6,10 @@
 
 **Cause.** A starting host was told only of its new depot. And the old one let it go after 1.5 s of silence.
 
-**Fix.** A moving host's district names its former depot, to which it turns back after 3 s without a welcome. The old depot keeps a host that could not reach the new one for five minutes of silence, and rescues its agents meanwhile. So does a new leader that heard the host for over 4 s of the move.
+**Fix.** A moving host's district names its former depot, to which it turns back after 3 s without a welcome. The old depot keeps a host that could not reach the new one for five minutes of silence, and rescues its agents meanwhile. So does a new leader that heard the host for over 4 s of the move, or that inherits the move and has never heard the host.
 
 **Test.** `HinderedMoveTest.aHostThatRestartsWhileItsMoveWaitsGoesOnWithItsOldDepot`.
 
 **Cost.** A field of level 7. Such a host's move ends five minutes later if it stays down.
 
-**What is left.** A leader whose own server has started since the host went down does not know that it was cut off, and lets it go. The host then waits for its links, as any host that cannot reach its depot does.
+**Failed try.** At first only a new leader that had heard the host kept it. The old leader then restarted, took the lead back, and let it go.

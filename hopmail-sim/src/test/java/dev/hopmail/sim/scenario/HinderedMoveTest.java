@@ -129,7 +129,7 @@ class HinderedMoveTest {
         return wide;
     }
 
-    @KnownIssue
+    @Test
     void aWaitingMoveOutlastsARestartOfItsOldDepotWhileTheHostIsDown() {
         Rig wide = withMoveWaiting();
         List<String> members = wide.cluster.founding().members(wide.depotOf("host-1"));
@@ -144,7 +144,7 @@ class HinderedMoveTest {
         var answer = wide.sender.ask("a", "after");
         wide.runSeconds(25);
 
-        ExpectedFailure.rightBehaviour(() -> assertThat(answer).isCompleted());
+        assertThat(answer).isCompleted();
     }
 
     @ParameterizedTest

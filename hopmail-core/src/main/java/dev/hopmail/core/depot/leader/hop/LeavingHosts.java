@@ -159,7 +159,8 @@ public final class LeavingHosts {
     private Leaver newLeaver(ClusterMap.Host host) {
         Leaver leaver = new Leaver(host.moveVersion());
         Uplinks.Uplink uplink = uplinks.of(host.name());
-        if (uplink != null && uplink.ticksHeardDuring(leaver.version) > CUT_OFF_TICKS) {
+        // A member that has never heard the host cannot tell how long a move that it inherits has waited.
+        if (uplink == null ? ticks <= 1 : uplink.ticksHeardDuring(leaver.version) > CUT_OFF_TICKS) {
             leaver.unheardClaims = CUT_OFF_CLAIMS + 1;
         }
         return leaver;
