@@ -131,7 +131,7 @@ final class CanaryJudge {
             return (paused == 1 ? "an agent was paused. " : paused + " agents were paused. ")
                     + example(worst.values(), CanaryHealth::pause);
         }
-        long rejected = rejections() - judgedRejections;
+        long rejected = rejectionsInStep();
         // The turns may be in other depots than the rejections, so a new judge gives each time to answer.
         boolean heardOut = plan.maxRejectedPercent() == 0
                 || now - beganNanos > ROUND_NANOS
@@ -145,7 +145,7 @@ final class CanaryJudge {
     }
 
     private boolean tolerated(long amongTurns) {
-        return 100 * (rejections() - judgedRejections) <= plan.maxRejectedPercent() * amongTurns;
+        return 100 * rejectionsInStep() <= plan.maxRejectedPercent() * amongTurns;
     }
 
     private static String example(Collection<CanaryHealth> reports, Function<CanaryHealth, String> text) {
@@ -162,6 +162,10 @@ final class CanaryJudge {
 
     private static long sum(Map<Integer, Long> byDepot) {
         return byDepot.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    private long rejectionsInStep() {
+        return rejections() - judgedRejections;
     }
 
     private long rejections() {
