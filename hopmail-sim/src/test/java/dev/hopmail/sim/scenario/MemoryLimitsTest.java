@@ -95,7 +95,7 @@ class MemoryLimitsTest {
         rig.await(rig.sender.ask("giant", "grow"));
     }
 
-    @KnownIssue
+    @Test
     void hopsFromSeveralDistrictsDoNotCountOnTheSameDisk() {
         Rig rig = new Rig(9, 3, 1, Tuning.DEFAULT);
         WaitsEndTest.limitMemory(rig, 64 * MIB);
@@ -115,8 +115,7 @@ class MemoryLimitsTest {
         }
         rig.runSeconds(15);
 
-        ExpectedFailure.rightBehaviour(
-                () -> assertThat(small.spill().usedBytes()).isLessThanOrEqualTo(quota));
+        assertThat(small.spill().usedBytes()).isLessThanOrEqualTo(quota);
         List<String> agents = hosts.stream().map(host -> "from-" + host).toList();
         assertThat(agents).extracting(rig::hostOf).containsOnlyOnce("host-3");
         agents.forEach(agent -> rig.await(rig.sender.ask(agent, "still running")));

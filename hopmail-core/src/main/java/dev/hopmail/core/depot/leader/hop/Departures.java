@@ -297,7 +297,13 @@ public final class Departures implements Reviewer {
 
     boolean hasCredit(Resident agent, ClusterMap.Host host, int mostParcels) {
         return host.depot() == context.group()
-                || (shipper.hasCredit(host.depot(), agent.parcelFootprint(), mostParcels) && fitsInMemory(agent, host));
+                || (shipper.hasCredit(host.depot(), agent.parcelFootprint(), mostParcels)
+                        && fitsInMemory(agent, host)
+                        && shipper.hasReserved(
+                                host.depot(),
+                                agent.name,
+                                agent.parcelFootprint(),
+                                agent.footprint() - agent.parcelFootprint()));
     }
 
     private boolean fitsInMemory(Resident agent, ClusterMap.Host host) {
