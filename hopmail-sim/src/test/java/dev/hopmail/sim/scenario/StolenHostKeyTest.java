@@ -163,8 +163,11 @@ class StolenHostKeyTest {
         rig.await(rig.sender.ask("neighbour", "begin"));
         int[] turns = {0};
         int[] sessions = {0};
+        // The slow disks may bring an election, which gives every host a new session.
+        int depot = rig.depotOf("host-1");
+        long term = rig.leaderOf(depot).members().get(depot).member().term();
         rig.network.tap((_, _, frame, _) -> {
-            sessions[0] += frame instanceof HostFrame.Offer ? 1 : 0;
+            sessions[0] += frame instanceof HostFrame.Offer offer && offer.term() == term ? 1 : 0;
             if (sessions[0] > 0) {
                 forged = List.of();
             } else if (frame instanceof HostFrame.Turned && ++turns[0] == 55) {
