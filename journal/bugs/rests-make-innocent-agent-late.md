@@ -12,3 +12,6 @@ In the second, which had the first fix below, another stood for 76 s through thr
 **Test.** In `LostHostsTest`: `lossesDoNotAddUpWhileItGetsOnWithItsBacklog` and `hostsOnWhichItNeverRanCostOneShortWaitAtMost`.
 
 **Cost.** A killer that leaves no trace, and lies deep in a backlog, can end a few more hosts before its first wait.
+
+**The seed still fails.** A third run, with both fixes, was late and then stalled. Its late agent had no such wait. A planted failure had paused it, and the check's operator took over a minute to resume it,
+while plain looks at that agent went unanswered. The load average was about 170, and builds and a simulation shared the cores. That this was the cause is likely, and not shown.
