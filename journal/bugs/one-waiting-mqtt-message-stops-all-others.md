@@ -6,7 +6,7 @@
 
 **Cause.** Acknowledgments must go in order.
 
-**Fix.** At first, once a missing agent kept all others out, its messages became dead letters. They now [wait on disk](full-mailbox-stops-the-bridge.md).
+**Fix.** At first, once a missing agent kept all others out, its messages became dead letters. They now [wait on disk](stuck-agent-stops-the-bridge.md).
 
 **Test.** `MqttBridgeTest.aBacklogOfMoreThanAllPacketIds…`
 
