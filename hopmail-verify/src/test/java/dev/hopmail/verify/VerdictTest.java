@@ -507,6 +507,10 @@ class VerdictTest {
                         run -> run.goodput.add(new Goodput(Stage.USUAL_LOAD_AFTER_FLOOD, 4_999, 0))),
                 breaks(
                         GOODPUT,
+                        "a large agent's hop stalls",
+                        run -> run.guard(Trial.LADEN_HOP, "it was seen only on [host-0]")),
+                breaks(
+                        GOODPUT,
                         "nothing answers after the faults",
                         run -> run.goodput.removeIf(window -> window.stage() == Stage.FLOOD_AFTER_FAULTS)));
     }

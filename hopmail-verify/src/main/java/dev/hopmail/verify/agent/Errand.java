@@ -31,6 +31,8 @@ public record Errand(String id, List<Task> tasks) {
         FLOOD,
         /** Drop the steps before the one that the target numbers, which the check has copied. */
         FORGET,
+        /** Store as many small values as the target says, which then never change. */
+        LADE,
         RETIRE,
         /** Hop now, and again in each of the next arrivals, among the hosts that the target lists. */
         ROAM,

@@ -46,6 +46,7 @@ public final class Witness implements Agent {
     public static final String TANTRUM = "thrown as the errand asked";
     public static final String POISONED = "this errand can only be skipped";
 
+    private static final int CARGO_BYTES = 500;
     private static final int TOUR_HOPS = 20;
     private static final int REPLY_CHARS = 16 << 10;
 
@@ -236,6 +237,7 @@ public final class Witness implements Agent {
                         : "changed";
             case STORE -> effectId = Stock.compareAndChange(turn, task.millis());
             case FLOOD -> Flood.pour(turn, task.target());
+            case LADE -> lade(turn, Integer.parseInt(task.target()));
             case FORGET -> Forgotten.forgetBefore(turn, Integer.parseInt(task.target()));
             case COMPARE -> effectId = Sample.compareAndReplace(turn);
             case READ -> {
@@ -261,5 +263,11 @@ public final class Witness implements Agent {
             }
         }
         return new Act(task.verb(), task.target(), effectId, due, due == 0 ? 0 : System.currentTimeMillis());
+    }
+
+    private static void lade(Turn turn, int values) {
+        for (int i = 0; i < values; i++) {
+            turn.set(StateKey.bytes("cargo-" + i), Filler.bytes(i, CARGO_BYTES));
+        }
     }
 }

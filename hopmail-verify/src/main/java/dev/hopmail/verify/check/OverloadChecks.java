@@ -3,6 +3,7 @@ package dev.hopmail.verify.check;
 import dev.hopmail.client.Problem;
 import dev.hopmail.verify.evidence.Evidence.Flow;
 import dev.hopmail.verify.evidence.Evidence.Goodput;
+import dev.hopmail.verify.evidence.Evidence.Guard;
 import dev.hopmail.verify.evidence.Evidence.Stage;
 import dev.hopmail.verify.evidence.Evidence.Trial;
 
@@ -30,6 +31,10 @@ final class OverloadChecks {
     static void goodput(Ledger ledger, Verdict verdict) {
         returns(ledger, verdict, Stage.FLOOD, Stage.FLOOD_AFTER_FAULTS);
         returns(ledger, verdict, Stage.USUAL_LOAD, Stage.USUAL_LOAD_AFTER_FLOOD);
+        for (Guard hop : ledger.guards(Trial.LADEN_HOP)) {
+            verdict.saw("large agents sent hopping");
+            verdict.require(hop.answer().equals(Guard.ACCEPTED), hop::toString);
+        }
     }
 
     private static void returns(Ledger ledger, Verdict verdict, Stage first, Stage later) {

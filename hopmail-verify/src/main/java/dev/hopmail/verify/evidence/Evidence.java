@@ -227,6 +227,8 @@ public record Evidence(
         /** A client compared the filler in this agent's reply. */
         REPLIED_BYTES,
         LISTING,
+        /** This agent had a minute to hop with its large state, under the floods and with no fault. */
+        LADEN_HOP,
         /** A lane was opened again after an operator had closed it. */
         CLOSED_LANE,
         /** An effect was seen with an unknown outcome. The answer is how many attempts had been made. */

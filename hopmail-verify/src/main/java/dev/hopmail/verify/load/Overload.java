@@ -8,12 +8,17 @@ import dev.hopmail.verify.agent.Errand.Verb;
 import dev.hopmail.verify.agent.Flood;
 import dev.hopmail.verify.evidence.Evidence.Flow;
 import dev.hopmail.verify.evidence.Evidence.Goodput;
+import dev.hopmail.verify.evidence.Evidence.Guard;
 import dev.hopmail.verify.evidence.Evidence.Stage;
+import dev.hopmail.verify.evidence.Evidence.Trial;
+import dev.hopmail.verify.evidence.Evidence.Via;
 import dev.hopmail.verify.evidence.Recorder;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -26,6 +31,7 @@ final class Overload {
     private static final Duration WINDOW = Duration.ofSeconds(5);
     private static final Duration WARMING = Duration.ofSeconds(25);
     private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final Task LADE = Task.of(Verb.LADE, "4000");
 
     private final Client client;
     private final Mailer mailer;
@@ -48,19 +54,22 @@ final class Overload {
     /** Call it while the usual load runs. */
     void around(Runnable faults) {
         List<String> sinks = script.sinks.subList(1, script.sinks.size());
+        tell(script.haulers, _ -> LADE);
         Crew.sleep(WINDOW);
         long usual = warmRate(Stage.USUAL_LOAD, script.agents);
         try (Crew crew = new Crew()) {
-            tellSources(source -> Task.of(Verb.FLOOD, script.sinks.get(script.sources.indexOf(source))));
+            tell(script.sources, source -> Task.of(Verb.FLOOD, script.sinks.get(script.sources.indexOf(source))));
             crew.repeat(Duration.ofSeconds(3), this::fillMailbox);
             crew.repeat(
                     Duration.ofSeconds(1), () -> mailer.send(script.any(script.sources), script.errand(script.hop())));
             crew.repeat(Duration.ofSeconds(2), this::moveSink);
+            script.haulers.forEach(hauler -> crew.repeat(Duration.ofSeconds(2), () -> haul(hauler)));
             Crew.sleep(WINDOW);
             long peak = warmRate(Stage.FLOOD, sinks);
             faults.run();
             within(PATIENCE, () -> measure(Stage.FLOOD_AFTER_FAULTS, sinks).regains(peak));
-            tellSources(_ -> Task.of(Verb.CANCEL_TIMER, Flood.TIMER));
+            script.haulers.forEach(this::awaitHop);
+            tell(script.sources, _ -> Task.of(Verb.CANCEL_TIMER, Flood.TIMER));
         }
         within(Ending.PATIENCE, () -> sum(sinks).backlog() == 0);
         within(
@@ -77,11 +86,30 @@ final class Overload {
         mailer.deliver(witness, script.errand(Task.of(Verb.FORGET, Integer.toString(copied))));
     }
 
-    private void tellSources(Function<String, Task> task) {
+    private void tell(List<String> agents, Function<String, Task> task) {
         try (Crew crew = new Crew()) {
-            script.sources.forEach(source ->
-                    crew.once(() -> within(PATIENCE, () -> mailer.deliver(source, script.errand(task.apply(source))))));
+            agents.forEach(agent ->
+                    crew.once(() -> within(PATIENCE, () -> mailer.deliver(agent, script.errand(task.apply(agent))))));
         }
+    }
+
+    private void haul(String hauler) {
+        if (JavaDoor.await(client.inspect(hauler)).mailbox() == 0) {
+            mailer.deliver(hauler, script.errand(script.hop()));
+        }
+    }
+
+    private void awaitHop(String hauler) {
+        Set<String> hosts = new HashSet<>();
+        within(PATIENCE, () -> {
+            hosts.add(JavaDoor.await(client.inspect(hauler)).location().host());
+            return hosts.size() >= script.hostsToTour();
+        });
+        recorder.tried(
+                Via.JAVA,
+                Trial.LADEN_HOP,
+                hauler,
+                hosts.size() >= script.hostsToTour() ? Guard.ACCEPTED : "it was seen only on " + hosts);
     }
 
     private void moveSink() {

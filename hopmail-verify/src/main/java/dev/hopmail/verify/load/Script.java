@@ -23,6 +23,7 @@ final class Script {
     private static final int DEPTH = 3;
     private static final int BULKY_CHARS = 66_000;
     private static final int KEEPERS = 2;
+    private static final int HAULERS = 2;
     private static final int COURIERS = 4;
     private static final int SMALL_BYTES = 32 << 10;
     private static final int LARGE_BYTES = 3 << 20;
@@ -45,6 +46,8 @@ final class Script {
     final List<String> sources;
 
     final List<String> sinks;
+    /** They hop through the floods with a large state. There are none in a run without overload. */
+    final List<String> haulers;
     /** All but the mortals. */
     final List<String> lasting;
 
@@ -77,7 +80,10 @@ final class Script {
         sinks = IntStream.range(0, sources.size())
                 .mapToObj(i -> run + "-sink-" + i)
                 .toList();
-        lasting = Stream.of(agents, sitters, keepers, couriers, List.of(taster, fitter, clerk), sources, sinks)
+        haulers = IntStream.range(0, overload ? HAULERS : 0)
+                .mapToObj(i -> run + "-hauler-" + i)
+                .toList();
+        lasting = Stream.of(agents, sitters, keepers, couriers, List.of(taster, fitter, clerk), sources, sinks, haulers)
                 .flatMap(List::stream)
                 .toList();
     }
@@ -119,6 +125,11 @@ final class Script {
 
     Task hop() {
         return Task.of(Verb.HOP, host());
+    }
+
+    /** More than one district of a trial cluster has. */
+    int hostsToTour() {
+        return Math.min(3, hosts.size());
     }
 
     /** Spreads the sitters over the districts. */
