@@ -20,7 +20,7 @@ public interface Turn {
     /** The host that runs this turn. */
     String host();
 
-    /** Rises with each change of host. */
+    /** Rises with each change of host. A restore takes it back, with the rest of the agent. */
     long incarnation();
 
     /** The time at the start of the turn: the host's wall clock, kept within a second of most of its depot's servers. */

@@ -17,6 +17,8 @@ import java.util.List;
  */
 final class Batches<R> implements OpenEntry {
     private static final int FULL_BYTES = 1 << 20;
+    /** A command's age counts from its entry's header, so one that joined an entry from before a pause would expire early. */
+    private static final long LONGEST_OPEN_NANOS = 200_000_000;
 
     private static final int MAX_UNCOMMITTED = 128;
     private static final long OVERLOAD_BYTES = 48 << 20;
@@ -35,6 +37,7 @@ final class Batches<R> implements OpenEntry {
     private int records;
     private List<Runnable> afterwards = new ArrayList<>();
     private long micros;
+    private long openedNanos;
     private long openCut;
     private int openRevocations;
     private boolean urgent;
@@ -87,13 +90,15 @@ final class Batches<R> implements OpenEntry {
 
     private void begin() {
         int revocations = context.topology().map().revoked().size();
-        if (open.size() > 0
-                && (openCut != cut.get() || openRevocations != revocations || open.format() != levels.current())) {
-            // What follows may rest on the frame that raised one of these.
+        long now = context.env().nanos();
+        // What follows may rest on the frame that raised one of these.
+        boolean raised = openCut != cut.get() || openRevocations != revocations || open.format() != levels.current();
+        if (open.size() > 0 && (raised || now - openedNanos > LONGEST_OPEN_NANOS)) {
             close(Slice.of(open.toBytes()));
         }
         if (open.size() == 0) {
             micros = context.env().micros();
+            openedNanos = now;
             openCut = cut.get();
             openRevocations = revocations;
             open.useFormat(levels.current());
