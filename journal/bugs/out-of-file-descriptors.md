@@ -8,4 +8,4 @@
 
 **Test.** `faults/operations/out-of-file-descriptors`.
 
-**Left.** A server that cannot open a file of its log still treats that as a failure of its disk. A client keeps a socket for each member that it has called.
+A server that cannot open a file of its log waits and tries again, as `faults/operations/no-descriptors-for-log-files` shows. A client [closes idle links](client-keeps-every-socket.md).
