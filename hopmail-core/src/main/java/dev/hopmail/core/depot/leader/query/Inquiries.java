@@ -82,7 +82,9 @@ public final class Inquiries implements Reviewer {
             return;
         }
         mapCheck.ask(current -> {
-            if (agent.session == null) {
+            // The newer map may revoke its caller.
+            if (agent.session == null
+                    || context.topology().revokes(query.ticket().identity(move, context.topology()))) {
                 router.route(envelope);
             } else if (current || !mapMayMislead(move)) {
                 judge(agent, envelope, query);
