@@ -7,7 +7,9 @@ import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.cluster.Admissions;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.CreationGrant;
+import dev.hopmail.core.group.Headroom;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.store.Footprint;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -97,7 +99,7 @@ final class AccessChanges {
                 "create " + grant.type() + " as " + grant.prefix() + "*");
     }
 
-    void put(RosterRequest.PutToken token) {
+    void put(RosterRequest.PutToken token, Headroom headroom) {
         if (state.tokens.containsKey(token.ticket())) {
             return;
         }
@@ -115,8 +117,23 @@ final class AccessChanges {
         TokenSubject subject = new TokenSubject(token.subject());
         subject.requireNoneRevoked(state.map());
         long expires = decision.micros + token.validSeconds() * 1_000_000L;
-        decision.records.add(new RosterRecord.Token(token.ticket(), token.subject(), token.sealed(), expires, 0));
+        var kept = new RosterRecord.Token(token.ticket(), token.subject(), token.sealed(), expires, 0);
+        long live = state.tokens.values().stream()
+                .filter(old -> old.expiresMicros() >= decision.micros)
+                .mapToLong(AccessChanges::footprint)
+                .sum();
+        // A few always fit, since another server may be the cure for a shortage.
+        if (footprint(kept) > Math.max(headroom.spare(), headroom.budget() / 32 - live)) {
+            throw new HopmailException(
+                    Problem.OVERLOADED, "the roster's servers have no room for more tokens; wait for some to expire");
+        }
+        decision.records.add(kept);
         decision.audit("make token", subject.summary(), "valid for " + token.validSeconds() + " s");
+    }
+
+    static long footprint(RosterRecord.Token token) {
+        return Footprint.ENTRY
+                + Footprint.ofPayload(token.ticket().length() + token.subject().length(), token.sealed().length);
     }
 
     Answer redeem(long attempt) {

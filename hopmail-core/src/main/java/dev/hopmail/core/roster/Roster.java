@@ -115,7 +115,7 @@ public final class Roster implements Service<RosterRecord> {
 
     @Override
     public long footprint() {
-        return state.shelf.footprint();
+        return state.shelf.footprint() + state.tokensFootprint;
     }
 
     @Override
@@ -277,7 +277,7 @@ public final class Roster implements Service<RosterRecord> {
             case RosterRequest.AssignDevices assign -> new DeviceChanges(decision).assign(assign);
             case RosterRequest.UnassignDevices unassign -> new DeviceChanges(decision).unassign(unassign.devices());
             case RosterRequest.Allow allow -> new AccessChanges(decision).allow(allow.grant(), allow.allowed());
-            case RosterRequest.PutToken token -> new AccessChanges(decision).put(token);
+            case RosterRequest.PutToken token -> new AccessChanges(decision).put(token, context.headroom());
             case RosterRequest.Unlock unlock -> LockDesk.unlock(decision, unlock);
             case RosterRequest.Finalize order -> upgrades.finalise(decision, order, watchers.up());
             case RosterRequest.Decline decline -> throw new HopmailException(decline.problem(), decline.detail());

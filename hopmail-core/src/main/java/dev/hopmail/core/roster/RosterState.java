@@ -33,6 +33,8 @@ final class RosterState {
     final Orders orders = new Orders();
     final DeviceLocks locks = new DeviceLocks();
     RosterRecord.@Nullable BackedUp newestBackup;
+    long tokensFootprint;
+
     private @Nullable MapHistory maps;
     private List<String> builtInTypes = List.of();
     private long previousBundle;
@@ -141,6 +143,9 @@ final class RosterState {
             case RosterRecord.Token token -> {
                 tokens.values().removeIf(old -> old.expiresMicros() < micros);
                 tokens.put(token.ticket(), token);
+                tokensFootprint = tokens.values().stream()
+                        .mapToLong(AccessChanges::footprint)
+                        .sum();
             }
             case RosterRecord.Uploaded piece -> shelf.put(piece);
             case RosterRecord.Stored stored -> shelf.store(stored.bundle());
@@ -164,6 +169,7 @@ final class RosterState {
             case RosterRecord.Resumed resumed -> {
                 // Any of them may have been used since the copy.
                 tokens.clear();
+                tokensFootprint = 0;
                 restoreStamp = resumed.stamp();
                 if (founded()) {
                     changeSettings(map(), Math.max(version() + 1, restoreStamp));

@@ -68,6 +68,18 @@ class RosterTest {
     }
 
     @Test
+    void tokensAreCountedAndRefusedPastTheBudget() {
+        leader.budgetBytes = 8 << 20;
+        for (int i = 0; i < 20; i++) {
+            leader.ask(new RosterRequest.PutToken("join-" + i, "host:host-0", new byte[500_000], 10));
+        }
+
+        assertThat(leader.roster.footprint()).isBetween(4L << 20, 6L << 20);
+        assertThat(refusal(leader.ask(new RosterRequest.PutToken("last", "host:host-0", new byte[500_000], 10))))
+                .contains("no room");
+    }
+
+    @Test
     void aRevocationCancelsTheTokensOfThatIdentity() {
         leader.ask(new RosterRequest.PutToken("join-1", "host:host-0, host:host-1", new byte[] {7}, 10));
         leader.ask(new RosterRequest.PutToken("join-2", "host-0, host-1", new byte[] {7}, 10));

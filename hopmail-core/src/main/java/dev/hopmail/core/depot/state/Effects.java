@@ -180,6 +180,7 @@ public final class Effects {
     private int size;
     private long footprint;
     private long errorsFootprint;
+    private long namesFootprint;
 
     Effects(Image image) {
         image.pending().forEach(this::enqueue);
@@ -221,6 +222,7 @@ public final class Effects {
         countsByHost.merge(pending.act().host(), 1, Integer::sum);
         replace(pending);
         footprint += footprint(pending);
+        namesFootprint += namesFootprint(pending.act());
     }
 
     /** Gives a time to those of an older format that wait behind another, which marks them as never tried. */
@@ -328,6 +330,20 @@ public final class Effects {
         countsByHost.computeIfPresent(effect.act().host(), (_, count) -> count == 1 ? null : count - 1);
         size--;
         footprint -= footprint(effect);
+        namesFootprint -= namesFootprint(effect.act());
+    }
+
+    /** With its device's queue. */
+    private static long namesFootprint(Action.Act act) {
+        return Footprint.NAME
+                + 2L
+                        * (act.device().length()
+                                + act.connector().length()
+                                + act.host().length());
+    }
+
+    long namesFootprint() {
+        return namesFootprint;
     }
 
     public boolean anyFailed() {

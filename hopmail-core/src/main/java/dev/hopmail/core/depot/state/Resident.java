@@ -48,6 +48,8 @@ public final class Resident extends AgentHeader {
 
     static final int ORDERS = AgentRequest.Command.REMEMBERED;
 
+    private static final int ORDER_BYTES = 32;
+
     public final String type;
     public final Effects effects;
     /** By sender, without the {@code @}. Agents that have never had one share an empty map. */
@@ -118,6 +120,7 @@ public final class Resident extends AgentHeader {
     int countedEffects;
     long countedEffectsFootprint;
     long countedFailuresFootprint;
+    long countedNamesFootprint;
     long traits;
 
     // Its place in the Directory, and its number among those admitted to that. Not replicated.
@@ -127,6 +130,9 @@ public final class Resident extends AgentHeader {
 
     /** The footprint of its outside lanes and of what was skipped. Not replicated. */
     long keptBytes;
+
+    /** The names of its open and closed lanes, and the texts of its skips. */
+    private int textBytes;
 
     Resident(AgentImage image, MailStore store) {
         super(image.name(), store);
@@ -167,6 +173,8 @@ public final class Resident extends AgentHeader {
         skipped = image.skipped().isEmpty() ? List.of() : image.skipped();
         keptBytes = Skips.bytes(skipped) + (long) Footprint.NAME * closedLanes.size();
         outside.values().forEach(lane -> keptBytes += lane.recount());
+        closedLanes.keySet().forEach(sender -> countName(sender, 1));
+        textBytes += textBytesOf(skipped);
         image.sources().forEach(this::markSource);
         ended = image.ended();
     }
@@ -295,7 +303,30 @@ public final class Resident extends AgentHeader {
         return Footprint.ofFailure(health.paused()) + effects.errorsFootprint();
     }
 
+    /** Apart from {@link #footprint()}, by which parcels are cut. */
+    long namesFootprint() {
+        return textBytes
+                + effects.namesFootprint()
+                + (long) ORDER_BYTES * orders.size()
+                + (long) Footprint.NAME * orderEnds.size();
+    }
+
+    private void countName(String sender, int change) {
+        textBytes += change * (int) Footprint.ofFailure(sender);
+    }
+
+    private static int textBytesOf(List<Skips.Kept> skips) {
+        return skips.isEmpty()
+                ? 0
+                : (int) skips.stream()
+                        .mapToLong(skip -> 2L * Footprint.ENTRY
+                                + Footprint.ofFailure(skip.what())
+                                + Footprint.ofFailure(skip.error()))
+                        .sum();
+    }
+
     void keepSkipped(List<Skips.Kept> kept) {
+        textBytes += textBytesOf(kept) - textBytesOf(skipped);
         keptBytes += Skips.bytes(kept) - Skips.bytes(skipped);
         skipped = kept;
     }
@@ -314,6 +345,7 @@ public final class Resident extends AgentHeader {
     void closeLane(String sender) {
         OutsideLane lane = Objects.requireNonNull(outside.remove(sender));
         keptBytes -= lane.counted();
+        countName(sender, -1);
         lane.discard();
     }
 
@@ -334,6 +366,7 @@ public final class Resident extends AgentHeader {
         if (last > 0) {
             closedLanes = closedLanes.isEmpty() ? new LinkedHashMap<>() : closedLanes;
             closedLanes.put(sender, last);
+            countName(sender, 1);
             keptBytes += Footprint.NAME;
         }
     }
@@ -351,6 +384,7 @@ public final class Resident extends AgentHeader {
     }
 
     void forgetClosedLane(String sender) {
+        countName(sender, -1);
         closedLanes.remove(sender);
         keptBytes -= Footprint.NAME;
     }
@@ -358,12 +392,14 @@ public final class Resident extends AgentHeader {
     private void putLane(String sender, OutsideLane lane) {
         outside = outside.isEmpty() ? new LinkedHashMap<>(2) : outside;
         outside.put(sender, lane);
+        countName(sender, 1);
     }
 
     OutsideLane addLane(String sender) {
         long last = closedLanes.getOrDefault(sender, 0L);
         if (last > 0) {
             closedLanes.remove(sender);
+            countName(sender, -1);
             keptBytes -= Footprint.NAME;
         }
         OutsideLane lane = new OutsideLane(new OutsideLane.Image(0, 0, last, List.of()), store());

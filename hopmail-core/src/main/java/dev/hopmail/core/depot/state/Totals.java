@@ -14,6 +14,7 @@ public final class Totals {
 
     private long footprint;
     private long effects;
+    private long namesFootprint;
     private long effectsFootprint;
     private long failuresFootprint;
     private int unusual;
@@ -33,7 +34,13 @@ public final class Totals {
                 agent.effects.size(),
                 agent.effects.footprint(),
                 agent.failuresFootprint());
+        replaceNames(agent, agent.namesFootprint());
         replaceTraits(agent, traits.of(agent, isUnusual(agent)));
+    }
+
+    private void replaceNames(Resident agent, long bytes) {
+        namesFootprint += bytes - agent.countedNamesFootprint;
+        agent.countedNamesFootprint = bytes;
     }
 
     private void replaceTraits(Resident agent, long now) {
@@ -66,6 +73,7 @@ public final class Totals {
 
     void remove(Resident agent) {
         replace(agent, 0, 0, 0, 0);
+        replaceNames(agent, 0);
         replaceTraits(agent, 0);
         directory.dismiss(agent);
     }
@@ -95,6 +103,7 @@ public final class Totals {
     long footprint() {
         // The arena knows its true size, which stands in for whatever an estimate has left out.
         return footprint
+                + namesFootprint
                 + Math.max(mail.heapFootprint(), mail.arena.usedBytes())
                 + mail.arena.wastedBytes()
                 + mail.footprintBeyondArena();
