@@ -517,7 +517,7 @@ class WaitsEndTest {
         rig.await(rig.client.sender("ops/other").send("keeper", "other"));
 
         assertThat(rig.awaitDiary("keeper", 1)).containsExactly("first");
-        assertThat(rig.alerts()).containsExactly("memory-held keeper");
+        assertThat(rig.alerts()).containsExactly("memory group-2", "memory-held keeper");
 
         limitMemory(64 << 20);
         assertThat(rig.awaitDiary("keeper", 4)).containsExactly("first", "huge", "behind", "other");
