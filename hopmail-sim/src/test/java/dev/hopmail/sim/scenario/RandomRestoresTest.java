@@ -124,6 +124,8 @@ class RandomRestoresTest {
             restore(dice.chance(0.5) ? cuts.getLast() : dice.pick(cuts));
             workThroughTheLocks();
         }
+        assertEveryPatrolActs();
+        assertThat(locks().locks()).isEmpty();
         assertThat(cluster.servers())
                 .extracting(SimServer::era)
                 .containsOnly(cluster.hosts().getFirst().era());
@@ -299,13 +301,17 @@ class RandomRestoresTest {
                 }
             }
         }
+        assertEveryPatrolActs();
+        await(client.call(ClusterMap.ROSTER, new RosterRequest.Unlock(Target.ALL, true)));
+    }
+
+    private void assertEveryPatrolActs() {
         int before = acts.size();
         for (int visit = 0; visit < 6; visit++) {
             attend(true);
             world.runFor(World.SECOND);
         }
         assertThat(acts.subList(before, acts.size())).extracting(Act::patrol).containsAll(PATROLS);
-        await(client.call(ClusterMap.ROSTER, new RosterRequest.Unlock(Target.ALL, true)));
     }
 
     private void attend(boolean resuming) {
