@@ -80,6 +80,9 @@ class RandomRestoresTest {
     /** By host, since when it has had a session of which the roster has not heard. A backup cannot vouch for those. */
     private final Map<String, Long> unclaimed = new HashMap<>();
 
+    /** Hosts' processes that the roster has answered. A backup need not name any other. */
+    private final Set<SimProcess> answered = new HashSet<>();
+
     private final Set<String> storedIds = new HashSet<>();
     private final List<String> route = new ArrayList<>(HOSTS);
     private final Set<String> sharingHosts = new HashSet<>();
@@ -95,6 +98,7 @@ class RandomRestoresTest {
             long beganNanos,
             long endedNanos,
             Map<String, SimProcess> processes,
+            Set<SimProcess> answered,
             Map<String, Long> unclaimed) {}
 
     static LongStream seeds() {
@@ -114,10 +118,11 @@ class RandomRestoresTest {
             resting.forEach(patrol -> await(client.pause(patrol)));
             long began = world.now();
             Map<String, SimProcess> processes = processes();
+            Set<SimProcess> answeredBefore = new HashSet<>(answered);
             Map<String, Long> unclaimedBefore = Map.copyOf(unclaimed);
             cluster.hosts().forEach(host -> images.put(host, host.commands().image()));
             Backup backup = new Backup(cluster);
-            cuts.add(new Cut(backup, began, world.now(), processes, unclaimedBefore));
+            cuts.add(new Cut(backup, began, world.now(), processes, answeredBefore, unclaimedBefore));
             resting.stream().filter(_ -> dice.chance(0.7)).forEach(patrol -> await(client.resume(patrol)));
             storm();
             // Often the same as before, or one from before the last restore.
@@ -157,6 +162,7 @@ class RandomRestoresTest {
                 unclaimed.putIfAbsent(to.name(), world.now());
             } else if (frame instanceof CallFrame.Return reply && reply.answer() instanceof RosterAnswer.Cleared) {
                 unclaimed.remove(to.name());
+                answered.add(to.process());
             }
             return true;
         });
@@ -252,6 +258,10 @@ class RandomRestoresTest {
                         act -> locks.locks().stream()
                                 .anyMatch(lock -> lock.concerns(act.device()) || lock.concerns(act.narrowestLock())),
                         "locked");
+        assertThat(route)
+                .filteredOn(host -> processes().get(host) != cut.processes().get(host))
+                .map(Target::wholeHost)
+                .isSubsetOf(locks.locks().stream().map(Lock::target).toList());
         for (Lock lock : locks.locks()) {
             Target target = lock.target();
             if (!target.connector().isEmpty()) {
@@ -259,7 +269,11 @@ class RandomRestoresTest {
             } else if (target.device().isEmpty()) {
                 assertThat(processes().get(target.host()))
                         .as("the process of %s", target)
-                        .isNotSameAs(cut.processes().get(target.host()));
+                        .matches(
+                                process -> process == null
+                                        ? cut.processes().containsKey(target.host())
+                                        : !cut.answered().contains(process),
+                                "unknown to the backup");
             } else {
                 assertThat(Math.max(releasedBefore.getOrDefault(target, 0L), frozenWith(target, absent)))
                         .as("when %s was last commanded", target)
