@@ -12,4 +12,9 @@ public interface Connection {
 
     /** Throws the {@code HopmailException} with which a call fails. */
     <T> T await(CompletableFuture<T> answer);
+
+    /** Whether a call has found that server running, but did not speak to it, since it is revoked. */
+    default boolean hasHungUpOn(String server) {
+        return false;
+    }
 }

@@ -43,6 +43,7 @@ public final class Plan {
     private final Losses losses;
     private final ClusterMap map;
     private final List<String> owed;
+    private final List<ClusterMap.Server> leftBehind;
     private final List<String> strays;
     private final Rewrite rewrite;
 
@@ -63,9 +64,11 @@ public final class Plan {
         requireNewNames(contents, site.map());
         ClusterMap wanted = order.layout().apply(site.map());
         map = place(contents, wanted);
-        strays = Stream.concat(
-                        Strays.leftBehind(contents, site.map()).stream(),
-                        Strays.among(site.silent(), site.map()).stream())
+        List<String> old = Strays.leftBehind(contents, site.map());
+        leftBehind = contents.servers().stream()
+                .filter(server -> old.contains(server.name()))
+                .toList();
+        strays = Stream.concat(old.stream(), Strays.among(site.silent(), site.map()).stream())
                 .toList();
         owed = site.silent().stream()
                 .filter(server -> wanted.groups().stream()
@@ -136,6 +139,11 @@ public final class Plan {
                             : "too few servers answer (" + e.getMessage() + "). Start " + Names.summary(site.silent())
                                     + ", if need be with empty data folders, or make new servers with: hopmail init --like");
         }
+    }
+
+    /** The data's servers, if new ones take over from them. */
+    List<ClusterMap.Server> leftBehind() {
+        return leftBehind;
     }
 
     /** Throws unless the operator has ruled out that the old era goes on. */

@@ -42,6 +42,7 @@ public final class Restorer {
     public void stage() {
         plan.requireOneCluster();
         try {
+            requireSilent(plan.leftBehind());
             await(call(plan.servers(), new StagingRequest.Begin(plan.map(), plan.levelNeeded())));
             List<ClusterMap.Group> groups = plan.map().groups();
             for (int i = 0; i < groups.size(); i++) {
@@ -64,11 +65,14 @@ public final class Restorer {
     private void requireStraysSilent() {
         ClusterMap old = plan.site().map();
         List<String> names = Strays.among(plan.site().silent(), old);
-        List<ClusterMap.Server> strays = old.servers().stream()
+        requireSilent(old.servers().stream()
                 .filter(server -> names.contains(server.name()))
-                .toList();
+                .toList());
+    }
+
+    private void requireSilent(List<ClusterMap.Server> strays) {
         for (Call survey : call(strays, new StagingRequest.Survey())) {
-            if (answers(survey)) {
+            if (answers(survey) || connection.hasHungUpOn(survey.server())) {
                 throw new HopmailException(Problem.CONFLICT, survey.server() + " is not switched off");
             }
         }

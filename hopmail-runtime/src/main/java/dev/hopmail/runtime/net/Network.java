@@ -61,6 +61,7 @@ public final class Network implements AutoCloseable {
     private long warningsSince = System.nanoTime();
     private volatile Set<Identity> revoked = Set.of();
     private volatile List<String> serversToShun = List.of();
+    final Set<Identity> revokedButRunning = ConcurrentHashMap.newKeySet();
     private volatile Admissions admissions = Admissions.OPEN;
     private volatile BiConsumer<String, String> onDialFailure = (_, _) -> {};
 
@@ -177,6 +178,11 @@ public final class Network implements AutoCloseable {
         if (revokedServers != null && revokedServers.update(mapVersion, servers)) {
             loops.forEach(NodeLoop::dropRevoked);
         }
+    }
+
+    /** Whether it has dialled that identity, and hung up once that had proved itself, since it is revoked. */
+    public boolean hasHungUpOn(Identity identity) {
+        return revokedButRunning.contains(identity);
     }
 
     public boolean isRevoked(Identity identity) {

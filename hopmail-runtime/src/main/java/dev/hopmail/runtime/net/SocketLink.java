@@ -277,6 +277,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
         if (proved.role() != Identity.Role.SERVER || !(peer.name().isEmpty() || peer.equals(proved))) {
             refuse("the peer there is " + proved.name());
         } else if (network.isRevoked(proved)) {
+            network.revokedButRunning.add(proved);
             refuse("the identity " + proved.name() + " has been revoked");
         } else {
             peer = proved;

@@ -6,6 +6,7 @@ import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.restore.Connection;
 import dev.hopmail.core.restore.Plan;
@@ -35,15 +36,16 @@ public final class RestoreClient implements Connection, AutoCloseable {
 
     private final Credentials credentials;
     private final Duration timeout;
+    private final Network aside;
     private final ClientNode client;
 
     /** Returns once a server has answered. */
     public RestoreClient(List<String> seeds, Credentials credentials, Duration timeout) {
         this.credentials = credentials;
         this.timeout = timeout;
-        Network network = new Network(credentials);
-        network.eras().standAside();
-        client = Hopmail.connect(network, seeds, timeout);
+        aside = new Network(credentials);
+        aside.eras().standAside();
+        client = Hopmail.connect(aside, seeds, timeout);
     }
 
     /** Finds the servers. The map of a cluster file may name some that those which have lost their disks do not know. */
@@ -75,6 +77,11 @@ public final class RestoreClient implements Connection, AutoCloseable {
     @Override
     public <T> T await(CompletableFuture<T> answer) {
         return Operator.await(answer);
+    }
+
+    @Override
+    public boolean hasHungUpOn(String server) {
+        return aside.hasHungUpOn(new Identity(Identity.Role.SERVER, server));
     }
 
     /** Waits until every group of the new era has a leader, and all its members have loaded their snapshots. */
