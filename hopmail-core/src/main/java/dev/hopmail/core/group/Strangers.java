@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The hosts that remember another log of this depot in this era, as when every server's disk has been emptied. Such a host is
+ * The hosts that remember another log of this depot, or a later era, as when every server's disk has been emptied. Such a host is
  * not heard, so it runs nothing and keeps its landmark. It halts nobody else, since a stolen one could say the same.
  * But while most of the cluster's hosts say so, clients are refused.
  */
@@ -31,10 +31,12 @@ final class Strangers {
     private final Env env;
     private final ReplicatedLog log;
     private final Map<String, Long> heardAt = new TreeMap<>();
+    private long laterDials;
 
     Strangers(Env env, ReplicatedLog log) {
         this.env = env;
         this.log = log;
+        this.laterDials = env.eras().laterDials();
     }
 
     boolean turnsAway(Link link, Testimony testimony) {
@@ -50,22 +52,28 @@ final class Strangers {
 
     /** Only that depot's own hosts count, so that one stolen key counts once. */
     int count(Topology topology, int depot) {
+        review();
         if (heardAt.isEmpty() || env.levels().current() < LEVEL_OF_HOSTS_THAT_TELL_ERAS) {
             return 0;
         }
-        forgetTheSilent();
         return (int) topology.district(depot).stream()
                 .filter(host -> heardAt.containsKey(host.name()))
                 .count();
     }
 
-    private void forgetTheSilent() {
+    /** A host of a later era is refused at its greeting, and reaches no member. */
+    private void review() {
+        long dials = env.eras().laterDials();
+        if (dials != laterDials) {
+            env.eras().laterHostsSince(laterDials).forEach(host -> heardAt.put(host, env.nanos()));
+            laterDials = dials;
+        }
         heardAt.values().removeIf(at -> env.nanos() - at > MEMORY_NANOS);
     }
 
     /** One for them all. */
     List<DepotStatus.Alert> alerts() {
-        forgetTheSilent();
+        review();
         return heardAt.keySet().stream()
                 .limit(1)
                 .map(host -> new DepotStatus.Alert(

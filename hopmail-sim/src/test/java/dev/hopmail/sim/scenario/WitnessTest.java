@@ -278,6 +278,22 @@ class WitnessTest {
     }
 
     @Test
+    void emptiedServersAreNoticedByHostsOfARestoredEraToo() {
+        saveFirstMail();
+        new Backup(rig.cluster).restore();
+        rig.runSeconds(5);
+        rebootOn(servers.stream().map(server -> server.folder().empty()).toList());
+        rig.runSeconds(30);
+
+        var client = rig.newClient();
+        var status = (ServerAnswer.MemberStatus) rig.await(
+                client.callMember(rig.leaderOf(depot).machine().name(), depot, new ServerRequest.GetStatus()));
+        assertThat(status.depot().alerts()).anyMatch(alert -> alert.kind().equals("begun-anew"));
+        assertThat(rig.await(client.sender("ops/new").send("a", "refused")).problem())
+                .isEqualTo(Problem.HALTED);
+    }
+
+    @Test
     void serversThatWereAllEmptiedRefuseClientsUntilTheHostsAreEmptiedToo() {
         saveFirstMail();
         rig.runSeconds(2);
