@@ -79,6 +79,11 @@ final class ServerChanges {
         List<Group> left = map.groups().stream()
                 .filter(group -> group.leaving().contains(name))
                 .toList();
+        // The map does not say who took the groups of a server that has left, but one that has none did not.
+        if (left.isEmpty() && map.groups().stream().noneMatch(group -> group.runsOn(heir))) {
+            throw new HopmailException(
+                    Problem.CONFLICT, name + " has been removed already, and has no groups for " + heir);
+        }
         List<String> takers = left.stream()
                 .flatMap(group -> group.joining().stream())
                 .distinct()

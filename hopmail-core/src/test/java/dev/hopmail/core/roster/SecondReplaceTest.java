@@ -41,6 +41,19 @@ class SecondReplaceTest {
         assertThat(leader.map().groups()).allMatch(group -> group.members().contains("second"));
     }
 
+    @Test
+    void aServerThatHasLeftHasNothingForASpareOrAStranger() {
+        for (String spare : List.of("gone", "spare")) {
+            leader.ask(new RosterRequest.AddServer(new Server(spare, spare + ":7400", "north", spare)));
+            leader.up(spare);
+        }
+        replace("gone", "");
+
+        assertThat(List.of("spare", "nobody"))
+                .map(heir -> leader.ask(new RosterRequest.RemoveServer("gone", heir)))
+                .hasOnlyElementsOfType(ServerAnswer.Refused.class);
+    }
+
     private void replace(String old, String heir) {
         assertThat(leader.ask(new RosterRequest.RemoveServer(old, heir))).isEqualTo(new ServerAnswer.Done());
     }
