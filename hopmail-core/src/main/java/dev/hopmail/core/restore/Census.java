@@ -2,6 +2,7 @@ package dev.hopmail.core.restore;
 
 import dev.hopmail.client.Location;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Restore;
 import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.depot.state.AgentImage;
 import dev.hopmail.core.depot.state.AgentImages;
@@ -11,6 +12,7 @@ import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.group.Service;
 import dev.hopmail.core.home.HomeItem;
 import dev.hopmail.core.mail.Backlog;
+import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.parcel.Cargo;
 import dev.hopmail.core.parcel.Inbound;
 import dev.hopmail.core.parcel.Newborn;
@@ -24,6 +26,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,14 +51,18 @@ final class Census {
     /** Known to have moved on from the copy that is left. */
     final SortedSet<String> outdated = new TreeSet<>();
 
+    private final Remains remains;
     private final Map<String, Whereabouts> agents = new HashMap<>();
     private final Map<Integer, List<Inbound.Landed>> landed = new TreeMap<>();
     private final List<Shipment> shipments = new ArrayList<>();
     /** The latest incarnation that a pointer names. */
     private final Map<String, Long> pointedAt = new HashMap<>();
 
+    private final Map<String, Long> lastSaved = new HashMap<>();
+
     /** {@code progress} hears of each group as its turn comes. */
     Census(ClusterMap map, Remains remains, Consumer<ClusterMap.Group> progress) {
+        this.remains = remains;
         evenness = new Evenness(map, remains);
         for (ClusterMap.Group group : ofKind(map, ClusterMap.Kind.DEPOT)) {
             progress.accept(group);
@@ -78,6 +85,7 @@ final class Census {
     private void countDepot(int depot, DepotState state) {
         for (Resident agent : state.agents()) {
             found(agent.name, new Whereabouts(new Location(agent.host, depot, agent.incarnation), null, agent.ended));
+            countLanes(() -> agent.lanes().image(false));
         }
         state.pointers.forEach(
                 (agent, pointer) -> pointedAt.merge(agent, pointer.next().incarnation(), Math::max));
@@ -98,17 +106,33 @@ final class Census {
     private void countParcels() {
         for (Shipment shipment : shipments) {
             Parcel.Id id = shipment.parcel().id();
-            boolean arrived = landed.getOrDefault(id.group(), List.of()).stream()
-                    .anyMatch(channel -> channel.source() == shipment.source() && channel.has(id.number()));
+            boolean arrived = remains.ofOneEra(shipment.source(), id.group())
+                    && landed.getOrDefault(id.group(), List.of()).stream()
+                            .anyMatch(channel -> channel.source() == shipment.source() && channel.has(id.number()));
             if (!arrived && landed.containsKey(id.group())) {
                 Cargo cargo = shipment.parcel().cargo();
                 Location location = cargo instanceof AgentImage image
                         ? new Location(image.host(), id.group(), image.incarnation())
                         : new Location(((Newborn) cargo).host(), id.group(), 1);
                 found(cargo.name(), new Whereabouts(location, shipment, false));
+                if (cargo instanceof AgentImage image) {
+                    countLanes(image::lanes);
+                }
             }
         }
         shipments.clear();
+    }
+
+    /** In one cut no receiver is ahead of its sender. */
+    private void countLanes(Supplier<Lanes.Image> lanes) {
+        if (remains.source() == Restore.Source.SALVAGE) {
+            lanes.get().last().forEach((sender, seq) -> lastSaved.merge(sender, seq, Math::max));
+        }
+    }
+
+    /** In a salvage, the highest number of that sender's mail that any agent has saved. Otherwise 0. */
+    long lastSavedOf(String sender) {
+        return lastSaved.getOrDefault(sender, 0L);
     }
 
     private void found(String agent, Whereabouts copy) {

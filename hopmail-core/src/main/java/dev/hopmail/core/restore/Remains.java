@@ -142,6 +142,14 @@ public final class Remains {
         return dropped;
     }
 
+    /** Whether what is left of those two groups is of one era. Each era numbers its parcels anew. */
+    boolean ofOneEra(int group, int other) {
+        return backup == null
+                || seen == null
+                || backup.manifest().era() == seen.era()
+                || parts.containsKey(group) == parts.containsKey(other);
+    }
+
     /** Null unless the group comes from a log. */
     @Nullable
     LogCopy log(int group) {

@@ -7,6 +7,7 @@ import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.depot.state.DepotRewrite;
 import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.group.Service;
 import dev.hopmail.core.home.HomeItem;
@@ -63,7 +64,8 @@ final class Rewrite {
                 .filter(shipment -> !shipment.whole())
                 .forEach(shipment -> sources.computeIfAbsent(
                         shipment.source(), source -> replay(source).state()));
-        DepotRewrite depot = replay(group).rewrite(micros);
+        Depot replayed = replay(group);
+        DepotRewrite depot = replayed.rewrite(micros);
         depot.drop(agent -> {
             Census.Whereabouts newest = census.agents().get(agent);
             return newest == null
@@ -81,8 +83,17 @@ final class Rewrite {
         sources.values().forEach(DepotState::close);
         if (remains.source() == Restore.Source.SALVAGE) {
             depot.awaitNoFirstMessages();
+            replayed.state().agents().forEach(this::numberAboveSavedMail);
         }
         return depot.finish(leastEpoch, CHUNK_BYTES);
+    }
+
+    /** The new mail of an agent that has gone back must not pass for repeats, whatever the clocks say now. */
+    private void numberAboveSavedMail(Resident agent) {
+        long saved = census.lastSavedOf(agent.name);
+        if (saved > agent.outbox().issued()) {
+            var _ = agent.outbox().issue(saved);
+        }
     }
 
     private Depot replay(int depot) {

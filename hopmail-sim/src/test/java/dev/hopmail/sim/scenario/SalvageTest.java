@@ -12,6 +12,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.depot.state.CompactRecords;
 import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.group.GroupState;
 import dev.hopmail.core.log.LogEntry;
 import dev.hopmail.core.log.LogFrame;
@@ -20,6 +21,7 @@ import dev.hopmail.core.log.MemoryStorage;
 import dev.hopmail.core.log.Snapshot;
 import dev.hopmail.core.log.Storage;
 import dev.hopmail.core.node.SpillDisk;
+import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.restore.Losses;
 import dev.hopmail.core.restore.Plan;
 import dev.hopmail.core.restore.Remains;
@@ -179,6 +181,46 @@ class SalvageTest {
         ask("b", "write");
         assertThat(rig.awaitDiary("a", 2)).containsExactly("first", "letter");
         assertThat(rig.diary("b")).containsExactly("kept", "write");
+    }
+
+    @Test
+    void anEarlierErasBackupSaysNothingOfThisErasParcels() {
+        rig.move("a", "host-3");
+        rig.move("a", "host-1");
+        Backup backup = new Backup(rig.cluster);
+        backup.restore();
+        rig.runSeconds(10);
+        rig.await(rig.newClient().create("later", Rig.TYPE, "host-1", "first"));
+        rig.awaitDiary("later", 1);
+        assertThat(rig.hostOf("later")).isEqualTo("host-1");
+        Runnable release = rig.drop(frame ->
+                (frame instanceof GroupFrame.Marked marked ? marked.frame() : frame) instanceof ParcelFrame.Piece);
+        rig.on("hop", (turn, _) -> turn.hop("host-3"));
+        rig.await(rig.newClient().sender("ops/hop").send("later", "hop"));
+        rig.runSeconds(1);
+        lose(rig.depotOf("host-3"));
+
+        assertThat(backup.salvage().losses().lost()).isEmpty();
+
+        release.run();
+        ask("later", "new");
+        assertThat(rig.diary("later")).containsSubsequence("first", "hop", "new");
+    }
+
+    @Test
+    void anAgentThatWentBackNumbersItsMailAboveWhatAFastClockLeftInLanes() {
+        Backup backup = new Backup(rig.cluster);
+        servers.forEach(server -> server.machine().skewClock(3_600_000_000L));
+        ask("b", "write");
+        rig.awaitDiary("a", 2);
+        servers.forEach(server -> server.machine().skewClock(0));
+        lose(rig.depotOf("host-3"));
+
+        backup.salvage();
+
+        ask("b", "write");
+        rig.runSeconds(3);
+        assertThat(rig.diary("a")).containsExactly("first", "letter", "letter");
     }
 
     @Test
