@@ -33,6 +33,7 @@ interface Locks {
   locks: Lock[];
   total: number;
   unreported: string[];
+  restoreOpen: boolean;
 }
 
 const SHOWN = 100;
@@ -57,11 +58,15 @@ export const locksPage: Page = ({ caller, signal }) => {
   return el("div", "stack", el("div", "title", el("h1", "", "Locked devices")), el("div", "filters", input), list);
 };
 
-function cards(caller: Caller, { locks, total, unreported }: Locks): HTMLElement[] {
+function cards(caller: Caller, { locks, total, unreported, restoreOpen }: Locks): HTMLElement[] {
   const parts = locks.slice(0, SHOWN).map((lock) => lockCard(caller, lock));
   if (total === 0) {
     parts.push(
-      el("div", "card", empty("Nothing is locked. A restore locks each device that was commanded after its backup.")),
+      el(
+        "div",
+        "card",
+        empty("Nothing is locked. A restore locks each device that may have been commanded after its backup."),
+      ),
     );
   } else if (total > SHOWN) {
     parts.push(empty(`and ${count(total - SHOWN)} more. Name a host to see its own.`));
@@ -70,6 +75,16 @@ function cards(caller: Caller, { locks, total, unreported }: Locks): HTMLElement
     const names = unreported.slice(0, HOSTS_NAMED).join(", ") + (unreported.length > HOSTS_NAMED ? ", …" : "");
     parts.push(
       empty(`Not heard since the restore, and may lock more: ${counted(unreported.length, "host")} (${names}).`),
+    );
+  }
+  if (locks.some((lock) => lock.lostCount === 0)) {
+    parts.push(empty("To end every lock that has no known lost command, run: hopmail unlock --unproved --write-off"));
+  }
+  if (restoreOpen) {
+    parts.push(
+      empty(
+        "The last restore is open, so hosts and connectors that are added now are locked too. To close it and end every lock, run: hopmail unlock --all --write-off",
+      ),
     );
   }
   return parts;
