@@ -343,6 +343,19 @@ class RestoreTest {
                 .containsSubsequence("admit scada", "revoke client:leaked", "admit all clients");
     }
 
+    @KnownIssue
+    void aHostThatWasRevokedSinceStaysOutThoughNoServerRemembers() {
+        Backup backup = new Backup(rig.cluster);
+        Identity stolen = new Identity(Identity.Role.HOST, "host-2");
+        order(ClusterMap.revocationOf(stolen));
+        emptyEveryServer();
+
+        Topology restored = new Topology(backup.restore().map());
+
+        ExpectedFailure.rightBehaviour(
+                () -> assertThat(restored.revokes(stolen)).isTrue());
+    }
+
     @Test
     void whileTheRosterServesNoRestoreOrSalvageHoldsAClient() {
         Backup backup = backUpAndGoOn();

@@ -7,6 +7,7 @@ import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.restore.Plan;
+import dev.hopmail.core.restore.Restorer;
 import dev.hopmail.core.restore.ServerLogs;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.sim.cluster.SimRestore;
@@ -42,6 +43,53 @@ class StrayServersTest {
 
         silent.forEach(SimMachine::kill);
         assertThat(backup.restore().servers()).hasSize(7);
+    }
+
+    private void cutOffTheSilent() {
+        var _ = rig.network.partition(
+                silent,
+                rig.cluster.servers().stream()
+                        .map(SimServer::machine)
+                        .filter(machine -> !silent.contains(machine))
+                        .toList(),
+                true);
+    }
+
+    private void expectTheOldEraToEnd(Plan plan) {
+        rig.runSeconds(20);
+        ExpectedFailure.rightBehaviour(() -> assertThat(rig.cluster.servers())
+                .filteredOn(server -> server.era().number() < plan.map().era())
+                .flatMap(server -> server.members().values())
+                .noneMatch(running -> running.member().leading()));
+    }
+
+    @KnownIssue
+    void aMajorityThatIsOnlyCutOffStopsServing() {
+        silence(2);
+        silent.forEach(SimMachine::kill);
+        SimRestore toldThatTheyAreOff = new SimRestore(rig.cluster);
+        cutOffTheSilent();
+        silent.forEach(rig.cluster::restart);
+        Plan plan = toldThatTheyAreOff.plan(backup.remains());
+        Restorer restorer = toldThatTheyAreOff.restorer(plan);
+        restorer.stage();
+        restorer.announce();
+
+        expectTheOldEraToEnd(plan);
+    }
+
+    @KnownIssue
+    void soDoesOneThatIsCutOffJustBeforeTheAnnouncement() {
+        SimRestore restore = new SimRestore(rig.cluster);
+        Plan plan = restore.plan(backup.remains());
+        Restorer restorer = restore.restorer(plan);
+        restorer.stage();
+        silence(2);
+        rig.network.tap((_, to, frame, _) -> !(frame instanceof CallFrame.Call && silent.contains(to)));
+        cutOffTheSilent();
+        assertThat(restorer.announce()).hasSize(2);
+
+        expectTheOldEraToEnd(plan);
     }
 
     @Test
