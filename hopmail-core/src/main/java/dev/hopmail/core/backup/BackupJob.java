@@ -1,16 +1,19 @@
 package dev.hopmail.core.backup;
 
 import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.call.BackupAnswer;
 import dev.hopmail.core.call.BackupRequest;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.log.Pedigree;
 import dev.hopmail.core.node.Env;
+import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  *       those snapshots, and all that has been acknowledged. It must be later than every cut in the store.
  *   <li>Have each commit an entry with {@code n + 1}, which ends its part of the cut.
  *   <li>Have the roster commit one last, since a group may rest on any map up to now. If the map then has a group that is
- *       not being copied, start again.
+ *       not being copied, start again. Likewise if a device has been moved or unlocked meanwhile, since that order may rest
+ *       on commands which the depots' parts lack.
  *   <li>Copy the logs through those entries. If the map then has another era, start again. Otherwise write the manifest.
  * </ol>
  *
@@ -152,11 +156,12 @@ public final class BackupJob {
     }
 
     private void readMap(Consumer<ClusterMap> then) {
+        askRoster(new RosterRequest.ReadMap(), answer -> then.accept(((ServerAnswer.CurrentMap) answer).map()));
+    }
+
+    private void askRoster(Request request, Consumer<Answer> then) {
         askLeaders(
-                List.of(ClusterMap.ROSTER),
-                new RosterRequest.ReadMap(),
-                answers -> then.accept(
-                        ((ServerAnswer.CurrentMap) Objects.requireNonNull(answers.get(ClusterMap.ROSTER))).map()));
+                List.of(ClusterMap.ROSTER), request, answers -> answers.values().forEach(then));
     }
 
     private void copy(ClusterMap map) {
@@ -208,6 +213,22 @@ public final class BackupJob {
                 .toList();
     }
 
+    private static List<Long> rewirings(ClusterMap map) {
+        return map.hosts().stream()
+                .map(ClusterMap.Host::rewired)
+                .filter(mark -> mark != 0)
+                .toList();
+    }
+
+    private void readUnlocks(Consumer<List<AuditEntry>> then) {
+        askRoster(
+                new ServerRequest.GetAudit(),
+                answer -> then.accept(((ServerAnswer.Audit) answer)
+                        .entries().stream()
+                                .filter(entry -> entry.action().equals(RosterRequest.Unlock.ACTION))
+                                .toList()));
+    }
+
     /** One attempt, with the copies as they were when it began. */
     private final class Cut {
         private final ClusterMap map;
@@ -240,13 +261,14 @@ public final class BackupJob {
          * Gives the roster's founding if the cluster is still that of its map, and the archive would take this cut. Otherwise
          * it starts again. A client never returns to an era, so all that it has read until then is of the map's.
          */
-        private void admit(boolean mayHaveGrown, LongConsumer then) {
+        private void admit(boolean mayHaveChanged, LongConsumer then) {
             raise(
                     List.of(ClusterMap.ROSTER),
                     0,
                     answers -> readMap(later -> {
-                        boolean grown = later.groups().size() != map.groups().size();
-                        if (later.era() != map.era() || (!mayHaveGrown && grown)) {
+                        boolean changed = later.groups().size() != map.groups().size()
+                                || !rewirings(later).equals(rewirings(map));
+                        if (later.era() != map.era() || (!mayHaveChanged && changed)) {
                             copy(later);
                             return;
                         }
@@ -275,8 +297,34 @@ public final class BackupJob {
 
         void take() {
             listener.cutting();
-            propose(() ->
-                    seal(depotsAndHomes(map), number + 1, () -> seal(List.of(ClusterMap.ROSTER), 0, this::sealed)));
+            if (map.restores().isEmpty()) {
+                sealAll(this::sealed);
+                return;
+            }
+            askRoster(new RosterRequest.ListLocks(""), answer -> {
+                RosterAnswer.Locks locks = (RosterAnswer.Locks) answer;
+                if (locks.restoreOpen()
+                        || locks.total() > 0
+                        || !locks.unreported().isEmpty()) {
+                    readUnlocks(this::sealWithNoUnlockBut);
+                } else {
+                    sealAll(this::sealed);
+                }
+            });
+        }
+
+        private void sealWithNoUnlockBut(List<AuditEntry> earlier) {
+            sealAll(() -> readUnlocks(now -> {
+                if (now.equals(earlier)) {
+                    sealed();
+                } else {
+                    readMap(BackupJob.this::copy);
+                }
+            }));
+        }
+
+        private void sealAll(Runnable then) {
+            propose(() -> seal(depotsAndHomes(map), number + 1, () -> seal(List.of(ClusterMap.ROSTER), 0, then)));
         }
 
         /** A group that is added after this check is in no part of the cut, the roster's included. */

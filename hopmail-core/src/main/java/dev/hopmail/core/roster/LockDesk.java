@@ -169,7 +169,7 @@ final class LockDesk {
                         + chosen.stream().mapToLong(Lock::lostCount).sum() + " commands known to be lost and "
                         + chosen.stream().mapToLong(Lock::withheldCount).sum() + " withheld";
         decision.audit(
-                "unlock",
+                RosterRequest.Unlock.ACTION,
                 order.target().label(),
                 tally + (unbalanced.isEmpty() ? "" : "; written off") + (closing ? "; the restore is closed" : ""));
     }

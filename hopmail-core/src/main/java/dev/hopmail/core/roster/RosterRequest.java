@@ -60,7 +60,10 @@ public sealed interface RosterRequest extends Request {
      * @param writeOff even if a lost command may not have had its repeat yet
      */
     @Tag(122)
-    record Unlock(Target target, boolean writeOff) implements Change {}
+    record Unlock(Target target, boolean writeOff) implements Change {
+        /** In the audit trail. */
+        public static final String ACTION = "unlock";
+    }
 
     /**
      * Adds a server, unless the map has it.

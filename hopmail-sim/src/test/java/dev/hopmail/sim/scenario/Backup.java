@@ -19,16 +19,19 @@ final class Backup {
     private final MemoryStore store = new MemoryStore();
 
     Backup(SimCluster cluster) {
+        this(cluster, () -> {});
+    }
+
+    Backup(SimCluster cluster, Runnable meanwhile) {
         this.cluster = cluster;
         SimMachine machine = cluster.addClientMachine();
-        cluster.world()
-                .await(
-                        BackupJob.start(
-                                cluster.connect(machine, Duration.ofSeconds(2)),
-                                store,
-                                BackupJob.Settings.once(Backups.AUTHORITY),
-                                BackupJob.Listener.NONE),
-                        60 * World.SECOND);
+        var cut = BackupJob.start(
+                cluster.connect(machine, Duration.ofSeconds(2)),
+                store,
+                BackupJob.Settings.once(Backups.AUTHORITY),
+                BackupJob.Listener.NONE);
+        meanwhile.run();
+        cluster.world().await(cut, 60 * World.SECOND);
         machine.kill();
     }
 
