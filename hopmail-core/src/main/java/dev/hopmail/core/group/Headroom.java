@@ -122,10 +122,9 @@ public final class Headroom {
             others = fresh
                     ? said.others() + Math.max(0, said.own() - last.ownThen().own())
                     : Math.min(said.others(), own.others());
-            disk.consider(
-                    member,
-                    said.diskQuota(),
-                    said.diskUsed() + own.diskUsed() - last.ownThen().diskUsed());
+            // Each server compacts its file when it will, so room that this one has freed says nothing of a running one.
+            long grown = own.diskUsed() - last.ownThen().diskUsed();
+            disk.consider(member, said.diskQuota(), said.diskUsed() + (fresh ? Math.max(0, grown) : grown));
         }
         Heap use = new Heap(last == null ? own.budget() : last.use().budget(), Math.max(others, announced));
         if (spare(use) < spare(tightest)) {
