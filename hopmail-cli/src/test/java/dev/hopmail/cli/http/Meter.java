@@ -5,6 +5,7 @@ import dev.hopmail.api.Effect;
 import dev.hopmail.api.Message;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Turn;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Arrays;
 
@@ -26,9 +27,21 @@ public final class Meter implements Agent {
             case "Negative" -> turn.reject("negative");
             case "Poison" -> throw new IllegalStateException("<b>cannot read this</b>");
             default -> {
-                turn.set(StateKey.bytes("last"), message.payload().bytes());
+                keep(turn, message);
                 turn.reply(message.payload());
             }
+        }
+    }
+
+    /** Only a typed value is shown as JSON. A note's list holds numbers that no double could. */
+    private static void keep(Turn turn, Message message) {
+        byte[] bytes = message.payload().bytes();
+        if (!message.payload().kind().equals("Note")) {
+            turn.set(StateKey.bytes("last"), bytes);
+        } else if (bytes[0] == '[') {
+            turn.set(StateKey.of("last", BigDecimal[].class), message.as(BigDecimal[].class));
+        } else {
+            turn.set(StateKey.of("last", Object.class), message.as(Object.class));
         }
     }
 
