@@ -32,7 +32,8 @@ public final class Deadlines extends Checker {
     // A host carries its correction forward by its monotonic clock, which may run fast.
     private static final long CORRECTION_NANOS = World.SECOND / 2;
 
-    private record Allowance(long recordedNanos, Instant from, long nanos) {}
+    /** @param lagNanos how far {@code turn.now()} was behind the true start of its turn */
+    private record Allowance(long recordedNanos, long beganNanos, long lagNanos, long nanos) {}
 
     private final World world;
     // By the number in the command, since a run that is thrown away can give its id to another.
@@ -54,8 +55,10 @@ public final class Deadlines extends Checker {
     }
 
     /** A handler has just given a command that long from {@code turn.now()}, which in a slow one is some time ago. */
-    public void allowed(long command, Instant from, long nanos) {
-        proposed.put(command, new Allowance(world.now(), from, nanos));
+    public void allowed(long command, long turnBeganNanos, Instant from, long nanos) {
+        long claimed = (SimMachine.trueMicros(world) / 1_000 - from.toEpochMilli()) * World.MILLI;
+        long lag = claimed - (world.now() - turnBeganNanos);
+        proposed.put(command, new Allowance(world.now(), turnBeganNanos, lag, nanos));
         noteCluster();
     }
 
@@ -88,8 +91,7 @@ public final class Deadlines extends Checker {
                     () -> outcome.id() + " lost its age, though no depot has had most of its servers restart");
         } else if (outcome.detail().startsWith(HostFrame.Performed.DEADLINE_PASSED)) {
             noteCluster();
-            long waited =
-                    (SimMachine.trueMicros(world) / 1_000 - allowance.from().toEpochMilli()) * World.MILLI;
+            long waited = world.now() - allowance.beganNanos() + Math.min(allowance.lagNanos(), excusedLagNanos());
             long least = leastWait(allowance.nanos());
             require(
                     waited >= least - World.SECOND / 4,
@@ -117,6 +119,14 @@ public final class Deadlines extends Checker {
                 .filter(machine -> machine.restartedSince(since))
                 .count();
         return restarted >= Quorums.majority(members.size());
+    }
+
+    /** A turn's time may be old only by as much as some clock has been behind. */
+    private long excusedLagNanos() {
+        return -machines.values().stream()
+                        .mapToLong(SimMachine::leastSkewMicros)
+                        .reduce(0, Math::min)
+                * World.MICRO;
     }
 
     /** A wrong clock excuses only as much as it has been ahead. Only one that has been set drifts. */

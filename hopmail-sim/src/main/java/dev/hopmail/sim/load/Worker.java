@@ -45,6 +45,7 @@ public sealed class Worker implements Agent permits PickyWorker {
     private final Dice dice;
     private final Habits habits;
     final List<Step.Deed> deeds = new ArrayList<>();
+    private long turnBeganNanos;
 
     public Worker(Stage stage) {
         this.stage = stage;
@@ -128,6 +129,7 @@ public sealed class Worker implements Agent permits PickyWorker {
     }
 
     final void act(Turn turn, Runnable cause) {
+        turnBeganNanos = stage.world.now();
         deeds.clear();
         long before = digest(turn);
         cause.run();
@@ -279,7 +281,7 @@ public sealed class Worker implements Agent permits PickyWorker {
         long nanos = mayExpire ? dice.anyScale(World.MILLI, 2 * World.SECOND) : Effect.PATIENCE.toNanos();
         String id = turn.effect(mayExpire ? effect.before(turn.now().plusNanos(nanos)) : effect);
         if (mayExpire || !kind.storesIds) {
-            stage.ledger.effectsOnce().deadlines().allowed(command, turn.now(), nanos);
+            stage.ledger.effectsOnce().deadlines().allowed(command, turnBeganNanos, turn.now(), nanos);
         }
         deeds.add(new Step.Commanded(id, kind, host, device, command, mayExpire));
     }

@@ -127,6 +127,11 @@ public final class SimMachine {
         return skewsUntil.values().stream().reduce(skewMicros, Math::max);
     }
 
+    /** Negative if its clock has ever been behind. */
+    public long leastSkewMicros() {
+        return skewsUntil.values().stream().reduce(skewMicros, Math::min);
+    }
+
     public long skewMicros() {
         return skewMicros;
     }
