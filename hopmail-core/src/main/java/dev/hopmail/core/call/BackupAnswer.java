@@ -44,4 +44,9 @@ public sealed interface BackupAnswer extends Answer {
             boolean whole,
             @Since(7) Pedigree pedigree)
             implements BackupAnswer {}
+
+    /** As {@code Fingerprints.digestAt}. The member has none before the index {@code oldest}. */
+    @Since(7)
+    @Tag(106)
+    record Digest(long value, long oldest) implements BackupAnswer {}
 }

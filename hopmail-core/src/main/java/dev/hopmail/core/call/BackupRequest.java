@@ -62,4 +62,9 @@ public sealed interface BackupRequest extends Request {
      */
     @Tag(109)
     record Freeze() implements BackupRequest {}
+
+    /** Of any member. Answered with {@link BackupAnswer.Digest}. */
+    @Since(7)
+    @Tag(106)
+    record ReadDigest(LogPosition entry) implements BackupRequest {}
 }

@@ -53,6 +53,9 @@ final class BackupDesk {
             case BackupRequest.Freeze _ -> reply.accept(freeze.hold(link));
             case BackupRequest.NoteCut _ -> throw new IllegalArgumentException("that is for the roster's service");
             case BackupRequest.DescribeLog _ -> reply.accept(extent());
+            case BackupRequest.ReadDigest(LogPosition entry) ->
+                reply.accept(new BackupAnswer.Digest(
+                        log.committed().digestAt(entry), log.committed().oldestDigest()));
             case BackupRequest.KeepLog _ -> {
                 LogPosition offered = log.committed().keep();
                 reply.accept(offered == null ? new BackupAnswer.Gone() : extent(offered));

@@ -125,8 +125,17 @@ public final class CommittedLog {
                 log.roll(),
                 new LogPosition(commit, log.termAt(commit)),
                 log.rollAt(commit),
-                log.digestAt(log.lastIndex()),
-                log.rivals());
+                log.digestAt(commit));
+    }
+
+    /** As {@link Fingerprints#digestAt}, committed or not. */
+    public long digestAt(LogPosition entry) {
+        return log.holds(entry.index(), entry.term()) ? log.digestAt(entry.index()) : Digests.UNKNOWN;
+    }
+
+    /** The index before which it has none. */
+    public long oldestDigest() {
+        return log.base();
     }
 
     public long commitIndex() {

@@ -28,7 +28,6 @@ final class LocalLog {
     // Both are keyed by the index at which a value starts, and know every index from base to last.
     private final TreeMap<Long, Long> terms = new TreeMap<>();
     private final TreeMap<Long, MembershipEntry> rolls = new TreeMap<>();
-    private final Map<String, Tip> forkedTips = new TreeMap<>();
     private final Digests digests = new Digests();
     private final ArrayDeque<PendingSync> pendingSyncs = new ArrayDeque<>();
 
@@ -190,18 +189,6 @@ final class LocalLog {
 
     boolean differs(Snapshot other) {
         return differs(other.index(), other.term(), other.digest());
-    }
-
-    void noteFork(String member, Tip tip) {
-        forkedTips.put(member, tip);
-    }
-
-    /** As {@link Pedigree#rivals}. */
-    List<Long> rivals() {
-        return forkedTips.values().stream()
-                .filter(tip -> differs(tip.index(), tip.term(), tip.digest()))
-                .map(Tip::digest)
-                .toList();
     }
 
     /** Takes its leader's digest for an entry that they share, or a term that began before an upgrade would have none. */

@@ -1,7 +1,6 @@
 package dev.hopmail.core.log;
 
 import dev.hopmail.core.log.History.Relation;
-import java.util.List;
 
 /**
  * What a log tells of its past, so that a backup or a salvage can compare it with another.
@@ -10,22 +9,25 @@ import java.util.List;
  * @param committed the last entry that it knows to have committed
  * @param history without the key
  * @param halted whether its group has found that it lost a commit
- * @param digest the log's at its last entry, or 0
- * @param rivals the same of other logs, which its member has found to have other entries from the same leader
  */
-public record Pedigree(Mark last, Mark committed, History history, boolean halted, long digest, List<Long> rivals) {
+public record Pedigree(Mark last, Mark committed, History history, boolean halted) {
     /**
      * Names one entry among all that a group's members have ever written.
      *
      * @param founding as {@link ReplicatedLog#founding}, or 0 if the entry's log cannot tell of its past
      * @param boot as in a {@link Landmark}
+     * @param digest likewise
      */
-    public record Mark(long founding, LogPosition position, long boot) {
+    public record Mark(long founding, LogPosition position, long boot, long digest) {
         public static final Mark NONE = new Mark(0, LogPosition.START, 0);
 
+        public Mark(long founding, LogPosition position, long boot) {
+            this(founding, position, boot, Digests.UNKNOWN);
+        }
+
         /** {@code history} is that of the roll in force at the entry. */
-        static Mark of(LogPosition entry, History history) {
-            return history.key().isEmpty() ? NONE : new Mark(history.founding(), entry, history.boot());
+        static Mark of(LogPosition entry, History history, long digest) {
+            return history.key().isEmpty() ? NONE : new Mark(history.founding(), entry, history.boot(), digest);
         }
 
         public boolean known() {
@@ -38,16 +40,13 @@ public record Pedigree(Mark last, Mark committed, History history, boolean halte
             MembershipEntry roll,
             LogPosition commit,
             MembershipEntry rollAtCommit,
-            long digest,
-            List<Long> rivals) {
+            long digestAtCommit) {
         History history = roll.history();
         return new Pedigree(
-                Mark.of(end, history),
-                Mark.of(commit, rollAtCommit.history()),
+                Mark.of(end, history, Digests.UNKNOWN),
+                Mark.of(commit, rollAtCommit.history(), digestAtCommit),
                 new History(history.boot(), "", history.earlier(), Digests.UNKNOWN),
-                !roll.halt().isEmpty(),
-                digest,
-                rivals);
+                !roll.halt().isEmpty());
     }
 
     /** A disk knows of no commit after its snapshot. */
@@ -58,8 +57,7 @@ public record Pedigree(Mark last, Mark committed, History history, boolean halte
                 disk.roll(),
                 new LogPosition(snapshot.index(), snapshot.term()),
                 snapshot.roll(),
-                Digests.UNKNOWN,
-                List.of());
+                snapshot.digest());
     }
 
     /** As {@link History#relationTo}. */
@@ -75,10 +73,5 @@ public record Pedigree(Mark last, Mark committed, History history, boolean halte
     /** Whether it is known to share no entry with the logs of that founding. */
     public boolean foundedApartFrom(long founding) {
         return last.known() && founding != 0 && founding != last.founding();
-    }
-
-    /** Whether they are known to have forked within one term, which no history shows. */
-    public boolean isRivalOf(Pedigree other) {
-        return rivals.contains(other.digest) || other.rivals.contains(digest);
     }
 }

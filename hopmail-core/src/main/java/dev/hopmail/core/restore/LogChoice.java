@@ -21,6 +21,7 @@ final class LogChoice {
 
     private final Map<Integer, List<LogCopy>> copies = new TreeMap<>();
     private final List<Dropped> dropped = new ArrayList<>();
+    private final Rivals rivals = new Rivals();
 
     LogChoice(Collection<? extends LogCopy> all) {
         for (LogCopy copy : all) {
@@ -56,7 +57,8 @@ final class LogChoice {
         for (Manifest.Part part : cut.parts()) {
             drop(
                     part.group(),
-                    copy -> copy.pedigree().relationTo(part.mark()) == Relation.FORKED,
+                    copy -> copy.pedigree().relationTo(part.mark()) == Relation.FORKED
+                            || copy.fingerprints().differFrom(part.mark()),
                     "which went on without some of the backup's data");
             of(part.group()).removeIf(copy -> copy.end().index() < part.through());
         }
@@ -109,28 +111,31 @@ final class LogChoice {
         return chosen;
     }
 
-    private static List<LogCopy> complete(List<LogCopy> all) {
+    private List<LogCopy> complete(List<LogCopy> all) {
+        // A third copy may be comparable with neither of two rivals, but it cannot have the entries of both.
+        if (all.stream().anyMatch(copy -> all.stream().anyMatch(other -> rivals.are(copy, other)))) {
+            return List.of();
+        }
         return all.stream()
                 .filter(copy -> all.stream().noneMatch(other -> misses(copy, other)))
                 .toList();
     }
 
     /**
-     * Whether that copy lacks a commit of the other. In a sound group, tails that differ never committed. A halt, a rival or a second
+     * Whether that copy lacks a commit of the other. In a sound group, tails that differ never committed. A halt or a second
      * founding shows that the group was not sound, and a member forgets in a restart how much had committed.
      */
-    private static boolean misses(LogCopy copy, LogCopy other) {
+    private boolean misses(LogCopy copy, LogCopy other) {
         Pedigree own = copy.pedigree();
         Pedigree theirs = other.pedigree();
         boolean sound = own.halted() == theirs.halted()
-                && theirs.rivals().isEmpty()
                 && !own.foundedApartFrom(theirs.last().founding());
-        return own.isRivalOf(theirs)
+        return rivals.are(copy, other)
                 || own.relationTo(sound ? theirs.committed() : theirs.last()).lacks();
     }
 
     /** A copy that ends before the fork is on no side. */
-    private static List<String> sides(List<LogCopy> all) {
+    private List<String> sides(List<LogCopy> all) {
         List<LogCopy> forked = all.stream()
                 .filter(copy -> all.stream().anyMatch(other -> apart(copy, other)))
                 .toList();
@@ -145,7 +150,7 @@ final class LogChoice {
                 .toList();
     }
 
-    private static boolean apart(LogCopy one, LogCopy other) {
+    private boolean apart(LogCopy one, LogCopy other) {
         return misses(one, other) && misses(other, one);
     }
 

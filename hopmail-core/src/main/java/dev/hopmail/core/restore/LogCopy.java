@@ -1,6 +1,7 @@
 package dev.hopmail.core.restore;
 
 import dev.hopmail.core.group.GroupState;
+import dev.hopmail.core.log.Fingerprints;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.Pedigree;
 import java.util.List;
@@ -14,6 +15,8 @@ public interface LogCopy {
     LogPosition end();
 
     Pedigree pedigree();
+
+    Fingerprints fingerprints();
 
     /** By its last roll. */
     List<String> voters();

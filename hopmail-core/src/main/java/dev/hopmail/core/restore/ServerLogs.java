@@ -9,6 +9,7 @@ import dev.hopmail.core.call.BackupRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.group.GroupState;
+import dev.hopmail.core.log.Fingerprints;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.Pedigree;
 import dev.hopmail.core.log.Storage;
@@ -75,6 +76,8 @@ public final class ServerLogs {
         final ClusterMap.Server at;
         final int group;
         private final BackupAnswer.Frozen frozen;
+        /** Spares a call for each old term. */
+        private long oldestDigest;
 
         Log(ClusterMap.Server at, int group, BackupAnswer.Frozen frozen) {
             this.at = at;
@@ -100,6 +103,21 @@ public final class ServerLogs {
         @Override
         public Pedigree pedigree() {
             return frozen.pedigree();
+        }
+
+        @Override
+        public Fingerprints fingerprints() {
+            // A member that sends no pedigree is below level 7, and could not read the request.
+            return pedigree().last().known() ? this::digestAt : Fingerprints.NONE;
+        }
+
+        private long digestAt(LogPosition entry) {
+            if (entry.index() < oldestDigest) {
+                return 0;
+            }
+            BackupAnswer.Digest digest = (BackupAnswer.Digest) ask(new BackupRequest.ReadDigest(entry));
+            oldestDigest = digest.oldest();
+            return digest.value();
         }
 
         @Override

@@ -2,6 +2,8 @@ package dev.hopmail.runtime.disk;
 
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.group.GroupState;
+import dev.hopmail.core.log.DiskFingerprints;
+import dev.hopmail.core.log.Fingerprints;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.Pedigree;
 import dev.hopmail.core.log.Storage;
@@ -35,10 +37,11 @@ public final class FolderCopy {
         this.server = server;
         Disk disk = Disk.readOnly(root.resolve("format"));
         snapshots = new SnapshotFiles(root.resolve("snapshots"), disk);
-        Recovery recovery = new Recovery(root.resolve("wal"), disk, snapshots);
+        CoveredEntries covered = new CoveredEntries();
+        Recovery recovery = new Recovery(root.resolve("wal"), disk, snapshots, covered::note);
         recovery.used().forEach(segment -> segments.put(segment.number(), segment));
         for (Map.Entry<Integer, Recovery.Holding> each : recovery.holdings().entrySet()) {
-            Log log = new Log(each.getKey(), each.getValue());
+            Log log = new Log(each.getKey(), each.getValue(), covered);
             try {
                 log.readSnapshot(_ -> {});
                 log.readEntries(
@@ -73,11 +76,13 @@ public final class FolderCopy {
         private final int group;
         private final Recovery.Holding holding;
         private final Storage.Recovered recovered;
+        private final Fingerprints fingerprints;
 
-        Log(int group, Recovery.Holding holding) {
+        Log(int group, Recovery.Holding holding, CoveredEntries covered) {
             this.group = group;
             this.holding = holding;
             this.recovered = holding.recovered();
+            this.fingerprints = new DiskFingerprints(recovered, covered.by(holding.snapshot, group));
         }
 
         @Override
@@ -98,6 +103,11 @@ public final class FolderCopy {
         @Override
         public Pedigree pedigree() {
             return Pedigree.of(recovered);
+        }
+
+        @Override
+        public Fingerprints fingerprints() {
+            return fingerprints;
         }
 
         @Override

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -119,6 +120,11 @@ final class Recovery {
     private final List<String> scars = new ArrayList<>();
 
     Recovery(Path walFolder, Disk disk, SnapshotFiles snapshots) throws IOException {
+        this(walFolder, disk, snapshots, _ -> {});
+    }
+
+    /** {@code reader} is shown every sound record, whether it counts or not. */
+    Recovery(Path walFolder, Disk disk, SnapshotFiles snapshots, Consumer<Found> reader) throws IOException {
         withSnapshots = snapshots.groups();
         for (int group : withSnapshots) {
             snapshots.describe(group, holding(group));
@@ -131,6 +137,7 @@ final class Recovery {
                 torn |= scan.torn();
             } else {
                 replay(scan);
+                scan.records().forEach(reader);
                 // Releases that wrote no stops noted no segment either.
                 torn = scan.torn() || (!scan.stopped() && scan.segment().number() == reached);
             }

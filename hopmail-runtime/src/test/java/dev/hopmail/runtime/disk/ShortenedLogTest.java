@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk that has lost part of a log says so at every start, until its group has vouched for it, and then no more. */
 class ShortenedLogTest {
-    private static final DiskTuning SMALL = new DiskTuning(64 << 10, 1 << 30, 1 << 30, 8, Duration.ofDays(1));
+    static final DiskTuning SMALL = new DiskTuning(64 << 10, 1 << 30, 1 << 30, 8, Duration.ofDays(1));
 
     @TempDir
     private Path folder;
@@ -111,7 +111,7 @@ class ShortenedLogTest {
         }
     }
 
-    private static void install(TestLog log, long index, long term) {
+    static void install(TestLog log, long index, long term) {
         log.thread.<Boolean>await(done -> log.storage
                 .writeSnapshot(new Snapshot(index, term, Snapshot.NONE.roll()), true, () -> {})
                 .finish(() -> done.accept(true)));

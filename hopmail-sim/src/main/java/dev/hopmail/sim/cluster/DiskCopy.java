@@ -1,6 +1,8 @@
 package dev.hopmail.sim.cluster;
 
 import dev.hopmail.core.group.GroupState;
+import dev.hopmail.core.log.DiskFingerprints;
+import dev.hopmail.core.log.Fingerprints;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.MemoryStorage;
 import dev.hopmail.core.log.Pedigree;
@@ -29,6 +31,11 @@ public record DiskCopy(String server, int group, Storage.Recovered disk, List<by
     @Override
     public Pedigree pedigree() {
         return Pedigree.of(disk);
+    }
+
+    @Override
+    public Fingerprints fingerprints() {
+        return new DiskFingerprints(disk, List.of());
     }
 
     @Override

@@ -1,8 +1,6 @@
 package dev.hopmail.sim.scenario;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.hopmail.core.log.LogEntry;
 import dev.hopmail.core.log.LogFrame;
@@ -11,6 +9,8 @@ import dev.hopmail.core.restore.Remains;
 import dev.hopmail.core.restore.ServerLogs;
 import dev.hopmail.sim.cluster.DiskCopy;
 import dev.hopmail.sim.cluster.SimRestore;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.SimMachine;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -58,19 +58,36 @@ class ForkedTermTest {
 
     @Test
     void aSalvageIsRefusedUntilASideIsChosen() {
+        expectRefusal();
+    }
+
+    private void expectRefusal() {
         SimRestore restore = new SimRestore(rig.cluster);
 
         assertThatThrownBy(() -> new ServerLogs(restore, restore.site()).remains(null))
                 .hasMessageContaining("group " + rig.depotOf("host-1") + " has one history on");
     }
 
-    @KnownIssue
+    @Test
+    void soIsOneOfMembersThatHaveRestartedAndNotHeardEachOther() {
+        List<SimMachine> machines =
+                rig.cluster.servers().stream().map(SimServer::machine).toList();
+        var _ = rig.drop(frame -> frame instanceof LogFrame);
+        machines.forEach(SimMachine::kill);
+        machines.forEach(rig.cluster::restart);
+        rig.runSeconds(1);
+
+        expectRefusal();
+    }
+
+    @Test
     void soIsOneFromTheirDisksAlone() {
         List<LogCopy> disks = rig.cluster.servers().stream()
                 .<LogCopy>flatMap(server -> DiskCopy.of(server).stream())
                 .toList();
 
-        Throwable refusal = catchThrowable(() -> Remains.salvaged(disks, null, null));
-        ExpectedFailure.rightBehaviour(() -> assertThat(refusal).isNotNull());
+        assertThatThrownBy(() -> Remains.salvaged(disks, null, null))
+                .hasMessageContainingAll(
+                        "group " + rig.depotOf("host-1") + " has one history on", "server-1", "server-2", "server-3");
     }
 }

@@ -1,65 +1,116 @@
 package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.hopmail.client.Sender;
-import dev.hopmail.sim.cluster.Folder;
-import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.core.backup.BackupJob;
+import dev.hopmail.core.backup.MemoryStore;
+import dev.hopmail.core.restore.Plan;
+import dev.hopmail.core.restore.Remains;
+import dev.hopmail.core.restore.ServerLogs;
+import dev.hopmail.sim.cluster.DiskCopy;
+import dev.hopmail.sim.cluster.SimHost;
+import dev.hopmail.sim.cluster.SimRestore;
+import dev.hopmail.sim.load.Backups;
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
-/** A disk from between a backup and its restore seems to be ahead, and must count for nothing. */
+/** Two runs of one seed have the same leaders and terms, so one is what servers that were put back with their memory have lost. */
 class LostFutureTest {
-    private final Rig rig = new Rig();
-    private final int depot = rig.depotOf("host-1");
+    private final Rig lost = after("first");
+    private final Rig resumed = after("other");
+    private final int depot = lost.depotOf("host-1");
 
-    /** Large ones make the members take snapshots. */
-    private void sendFiller(Sender sender, int count, int bytes) {
-        for (int i = 0; i < count; i++) {
-            rig.await(sender.ask("filler", "x".repeat(bytes)));
-        }
+    private static Rig after(String message) {
+        Rig rig = new Rig();
+        rig.create("a", "host-1");
+        rig.send("a", message);
+        rig.awaitDiary("a", 1);
+        return rig;
     }
 
-    @ParameterizedTest
-    @CsvSource({
-        "5, 1, 0, 1, false",
-        "5, 1, 20, 1, false",
-        "30, 20000, 0, 1, false",
-        "30, 20000, 100, 1, false",
-        "60, 10000, 3, 200000, false",
-        "30, 20000, 60, 20000, false",
-        "5, 1, 0, 1, true",
-        "30, 20000, 0, 1, true"
-    })
-    void itsPeersRepairIt(int lost, int lostBytes, int later, int laterBytes, boolean restoredTwice) {
-        rig.create("a", "host-1");
-        rig.create("filler", "host-1");
-        rig.send("a", "copied");
-        rig.awaitDiary("a", 1);
-        SimServer victim = rig.leaderOf(depot);
-        Backup backup = new Backup(rig.cluster);
-        if (restoredTwice) {
-            backup.restore();
-        }
-        Sender before = rig.newClient().sender("ops/lost");
-        rig.await(before.ask("a", "lost"));
-        sendFiller(before, lost, lostBytes);
-        rig.runSeconds(2);
-        Folder old = victim.folder().copy();
+    private static void backUp(Rig rig, MemoryStore store) {
+        rig.await(BackupJob.start(
+                rig.newClient(), store, BackupJob.Settings.once(Backups.AUTHORITY), BackupJob.Listener.NONE));
+    }
 
-        backup.restore();
-        Sender after = rig.newClient().sender("ops/new");
-        rig.await(after.ask("a", "new"));
-        sendFiller(after, later, laterBytes);
-        rig.runSeconds(2);
-        victim.machine().kill();
-        victim.swapFolder(old);
-        rig.cluster.restart(victim.machine());
-        rig.runSeconds(30);
+    private void outgrow(int bytesEach) {
+        Rig.numbered("x".repeat(bytesEach), 60).forEach(message -> resumed.send("a", message));
+    }
 
-        assertThat(rig.leaderOf(depot)).isEqualTo(victim);
-        rig.await(after.ask("a", "last"));
-        assertThat(rig.diary("a")).isEqualTo(List.of("copied", "new", "last"));
+    private Throwable salvageOfBoth() {
+        List<DiskCopy> disks = Stream.of(
+                        lost.cluster.servers().getFirst(),
+                        resumed.cluster.servers().getLast())
+                .flatMap(server -> DiskCopy.of(server).stream())
+                .filter(disk -> disk.group() == depot)
+                .toList();
+        return catchThrowable(() -> Remains.salvaged(disks, null, null));
+    }
+
+    /** Gives the depot's halt, once a host that saw the lost future has come back. */
+    private String hearWitness() {
+        SimHost host = resumed.cluster.host("host-1");
+        host.machine().kill();
+        host.seen().putAll(lost.cluster.host("host-1").seen());
+        resumed.cluster.restart(host.machine());
+        resumed.runSeconds(10);
+        return Images.halt(resumed.cluster, depot);
+    }
+
+    @Test
+    void aSalvageKeepsItsBackupThoughTheLogsHaveOutgrownThat() {
+        MemoryStore store = new MemoryStore();
+        backUp(lost, store);
+        outgrow(1);
+
+        SimRestore restore = new SimRestore(resumed.cluster);
+        Remains remains = new ServerLogs(restore, restore.site()).remains(dev.hopmail.core.backup.Backup.open(store));
+        Plan plan = Backup.tellClients(resumed.cluster, restore.run(remains));
+
+        assertThat(resumed.diary("a")).containsExactly("first");
+        assertThat(plan.losses().droppedCopies()).anyMatch(line -> line.startsWith("depot " + depot + " on "));
+    }
+
+    @Test
+    void aSalvageOfBothIsRefusedThoughOneIsFarLonger() {
+        outgrow(1);
+
+        assertThat(salvageOfBoth()).hasMessageContaining("one history on server-1 and another on server-3");
+    }
+
+    @KnownIssue
+    void andThoughItKeepsNoEntryFromWhereTheyParted() {
+        outgrow(20_000);
+
+        Throwable refusal = salvageOfBoth();
+        ExpectedFailure.rightBehaviour(() -> assertThat(refusal).isNotNull());
+    }
+
+    @Test
+    void aWitnessOfItHaltsTheGroup() {
+        outgrow(1);
+
+        assertThat(hearWitness()).startsWith("host-1");
+    }
+
+    @KnownIssue
+    void soDoesOneWhoseEntrySnapshotsHaveCovered() {
+        outgrow(20_000);
+
+        String halt = hearWitness();
+        ExpectedFailure.rightBehaviour(() -> assertThat(halt).startsWith("host-1"));
+    }
+
+    @KnownIssue
+    void noLaterCutIsAddedToItsBackup() {
+        MemoryStore store = new MemoryStore();
+        backUp(lost, store);
+        outgrow(1);
+        backUp(resumed, new MemoryStore());
+
+        Throwable refusal = catchThrowable(() -> backUp(resumed, store));
+        ExpectedFailure.rightBehaviour(() -> assertThat(refusal).isNotNull());
     }
 }
