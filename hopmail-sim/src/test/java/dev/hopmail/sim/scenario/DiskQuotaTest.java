@@ -150,8 +150,7 @@ class DiskQuotaTest {
         ring.forEach(agent -> rig.await(rig.sender.ask(agent, "hello")));
     }
 
-    @Test
-    void mailThatComesBackCountsAgainstItsSender() {
+    private void reportToARetiredArchive() {
         rig.create("reporter", "host-1");
         rig.create("archive", "host-3");
         rig.await(rig.client.retire("archive"));
@@ -159,10 +158,28 @@ class DiskQuotaTest {
         rig.on("order", (turn, _) -> turn.send("archive", padded("report", BYTES)));
 
         rig.send("reporter", "begin");
-        rig.runSeconds(30);
+    }
+
+    @Test
+    void mailThatComesBackCountsAgainstItsSender() {
+        rig.on("returned report", (turn, _) -> turn.send("archive", padded("report", 2 * BYTES)));
+        reportToARetiredArchive();
+        // Compaction frees room for a few more turns, and each is followed by a try of the other mail.
+        for (int handled = -1; handled != rig.handled("reporter") && most <= QUOTA; rig.runSeconds(30)) {
+            handled = rig.handled("reporter");
+        }
 
         assertThat(rig.alerts()).contains("memory-held reporter");
         expectShortageThatSparesOthers();
+    }
+
+    @Test
+    void aSenderThatDropsWhatComesBackFinishesWithinTheQuota() {
+        reportToARetiredArchive();
+        rig.runSeconds(60);
+        rig.until(() -> rig.handled("reporter") == 4_001);
+
+        assertThat(most).isBetween(QUOTA / 2, QUOTA);
     }
 
     @Test
