@@ -166,6 +166,28 @@ class EnumLabelsTest {
         assertThat(Payload.of(both).as(Namesakes.class)).isEqualTo(both);
     }
 
+    enum Lower {
+        OPEN,
+        CLOSED;
+
+        @Override
+        public String toString() {
+            return this == OPEN ? "open" : "closed";
+        }
+    }
+
+    record Labelled(Lower breaker, Position fuse) {}
+
+    @Test
+    void norDoesItOnceItHasLabels() {
+        relabel("Whole", "OPEN");
+        byte[] written = Payload.of(new Namesakes(Breaker.Position.OPEN, Position.CLOSED))
+                .bytes();
+
+        assertThat(new Payload("Labelled", written).as(Labelled.class))
+                .isEqualTo(new Labelled(Lower.OPEN, Position.CLOSED));
+    }
+
     @Test
     void plainJsonMayGiveTheLabelOrTheName() {
         assertThat(List.of(read("\"Off\""), read("\"CLOSED\""))).containsOnly(Position.CLOSED);

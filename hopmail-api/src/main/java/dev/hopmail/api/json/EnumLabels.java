@@ -104,8 +104,8 @@ final class EnumLabels {
                 return labelled;
             }
             List<Enum<?>> meant = marked(text, reading.enums()::contains);
-            // This enum would have left a mark, so it has been renamed, or the writer had a copy of its own.
-            if (meant.isEmpty() && (labelled == null || marks.containsKey(labelled))) {
+            // A text that is no name leaves a mark, so the enum has been renamed or copied.
+            if (meant.isEmpty() && !byName.containsKey(text)) {
                 meant = marked(text, reading.enums()::containsOfAnyEnum);
             }
             if (meant.size() > 1) {
