@@ -122,7 +122,8 @@ public final class Headroom {
             others = fresh
                     ? said.others() + Math.max(0, said.own() - last.ownThen().own())
                     : Math.min(said.others(), own.others());
-            // Each server compacts its file when it will, so room that this one has freed says nothing of a running one.
+            // Each server compacts its file when it will, so room that this one has freed says nothing of a running
+            // one.
             long grown = own.diskUsed() - last.ownThen().diskUsed();
             disk.consider(member, said.diskQuota(), said.diskUsed() + (fresh ? Math.max(0, grown) : grown));
         }

@@ -210,17 +210,17 @@ public final class Mailbox {
     }
 
     /**
-     * The oldest entry of any other sender. It reads only the runs that have another's mark, and senders share marks.
+     * The oldest entry of any other sender that may pass. It reads only the runs that have another's mark, and senders share marks.
      *
      * @param thorough whether to read the other runs too, unless the mailbox is far over its cap
      */
-    public @Nullable StoredEntry oldestNotFrom(Set<String> senders, boolean thorough) {
+    public @Nullable StoredEntry oldestNotFrom(Set<String> senders, Predicate<String> mayPass, boolean thorough) {
         long theirs = thorough && footprint() <= 2L * Limits.QUEUE_BYTES
                 ? 0
                 : senders.stream()
                         .mapToLong(sender -> StoredEntry.markOf(Name.of(sender)))
                         .reduce(0, (one, other) -> one | other);
-        int address = find(agent, ~theirs, entry -> !senders.contains(entry.peer()));
+        int address = find(agent, ~theirs, entry -> !senders.contains(entry.peer()) && mayPass.test(entry.peer()));
         // A run that was not read may have an older one of that sender.
         return address == NONE ? null : oldestFrom(at(agent, address).peer());
     }

@@ -60,6 +60,21 @@ class PassesTest {
     }
 
     @Test
+    void aSourceUnderANewNameDoesNotPassItsOldOne() {
+        Rig rig = fillCollector(1);
+        int waiting = rig.inspect("collector").mailbox();
+        long era = rig.await(rig.client.era());
+        rig.await(rig.client.source("ops/relay/boot-1", era).send("collector", 1, "sample"));
+        assertThat(rig.await(rig.client.source("ops/relay/boot-2", era).send("collector", 1, "closed"))
+                        .acknowledged())
+                .isTrue();
+        rig.send("collector", "note");
+        rig.runSeconds(40);
+
+        assertThat(rig.inspect("collector").mailbox()).isEqualTo(waiting + 2);
+    }
+
+    @Test
     void aTimerThatWouldFreeTheDiskFiresWhileAMessageWaitsForIt() {
         Rig rig = Rig.forBacklogs();
         WaitsEndTest.limitMemory(rig, 16 * MIB);

@@ -104,9 +104,16 @@ final class Passes {
     }
 
     private @Nullable StoredEntry nextToPass(Resident agent, Holds own, boolean thorough) {
+        // A device goes on under another source's name once its records are saved, and relies on the mailbox's order.
+        boolean sourceWaits = own.waitingSenders.stream().anyMatch(sender -> isSource(agent, sender));
         return env.levels().current() >= FirstMessage.LEVEL && !FirstMessage.mayBeUnhandled(agent)
-                ? agent.mailbox().oldestNotFrom(own.waitingSenders, thorough)
+                ? agent.mailbox()
+                        .oldestNotFrom(own.waitingSenders, sender -> !sourceWaits || !isSource(agent, sender), thorough)
                 : null;
+    }
+
+    private static boolean isSource(Resident agent, String sender) {
+        return sender.startsWith("@") && agent.sources.containsKey(sender.substring(1));
     }
 
     void tick() {
