@@ -8,8 +8,8 @@
 
 **Fix.** A candidate that copies elect stands again, in a term from its clock, so no term is used twice. A follower whose snapshot contradicts its leader's log, across such a leap of terms, drops its log and snapshot as if they were damaged. Without a leap that is still a broken invariant.
 
-**Test.** `LostFutureTest`, with logs and snapshots of several lengths, and `FileStorageTest.aShorterLogTakesThePlaceOfADiscardedOneForGood`.
+**Test.** `DiskFromBeforeRestoreTest`, with logs and snapshots of several lengths, and `FileStorageTest.aShorterLogTakesThePlaceOfADiscardedOneForGood`.
 
 **Cost.** A hold takes one more round of votes. Terms take 8 bytes after `--exact` too. Like the stamp, it needs a clock that is later than at any earlier restore.
 
-**Since 0.5.0** [a restore makes a new cluster](../restore.md), which replaces this fix. The case is checked by `LostFutureTest`.
+**Since 0.5.0** [a restore makes a new cluster](../restore.md), which replaces this fix. The case is checked by `DiskFromBeforeRestoreTest`.
