@@ -4,6 +4,7 @@ import dev.hopmail.api.json.JsonText;
 import dev.hopmail.core.codec.Slice;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.stream.IntStream;
 
 /** State has no types, so a raw value that readers would take for JSON is stored with a mark behind it. */
 public final class RawValues {
@@ -16,11 +17,18 @@ public final class RawValues {
 
     private RawValues() {}
 
+    /** A value without a mark is judged again after each patch. A needless mark changes no reading. */
+    private static final int MOST_PARSED_BYTES = 1_024;
+
     public static boolean needsMark(byte[] raw) {
-        return isMarked(Slice.of(raw)) || (raw.length > 0 && FIRST_OF_JSON.indexOf(raw[0]) >= 0 && isJson(raw));
+        return isMarked(Slice.of(raw)) || (raw.length > 0 && FIRST_OF_JSON.indexOf(raw[0]) >= 0 && mayBeJson(raw));
     }
 
-    private static boolean isJson(byte[] raw) {
+    private static boolean mayBeJson(byte[] raw) {
+        if (raw.length > MOST_PARSED_BYTES) {
+            return IntStream.range(0, MOST_PARSED_BYTES)
+                    .noneMatch(at -> raw[at] >= 0 && raw[at] < ' ' && !Character.isWhitespace(raw[at]));
+        }
         try {
             var _ = JsonText.of(raw);
             return true;
