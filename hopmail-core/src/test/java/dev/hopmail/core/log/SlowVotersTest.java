@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -123,17 +124,29 @@ class SlowVotersTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 4, 5})
     void electionsEndThoughEveryTakeoverSilencesItsLeaderForSeconds(int size) {
+        assertThat(termAfterSilentTakeovers(size, 3_000)).isLessThan(10);
+    }
+
+    /** An expected failure. */
+    @Test
+    void andThoughItDoesSoForSix() {
+        assertThat(termAfterSilentTakeovers(5, 6_000))
+                .as("this known issue no longer shows: turn the test round, and update docs/known-issues.md")
+                .isGreaterThan(12);
+        Assumptions.abort("known issue: the group was still electing after twelve terms");
+    }
+
+    private static long termAfterSilentTakeovers(int size, long silenceMillis) {
         TestGroup busy = TestGroup.running(1, size);
         for (int election = 0; election < 12; election++) {
             TestMember leader = busy.leader();
             long term = leader.log.term();
-            leader.pause(3_000 * TestGroup.MILLI);
+            leader.pause(silenceMillis * TestGroup.MILLI);
             if (!busy.runUntil(
                     20_000, () -> busy.leader() != null && busy.leader().log.term() > term)) {
                 break;
             }
         }
-
-        assertThat(busy.leader().log.term()).isLessThan(10);
+        return busy.leader().log.term();
     }
 }

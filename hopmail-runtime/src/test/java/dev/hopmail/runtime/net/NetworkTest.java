@@ -16,6 +16,7 @@ import dev.hopmail.core.node.Identity.Role;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
 import dev.hopmail.core.node.Release;
+import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.runtime.tls.Credentials;
 import java.io.DataInputStream;
 import java.io.FilterOutputStream;
@@ -41,12 +42,14 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -514,6 +517,20 @@ final class NetworkTest {
 
     @Test
     void aCallerThatReadsNoAnswersIsServedNoMoreUntilItDoes() throws Exception {
+        assertThat(servedThoughUnread(i -> new CallFrame.Call(i, new ServerRequest.FindDistrict(), null), 1))
+                .isFalse();
+    }
+
+    /** An expected failure. */
+    @Test
+    void norIsAHostThatReadsNoAnswersToItsOtherFrames() throws Exception {
+        assertThat(servedThoughUnread(HostFrame.Ping::new, 30))
+                .as("this known issue no longer shows: turn the test round, and update docs/known-issues.md")
+                .isTrue();
+        Assumptions.abort("known issue: a host that read nothing was given over 100 MiB of answers");
+    }
+
+    private boolean servedThoughUnread(IntFunction<Frame> question, int withinSeconds) throws Exception {
         int calls = 200;
         String text = "x".repeat(1 << 20);
         Semaphore served = new Semaphore(0);
@@ -532,12 +549,13 @@ final class NetworkTest {
         });
         try (Raw raw = greet(hostKeys(), Frame.VERSION)) {
             for (int i = 0; i < calls; i++) {
-                write(raw, new CallFrame.Call(i, new ServerRequest.FindDistrict(), null));
+                write(raw, question.apply(i));
             }
             served.acquire(8);
-            assertThat(served.tryAcquire(calls / 2, 1, TimeUnit.SECONDS)).isFalse();
+            boolean early = served.tryAcquire(calls / 2, withinSeconds, TimeUnit.SECONDS);
             raw.socket().getInputStream().skipNBytes((long) calls * text.length());
-            served.acquire(calls - 8);
+            served.acquire((early ? calls / 2 : calls) - 8);
+            return early;
         }
     }
 

@@ -2,11 +2,14 @@ package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.LogTuning;
 import dev.hopmail.core.node.Tuning;
+import dev.hopmail.sim.cluster.Folder;
 import dev.hopmail.sim.cluster.Shape;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimServer;
@@ -14,6 +17,7 @@ import dev.hopmail.sim.cluster.Software;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -97,10 +101,7 @@ class SilentDepotTest {
         create("first", "host-1");
     }
 
-    @Test
-    void aHomeThatWentBackToBeforeItMetADepotCreatesNoNameTwice() {
-        start(others);
-        Images images = new Images(cluster, home);
+    private void createInALateDepotThatFallsSilent() {
         List<String> witnesses =
                 cluster.founding().members(cluster.founding().host("host-1").depot());
         servers.stream().filter(server -> witnesses.contains(server.name())).forEach(SimMachine::cutPower);
@@ -109,10 +110,44 @@ class SilentDepotTest {
         start(late);
         create("twice", "host-2");
         late.forEach(SimMachine::cutPower);
+    }
+
+    @Test
+    void aHomeThatWentBackToBeforeItMetADepotCreatesNoNameTwice() {
+        start(others);
+        Images images = new Images(cluster, home);
+        createInALateDepotThatFallsSilent();
         images.putBack();
         start(others);
 
         assertThatThrownBy(() -> create("twice", "host-1"))
                 .hasMessageContaining("depot " + silent + " has not answered");
+    }
+
+    @KnownIssue
+    void norDoesOneWhoseRosterWentBackAsFar() {
+        expectNoSecondCreationAfterAllGoBackBut(List.of());
+    }
+
+    @KnownIssue
+    void norOneWhoseRosterIsSilentWhileNoRunningServerKnowsOfTheDepot() {
+        expectNoSecondCreationAfterAllGoBackBut(cluster.founding().members(ClusterMap.ROSTER));
+    }
+
+    private void expectNoSecondCreationAfterAllGoBackBut(List<String> off) {
+        start(others);
+        Map<SimServer, Folder> images = new LinkedHashMap<>();
+        cluster.servers().stream()
+                .filter(server ->
+                        server.machine().up() && !off.contains(server.machine().name()))
+                .forEach(server -> images.put(server, server.folder().copy()));
+        createInALateDepotThatFallsSilent();
+        servers.stream().filter(SimMachine::up).forEach(SimMachine::cutPower);
+        cluster.host("host-1").machine().kill();
+        images.forEach(SimServer::swapFolder);
+        start(images.keySet().stream().map(SimServer::machine).toList());
+
+        Throwable refusal = catchThrowable(() -> create("twice", "host-1"));
+        ExpectedFailure.rightBehaviour(() -> assertThat(refusal).isNotNull());
     }
 }

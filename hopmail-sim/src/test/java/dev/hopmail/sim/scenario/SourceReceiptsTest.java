@@ -247,4 +247,24 @@ class SourceReceiptsTest {
         }
         assertThat(replay.stream().map(rig::await)).allMatch(Receipt::acknowledged);
     }
+
+    @KnownIssue
+    void aCounterThatStartsAgainPastTheFirstRecordsWithOldTimesGivesNoDuplicate() {
+        rig.create("a", "host-1");
+        sendAll(0, 200, this::send);
+
+        expectNoDuplicate(rig.await(source.send("a", 100, NOON.plusSeconds(100), "new")));
+    }
+
+    @KnownIssue
+    void aPositionThatWasSkippedWithoutAWordManyGapsAgoIsNoDuplicate() {
+        rig.create("a", "host-1");
+        sendAll(0, 400, i -> send(3 * i));
+
+        expectNoDuplicate(rig.await(send(151)));
+    }
+
+    private static void expectNoDuplicate(Receipt ofNewRecord) {
+        ExpectedFailure.rightBehaviour(() -> assertThat(ofNewRecord.status()).isNotEqualTo(Receipt.Status.DUPLICATE));
+    }
 }

@@ -2,6 +2,7 @@ package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
@@ -461,5 +462,17 @@ class WitnessTest {
         rig.runSeconds(10);
 
         assertThat(halt(depot)).isNotEmpty();
+    }
+
+    @KnownIssue
+    void serversThatWereAllEmptiedCreateNoNameAgainBeforeMostHostsAreHeard() {
+        saveFirstMail();
+        rig.runSeconds(2);
+        rig.machine("host-2").kill();
+        rebootOn(servers.stream().map(server -> server.folder().empty()).toList());
+        rig.runSeconds(10);
+
+        Throwable refusal = catchThrowable(() -> rig.await(rig.newClient().create("a", Rig.TYPE, "host-1", null)));
+        ExpectedFailure.rightBehaviour(() -> assertThat(refusal).isNotNull());
     }
 }
