@@ -66,7 +66,7 @@ public final class Bridge implements Executor, AutoCloseable {
             String source,
             SourceRecord record,
             long era,
-            @Nullable Object keeper,
+            @Nullable Hold hold,
             Runnable onSettled) {
         SourceOrder.Key line() {
             return new SourceOrder.Key(place.topic(), record.agent());
@@ -75,7 +75,7 @@ public final class Bridge implements Executor, AutoCloseable {
         Sent at(long position) {
             SourceRecord moved =
                     new SourceRecord(record.agent(), position, record.time(), record.payload(), record.traceparent());
-            return new Sent(serial, inbound, place, source, moved, era, keeper, onSettled);
+            return new Sent(serial, inbound, place, source, moved, era, hold, onSettled);
         }
     }
 
@@ -126,9 +126,9 @@ public final class Bridge implements Executor, AutoCloseable {
     }
 
     /** Lets records wait on disk, under that name. {@code resumes} is for a broker that does not keep them too. */
-    void openSidings(String name, boolean resumes) throws IOException {
+    void openSidings(String name, boolean resumes) throws IOException, InterruptedException {
         try {
-            sidings = Sidings.open(stateFolder().resolve("waiting-" + name), resumes, this::sendFromDisk);
+            sidings = Sidings.open(stateFolder().resolve("waiting-" + name), resumes, warnings, this::sendFromDisk);
         } catch (IOException e) {
             // An earlier run may have left records there, which no later one must pass.
             if (resumes && Files.exists(stateFolder())) {
@@ -167,23 +167,24 @@ public final class Bridge implements Executor, AutoCloseable {
      * Sends a record, or sets it aside.
      *
      * @param place may throw {@link IllegalArgumentException}, which makes the record a dead letter
-     * @param keeper whatever keeps all records from its oldest unsettled one in the broker, or null if nothing can
+     * @param hold null if the broker cannot keep a record that later ones have passed
+     * @param onSettled runs once the record has left memory, though it may wait on disk
      */
-    void deliver(Inbound inbound, Supplier<Place> place, @Nullable Object keeper, Runnable onSettled) {
+    void deliver(Inbound inbound, Supplier<Place> place, @Nullable Hold hold, Runnable onSettled) {
         try {
-            submit(inbound, place.get(), keeper, onSettled);
+            submit(inbound, place.get(), hold, onSettled);
         } catch (IllegalArgumentException e) {
             deadLetters.add("invalid", false, inbound, null, String.valueOf(e.getMessage()));
-            settled.add(onSettled);
+            finish(hold, onSettled);
         }
     }
 
-    private void submit(Inbound inbound, Place place, @Nullable Object keeper, Runnable onSettled) {
+    private void submit(Inbound inbound, Place place, @Nullable Hold hold, Runnable onSettled) {
         Payload payload = inbound.payload(kind == null ? "" : Limits.checkText("a kind's", kind.fill(inbound)));
         String source = sourceOf(place);
         SourceRecord record =
                 new SourceRecord(agent.fill(inbound), place.position(), place.time(), payload, inbound.traceparent());
-        Sent sent = new Sent(++serials, inbound, place, source, record, era, keeper, onSettled);
+        Sent sent = new Sent(++serials, inbound, place, source, record, era, hold, onSettled);
         if (place.past() == Place.Past.MAYBE_REPLAYED
                 && !place.unnumbered()
                 && deadLetters.hasSkipped(source, record.agent(), record.position())) {
@@ -192,12 +193,19 @@ public final class Bridge implements Executor, AutoCloseable {
                     true,
                     sent,
                     "it was skipped before, when " + record.agent() + " did not exist");
-            settled.add(onSettled);
+            finish(hold, onSettled);
         } else if (sidings != null && sidings.has(record.agent())) {
             setAside(sent);
         } else {
             start(sent);
         }
+    }
+
+    private void finish(@Nullable Hold hold, Runnable onSettled) {
+        if (hold != null) {
+            settled.add(hold.release());
+        }
+        settled.add(onSettled);
     }
 
     private String sourceOf(Place place) {
@@ -222,9 +230,7 @@ public final class Bridge implements Executor, AutoCloseable {
                 sent.inbound().origin(),
                 record.traceparent(),
                 sent.inbound().bytes());
-        if (Objects.requireNonNull(sidings).add(line, sent.keeper(), sent.onSettled())) {
-            settled.add(sent.onSettled());
-        }
+        settled.addAll(Objects.requireNonNull(sidings).add(line, sent.hold(), sent.onSettled()));
     }
 
     private void sendFromDisk(Siding.Line line, Runnable onSettled) {
@@ -272,15 +278,14 @@ public final class Bridge implements Executor, AutoCloseable {
         return settings.skipsUnknown() && failure.problem() == Problem.UNKNOWN_AGENT;
     }
 
-    /** A broker is the better place for records, so they go to disk only once they keep others out. */
+    /** A broker is the better place for records, so they go to disk only once they keep others out. Those from disk take turns. */
     private void refused(String name) {
         Underway<Sent> records = underway.get(name);
         if (records != null
                 && records.refused()
-                && jammed
                 && !records.withdrawn()
                 && sidings != null
-                && !sidings.has(name)) {
+                && (sidings.has(name) ? sidings.crowded() : jammed)) {
             records.withdraw();
             records.records().stream()
                     .map(Sent::source)
@@ -301,9 +306,15 @@ public final class Bridge implements Executor, AutoCloseable {
     private void leave(Sent sent) {
         order.settled(sent.line());
         Underway<Sent> fellows = fellowsOf(sent);
-        if (fellows.ended()) {
-            underway.remove(sent.record().agent());
+        if (!fellows.ended()) {
+            return;
+        }
+        String name = sent.record().agent();
+        underway.remove(name);
+        if (sidings == null || !sidings.has(name)) {
             fellows.records().forEach(this::setAside);
+        } else if (!fellows.records().isEmpty()) {
+            sidings.endTurn(name);
         }
     }
 
@@ -342,7 +353,7 @@ public final class Bridge implements Executor, AutoCloseable {
         } else if (sent.place().past() == Place.Past.NEW) {
             saved.put(sent.source(), sent.record().agent(), sent.record().position());
         }
-        settled.add(sent.onSettled());
+        finish(sent.hold(), sent.onSettled());
         fellowsOf(sent).settled(sent.serial());
         leave(sent);
     }

@@ -68,10 +68,8 @@ final class KafkaPartition {
         Place.Past past = start.isReused(offset) ? Place.Past.MAYBE_REUSED : Place.Past.MAYBE_REPLAYED;
         OffsetAndMetadata place = new OffsetAndMetadata(offset, record.leaderEpoch(), "");
         unsettled.add(place);
-        bridge.deliver(inbound, () -> new Place(name, source, offset, time, past), this, () -> {
-            unsettled.remove(place);
-            onSettled.run();
-        });
+        Hold hold = new Hold(this, () -> unsettled.remove(place));
+        bridge.deliver(inbound, () -> new Place(name, source, offset, time, past), hold, onSettled);
     }
 
     private static @Nullable String part(ConsumerRecord<byte[], byte[]> record, String name) {

@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,6 +29,8 @@ final class Siding {
             byte[] base64) {}
 
     final Path path;
+    /** By their places in the file. A later turn leaves them out. */
+    final BitSet settled = new BitSet(0);
 
     private final Set<Object> keepers = new HashSet<>(0);
     private final List<Runnable> onDelivered = new ArrayList<>(0);
@@ -50,7 +53,11 @@ final class Siding {
     void add(Line line) {
         unwritten.writeBytes(JsonMapper.shared().writeValueAsBytes(line));
         unwritten.write('\n');
-        weight += Bridge.RECORD_BYTES + line.base64().length;
+        weight += weightOf(line);
+    }
+
+    static long weightOf(Line line) {
+        return (long) Bridge.RECORD_BYTES + line.base64().length;
     }
 
     /** Says whether this is the first of that keeper's records here. */

@@ -3,10 +3,13 @@ package dev.hopmail.bridges;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -16,7 +19,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class Sidings implements AutoCloseable {
     private static final long MOST_BYTES = 1L << 30;
     private static final long LEAST_FREE_BYTES = 256 << 20;
+    private static final long MOST_LOADED_WEIGHT = 16 << 20;
+    /** Each takes some memory, however small its records are. */
+    private static final int MOST_AGENTS = 50_000;
+
+    private static final Duration LOCK_PAUSE = Duration.ofMillis(100);
     private static final String SUFFIX = ".jsonl";
 
     private final Path folder;
@@ -34,10 +41,14 @@ final class Sidings implements AutoCloseable {
     private final Map<String, Deque<Siding>> byAgent = new HashMap<>();
 
     private final Set<Siding> unsynced = new LinkedHashSet<>();
-    private final Queue<String> due = new ArrayDeque<>();
+    /** The weight of what is being sent to each agent. */
+    private final Map<String, Long> loaded = new HashMap<>();
+
+    private final Deque<String> due = new ArrayDeque<>();
     private final Queue<String> delivered = new ArrayDeque<>();
     private long lastNumber;
     private long bytes;
+    private long loadedWeight;
     private boolean full;
 
     private Sidings(Path folder, FileChannel lock, BiConsumer<Siding.Line, Runnable> send) {
@@ -49,21 +60,37 @@ final class Sidings implements AutoCloseable {
     /**
      * Takes the first folder with that prefix which no other bridge has.
      *
-     * @param resumes whether what an earlier run left there is sent, and not dropped
+     * @param resumes whether what an earlier run left there is sent, and not dropped. Nothing may pass that, so it then
+     *     waits for the very first folder
      * @param send is given what to run once the record is settled
      */
-    static Sidings open(Path prefix, boolean resumes, BiConsumer<Siding.Line, Runnable> send) throws IOException {
+    static Sidings open(Path prefix, boolean resumes, Warnings warnings, BiConsumer<Siding.Line, Runnable> send)
+            throws IOException, InterruptedException {
         for (int number = 0; ; number++) {
             Path folder = Files.createDirectories(Path.of(prefix + "-" + number));
             FileChannel lock =
                     FileChannel.open(folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-            if (lock.tryLock() != null) {
+            boolean locked = tryLock(lock);
+            while (resumes && !locked) {
+                warnings.add("lock", "Waiting for the other bridge with this client id to end: it has " + folder);
+                Thread.sleep(LOCK_PAUSE);
+                locked = tryLock(lock);
+            }
+            if (locked) {
                 Sidings sidings = new Sidings(folder, lock, send);
                 Notebook.syncNames(folder.resolve(".."));
                 sidings.takeOver(resumes);
                 return sidings;
             }
             lock.close();
+        }
+    }
+
+    private static boolean tryLock(FileChannel lock) throws IOException {
+        try {
+            return lock.tryLock() != null;
+        } catch (OverlappingFileLockException _) {
+            return false;
         }
     }
 
@@ -97,27 +124,51 @@ final class Sidings implements AutoCloseable {
     }
 
     /**
-     * Says whether the record counts as settled after the next {@link #sync}. If not, {@code onSettled} runs once it is
-     * delivered. That is so for enough of a {@code keeper}'s records that its oldest unsettled one is never passed.
+     * Gives what to run after the next {@link #sync}. The rest runs once the record is delivered: {@code onSettled} if there
+     * is no room for more, and the release of each keeper's first hold in a file.
      */
-    boolean add(Siding.Line line, @Nullable Object keeper, Runnable onSettled) {
+    List<Runnable> add(Siding.Line line, @Nullable Hold hold, Runnable onSettled) {
         Deque<Siding> queue = of(line.agent());
         if (queue.isEmpty() || !queue.getLast().hasRoom()) {
             queue.add(new Siding(folder.resolve(String.format(Locale.ROOT, "%019d%s", ++lastNumber, SUFFIX))));
-            full = bytes > MOST_BYTES || folder.toFile().getUsableSpace() < LEAST_FREE_BYTES;
+            full = bytes > MOST_BYTES
+                    || byAgent.size() > MOST_AGENTS
+                    || folder.toFile().getUsableSpace() < LEAST_FREE_BYTES;
         }
         Siding last = queue.getLast();
         last.add(line);
         unsynced.add(last);
         if (queue.size() == 1) {
-            // The first is in memory for as long as the agent refuses it.
+            // The first is sent again and again while the agent refuses it.
             last.seal();
         }
-        if ((keeper != null && last.meets(keeper)) || full) {
-            last.whenDelivered(onSettled);
-            return false;
+        List<Runnable> onSynced = new ArrayList<>(2);
+        if (hold != null && last.meets(hold.keeper())) {
+            last.whenDelivered(hold.release());
+        } else if (hold != null) {
+            onSynced.add(hold.release());
         }
-        return true;
+        if (full) {
+            last.whenDelivered(onSettled);
+        } else {
+            onSynced.add(onSettled);
+        }
+        return onSynced;
+    }
+
+    /** Whether some agent's records wait for the memory that others have. */
+    boolean crowded() {
+        return loadedWeight >= MOST_LOADED_WEIGHT && !due.isEmpty();
+    }
+
+    /** For when the agent's unsettled records have all been taken back. */
+    void endTurn(String agent) {
+        unload(agent);
+        due.add(agent);
+    }
+
+    private void unload(String agent) {
+        loadedWeight -= Objects.requireNonNull(loaded.remove(agent));
     }
 
     /** Syncs what was added, and deletes what was delivered. */
@@ -134,8 +185,8 @@ final class Sidings implements AutoCloseable {
     void sendNext() {
         sync();
         try {
-            for (String agent = due.poll(); agent != null; agent = due.poll()) {
-                sendFirst(agent);
+            while (!due.isEmpty() && !crowded()) {
+                sendFirst(due.remove());
             }
         } catch (IOException e) {
             throw failure(e);
@@ -145,6 +196,9 @@ final class Sidings implements AutoCloseable {
     /** For when nothing that was sent will be settled. */
     void sendAgain() {
         sync();
+        loaded.clear();
+        loadedWeight = 0;
+        byAgent.values().forEach(queue -> queue.element().settled.clear());
         due.clear();
         due.addAll(byAgent.keySet());
     }
@@ -161,26 +215,35 @@ final class Sidings implements AutoCloseable {
         unsynced.clear();
         for (String agent = delivered.poll(); agent != null; agent = delivered.poll()) {
             Deque<Siding> queue = Objects.requireNonNull(byAgent.get(agent));
+            unload(agent);
             bytes -= queue.remove().delivered();
             if (queue.isEmpty()) {
                 byAgent.remove(agent);
             } else {
-                due.add(agent);
+                // An agent that takes mail keeps its turn.
+                due.addFirst(agent);
             }
         }
         Notebook.syncNames(folder);
     }
 
     private void sendFirst(String agent) throws IOException {
-        List<Siding.Line> lines = of(agent).element().read();
-        AtomicInteger unsettled = new AtomicInteger(lines.size());
-        for (Siding.Line line : lines) {
-            send.accept(line, () -> {
-                if (unsettled.decrementAndGet() == 0) {
+        Siding first = of(agent).element();
+        List<Siding.Line> lines = first.read();
+        int count = lines.size();
+        long weight = 0;
+        for (int i = first.settled.nextClearBit(0); i < count; i = first.settled.nextClearBit(i + 1)) {
+            int index = i;
+            weight += Siding.weightOf(lines.get(index));
+            send.accept(lines.get(index), () -> {
+                first.settled.set(index);
+                if (first.settled.cardinality() == count) {
                     delivered.add(agent);
                 }
             });
         }
+        loaded.put(agent, weight);
+        loadedWeight += weight;
     }
 
     @Override

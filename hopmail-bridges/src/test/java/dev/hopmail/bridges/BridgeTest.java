@@ -20,6 +20,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,10 +31,14 @@ class BridgeTest {
 
     private final List<String> sent = new ArrayList<>();
     private final List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
+    private final List<String> addressees = new ArrayList<>();
     private final List<String> settled = new ArrayList<>();
+    private final List<String> released = new ArrayList<>();
     private long era = 1;
     private Source.Patience patience = (_, _) -> true;
     private @Nullable Object keeper;
+
+    private String agent = "f-12";
 
     /** Its client is its own source, whose receipts the test gives. */
     Bridge bridge(Path deadLetters) throws IOException {
@@ -50,6 +56,7 @@ class BridgeTest {
                     case "send" -> {
                         sent.add(new String(
                                 ((SourceRecord) arguments[0]).payload().bytes(), StandardCharsets.UTF_8));
+                        addressees.add(((SourceRecord) arguments[0]).agent());
                         receipts.add(new CompletableFuture<>());
                         yield receipts.getLast();
                     }
@@ -57,8 +64,10 @@ class BridgeTest {
                 });
         return new Bridge(
                 client,
-                (_, _, _) -> receipts.forEach(receipt -> receipt.complete(FULL)),
-                new Bridge.Settings("scada", "f-12", null, null, false, deadLetters));
+                (_, _, name) -> IntStream.range(0, receipts.size())
+                        .filter(i -> addressees.get(i).equals(name))
+                        .forEach(i -> receipts.get(i).complete(FULL)),
+                new Bridge.Settings("scada", "{topic}", null, null, false, deadLetters));
     }
 
     private void deliver(Bridge bridge, String text, long position) {
@@ -67,9 +76,9 @@ class BridgeTest {
 
     private void deliver(Bridge bridge, String text, Place place) {
         bridge.deliver(
-                new Inbound(() -> "test", text.getBytes(StandardCharsets.UTF_8), _ -> null),
+                new Inbound(() -> "test", text.getBytes(StandardCharsets.UTF_8), _ -> agent),
                 () -> place,
-                keeper,
+                keeper == null ? null : new Hold(keeper, () -> released.add(text)),
                 () -> settled.add(text));
     }
 
@@ -188,7 +197,7 @@ class BridgeTest {
 
     private void refuseOften(Bridge bridge) throws Exception {
         for (int i = 0; i < Underway.MOST_REFUSALS + 3; i++) {
-            assertThat(patience.keepsTrying(new SourceRecord("f-12", 0, null, Payload.of(""), null), FULL))
+            assertThat(patience.keepsTrying(new SourceRecord(agent, 0, null, Payload.of(""), null), FULL))
                     .isTrue();
             bridge.settle(Duration.ZERO);
         }
@@ -234,14 +243,85 @@ class BridgeTest {
     }
 
     @Test
+    void aBridgeThatStartsBeforeTheLastHasEndedTakesOverItsRecords(@TempDir Path home) throws Exception {
+        try (Bridge next = bridge(home.resolve("dead"))) {
+            FutureTask<Boolean> opening = new FutureTask<>(() -> {
+                next.openSidings("test", true);
+                return true;
+            });
+            try (Bridge last = bridge(home.resolve("dead"))) {
+                setAside(last);
+                Thread starter = Thread.ofPlatform().start(opening);
+                while (!opening.isDone() && starter.getState() != Thread.State.TIMED_WAITING) {
+                    Thread.sleep(1);
+                }
+            }
+            opening.get();
+            sent.clear();
+            deliver(next, "d", 4);
+            saveAll(next);
+            assertThat(sent).containsExactly("a", "b", "c", "d");
+        }
+    }
+
+    @Test
+    void stuckAgentsTakeTurnsInMemory(@TempDir Path home) throws Exception {
+        List<String> stuck = IntStream.range(0, 24).mapToObj(i -> "g-" + i).toList();
+        try (Bridge bridge = bridge(home.resolve("dead"))) {
+            bridge.openSidings("test", true);
+            bridge.jammed(true);
+            for (String name : stuck) {
+                agent = name;
+                deliver(bridge, "x".repeat(900_000), 1);
+                refuseOften(bridge);
+            }
+            bridge.jammed(false);
+            assertThat(settled.size()).isEqualTo(stuck.size());
+            assertThat(receipts).filteredOn(receipt -> !receipt.isDone()).hasSize(19);
+
+            agent = "g-0";
+            refuseOften(bridge);
+            assertThat(addressees.getLast()).isEqualTo("g-19");
+            saveAll(bridge);
+            assertThat(addressees).endsWith("g-19", "g-20", "g-21", "g-22", "g-23", "g-0");
+        }
+        assertThat(home.resolve("dead.state/waiting-test-0")).isDirectoryNotContaining("glob:**.jsonl");
+    }
+
+    @Test
+    void aLaterTurnLeavesOutWhatIsSettled(@TempDir Path home) throws Exception {
+        List<Runnable> ends = new ArrayList<>();
+        try (Sidings sidings = Sidings.open(home.resolve("waiting"), true, new Warnings(), (line, onSettled) -> {
+            sent.add(line.origin());
+            ends.add(onSettled);
+        })) {
+            Place place = new Place("topic", "plain", Place.UNNUMBERED, null, Place.Past.NEW);
+            for (String origin : List.of("a", "b", "c")) {
+                sidings.add(new Siding.Line(agent, "", place, origin, null, new byte[0]), null, () -> {});
+            }
+            for (int i = 0; i < 2; i++) {
+                sidings.sendNext();
+                ends.get(i).run();
+            }
+            sidings.endTurn(agent);
+            sidings.sendNext();
+            ends.getLast().run();
+            sidings.sendNext();
+            assertThat(sent).containsExactly("a", "b", "c", "c");
+            assertThat(sidings.has(agent)).isFalse();
+        }
+    }
+
+    @Test
     void anOffsetPassesNoRecordThatWaitsOnDisk(@TempDir Path home) throws Exception {
         keeper = "a partition";
         try (Bridge bridge = bridge(home.resolve("dead"))) {
             setAside(bridge);
-            assertThat(settled).containsExactly("c");
+            assertThat(settled).as("those that take no memory").containsExactly("a", "b", "c");
+            assertThat(released).containsExactly("c");
             saveAll(bridge);
             assertThat(sent).containsExactly("a", "a", "b", "c");
-            assertThat(settled).containsExactly("c", "a", "b");
+            assertThat(released).containsExactly("c", "a", "b");
         }
     }
 }
