@@ -62,5 +62,5 @@ The same model made these changes, and nobody else has read them.
 | Test | Cause | Change |
 |---|---|---|
 | `broadcast-counts-discarded-mail-as-reached` | By reading: a slow receiver has room again after each turn, so its mailbox is full only for moments | The receiver waits at a gate. It and its control passed, and it failed on 0.5.0 |
-| `checkpoints-scatter-agents` | On one core a thread waited up to 4.9 s for it in a round, so the `overloaded` alert was true | **Weaker.** That alert alone counts as too slow to tell, if a thread waited a second for a core |
+| `checkpoints-scatter-agents` | On one core a thread waited up to 4.9 s for it in a round, so the `overloaded` alert was true | None. Excusing that alert when a thread had waited a second for a core was tried. A second reader undid it, since a server that wastes its cores would pass too. Give the script its four cores |
 | `ConsoleTest` | The lost server is still unexplained. It passed on six crowded cores and on two | Its agent stored JSON as `byte[]`, which now reads as bytes and failed the tour. It stores typed values |

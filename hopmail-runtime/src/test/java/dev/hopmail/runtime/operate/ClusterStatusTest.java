@@ -33,6 +33,14 @@ class ClusterStatusTest {
 
     private static MemberStatus leader(
             DepotStatus.HostStatus host, List<DepotStatus.HeldCommand> held, String... unheard) {
+        return leader(host, held, List.of(), unheard);
+    }
+
+    private static MemberStatus leader(
+            DepotStatus.HostStatus host,
+            List<DepotStatus.HeldCommand> held,
+            List<DepotStatus.Alert> alerts,
+            String... unheard) {
         DepotStatus depot = new DepotStatus(
                 List.of(host),
                 0,
@@ -43,7 +51,7 @@ class ClusterStatusTest {
                 0,
                 0,
                 0,
-                List.of(),
+                alerts,
                 new byte[0],
                 Map.of(),
                 List.of(),
@@ -100,6 +108,17 @@ class ClusterStatusTest {
             assertThat(alert.kind()).isEqualTo("group-degraded");
             assertThat(alert.detail()).startsWith("c is out").contains(why);
         });
+    }
+
+    @Test
+    void anAgentsRejectionsMakeOneAlert() {
+        var alert = new DepotStatus.Alert("rejected", "crew", "it has rejected a message from a: no");
+        var host = new DepotStatus.HostStatus("host", true, true, 0, 0, 0);
+
+        assertThat(status(leader(host, List.of(), List.of(alert, alert)), follower("b"), follower("c"))
+                        .alerts())
+                .singleElement()
+                .satisfies(one -> assertThat(one.detail()).contains("2 messages"));
     }
 
     @ParameterizedTest
