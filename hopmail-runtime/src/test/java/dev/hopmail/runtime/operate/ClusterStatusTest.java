@@ -51,10 +51,10 @@ class ClusterStatusTest {
                 0,
                 0,
                 0,
-                alerts,
+                List.of(),
                 new byte[0],
                 Map.of(),
-                List.of(),
+                alerts,
                 held);
         return new MemberStatus(1, "a", true, log(1, "a", "", unheard), Map.of(), 0, depot);
     }
