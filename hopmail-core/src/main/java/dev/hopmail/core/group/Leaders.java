@@ -98,7 +98,11 @@ final class Leaders {
     void lead() {
         ledSince = context.env().nanos();
         changeAt = ledSince;
+        // They may be from before a fresh start, and would have it refuse callers until every depot is heard.
+        ownStrangers = 0;
+        othersStrangers = 0;
         for (Leader leader : leaders.values()) {
+            leader.strangers = 0;
             leader.confirmed = false;
             leader.ticksApart = 0;
             leader.linkLost = false;

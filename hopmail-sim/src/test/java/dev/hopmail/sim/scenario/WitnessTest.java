@@ -314,6 +314,26 @@ class WitnessTest {
     }
 
     @Test
+    void aLeaderFromBeforeThatFreshStartRefusesNobodyWhenItLeadsAgain() {
+        saveFirstMail();
+        rig.runSeconds(2);
+        rebootOn(servers.stream().map(server -> server.folder().empty()).toList());
+        rig.runSeconds(10);
+        SimServer former = rig.leaderOf(rig.home());
+        Runnable rejoin = rig.isolate(former.machine());
+        rig.cluster.hosts().forEach(host -> host.seen().clear());
+        restartHosts();
+        rig.runSeconds(15);
+        assertThat(Calling.problem(rig, rig.newClient().inspect("nobody"))).isEqualTo(Problem.UNKNOWN_AGENT);
+
+        rig.drop(frame -> frame instanceof GroupFrame.Leading);
+        rejoin.run();
+        rig.until(() -> rig.leaderOf(rig.home()).equals(former));
+
+        assertThat(Calling.problem(rig, rig.newClient().inspect("nobody"))).isEqualTo(Problem.UNKNOWN_AGENT);
+    }
+
+    @Test
     void aRosterThatHasLostAnOrderIsHalted() {
         Images images = new Images(rig.cluster, ClusterMap.ROSTER);
         rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.Revoke("host:nobody")));
