@@ -6,8 +6,8 @@
 
 **Cause.** `--unproved` promises to end only locks with no known loss, but an unheard host may know of one. The roster also threw away a report about a connector that was no longer locked.
 
-**Fix.** `--unproved` leaves shared connectors locked while any host is unheard. If the operator unlocks one by name, later losses go on their host's lock. The connector cannot be locked again, since other hosts have heard that it is free.
+**Fix.** `--unproved` is refused while any host is unheard. If the operator unlocks the connector by name, later losses go on their host's lock. The connector cannot be locked again, since other hosts have heard that it is free.
 
 **Test.** `UnprovedHostsTest.aLateHostsLossOnASharedConnectorIsListed`, and the script.
 
-**Cost.** One more command for each shared connector, if a host stays off.
+**Cost.** [That of the refusal](late-host-leaves-moved-device-unlocked.md).

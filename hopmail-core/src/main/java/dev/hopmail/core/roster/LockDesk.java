@@ -111,30 +111,24 @@ final class LockDesk {
                 state.locks.restoreOpen(state.map()));
     }
 
-    /** An unheard host may know of lost commands on a shared connector, so that lock is not yet merely unproved. */
-    private static List<Lock> chosen(RosterState state, Target order) {
-        List<Lock> concerned =
-                state.locks.all().stream().filter(lock -> lock.concerns(order)).toList();
+    /** Any host may have sent the lost command, through a shared connector or to a device that it had for a while. */
+    private static void requireAllHeard(RosterState state) {
         List<String> unheard = state.locks.unheard(state.map());
-        if (!order.equals(Target.UNPROVED) || unheard.isEmpty() || concerned.isEmpty()) {
-            return concerned;
-        }
-        List<Lock> local = concerned.stream()
-                .filter(lock -> lock.target().connector().isEmpty())
-                .toList();
-        if (local.isEmpty()) {
+        if (!unheard.isEmpty()) {
             throw new HopmailException(
                     Problem.CONFLICT,
-                    Names.summary(unheard)
-                            + " may know of lost commands on a shared connector. Start them, or check its"
-                            + " devices and run: hopmail unlock --write-off --connector "
-                            + concerned.getFirst().target().connector());
+                    "unheard hosts may know of lost commands under these locks. Start or remove "
+                            + Names.summary(unheard) + ", or check the devices and unlock them by name");
         }
-        return local;
     }
 
     static void unlock(Decision decision, RosterRequest.Unlock order) {
-        List<Lock> chosen = chosen(decision.state, order.target());
+        if (order.target().equals(Target.UNPROVED)) {
+            requireAllHeard(decision.state);
+        }
+        List<Lock> chosen = decision.state.locks.all().stream()
+                .filter(lock -> lock.concerns(order.target()))
+                .toList();
         boolean closing = order.target().equals(Target.ALL)
                 && order.writeOff()
                 && decision.state.locks.restoreOpen(decision.state.map());

@@ -1,6 +1,7 @@
 package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.core.lock.Target;
 import dev.hopmail.core.roster.RosterRequest;
@@ -55,6 +56,7 @@ class RewiredDevicesTest extends RestoredGrid {
         tripAt("host-1");
         assertThat(grid.operated).hasSize(1);
         assertThat(locked()).containsExactly(HOST);
+        assertThatThrownBy(() -> unlock(Target.UNPROVED, true)).hasMessageContaining("host-2");
     }
 
     @ParameterizedTest
