@@ -41,6 +41,7 @@ This too is a model's reading, by one that wrote none of these changes. It ran o
 | `RaftTest`, `WaitsEndTest`, `WebhookBytesTest`, `WholeCuts`, `damaged-end-passes-for-torn` | As strict | They are exact about the new answer or format. `WaitsEndTest` passed |
 | `StolenHostKeyTest`, `full-mailbox-stops-the-bridge`, new in this range | Mended by their authors | The first ignores sessions that an election began. The second denies a creation, and no longer tries to fill a mailbox |
 | First messages in both judges, take-overs from running servers, former expected failures | Stricter | Nothing. `python-reads-raw-state-as-number` was still excused though it passed, and is now unlisted |
+| `overlapping-restart-strands-waiting-messages` | As strict, by another model | It also goes on once the new bridge says that it waits. Its verdict is the same |
 
 ## Checks that were made strict again
 

@@ -56,7 +56,7 @@ public final class HostsCommand {
             }
             names.forEach(name -> connection.folder().requireOwnName(new Identity(Identity.Role.HOST, name)));
             String on = machine == null ? before.servers().getFirst().machine() : machine;
-            String warning = operator.locks(names.getFirst()).restoreOpen() ? "\n" + LocksCommand.RESTORE_OPEN : "";
+            String warning = operator.locks(names.getFirst()).restoreOpen() ? " " + LocksCommand.RESTORE_OPEN : "";
             operator.addHosts(
                     names.stream()
                             .map(name -> new ClusterMap.Host(name, region.strip(), on, depot, false))

@@ -113,7 +113,10 @@ final class LockDesk {
 
     /** Any host may have sent the lost command, through a shared connector or to a device that it had for a while. */
     private static void requireAllHeard(RosterState state) {
-        List<String> unheard = state.locks.unheard(state.map());
+        List<String> unheard = state.map().hosts().stream()
+                .map(ClusterMap.Host::name)
+                .filter(host -> state.locks.awaits(host, state.map()))
+                .toList();
         if (!unheard.isEmpty()) {
             throw new HopmailException(
                     Problem.CONFLICT,

@@ -83,6 +83,7 @@ class UnprovedHostsTest extends RestoredGrid {
         later.loseDisk();
         restore(backup);
         addHost("host-9");
+        assertThatThrownBy(() -> unlock(Target.UNPROVED, true)).hasMessageContaining("Start or remove host-9");
         grid.restart("host-9");
         assertRepeatIsWithheldAt("host-9");
     }
