@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.stream.Stream;
 
 /**
  * Notes whose handlers and attempts are running, in flat memory. No Java code runs as a process crashes, but that memory
@@ -35,7 +34,8 @@ public final class BlackBox {
     private static final int BOOT = 8;
     private static final int SEQ = 16;
     private static final int CANARY = 24;
-    private static final int AGENT = 32;
+    private static final int MICROS = 32;
+    private static final int AGENT = 40;
     private static final int KEY = AGENT + Character.BYTES * (1 + MOST_CHARS);
 
     private final ByteBuffer memory;
@@ -64,7 +64,7 @@ public final class BlackBox {
     }
 
     /** Gives what to pass to {@link #ended}. */
-    int handlerBegins(long boot, String agent, Input input, boolean singledOut, long canary) {
+    int handlerBegins(long boot, long micros, String agent, Input input, boolean singledOut, long canary) {
         int at = take(0);
         if (at != UNNOTED) {
             memory.put(at + KIND, (byte) input.kind().ordinal())
@@ -72,16 +72,16 @@ public final class BlackBox {
                     .putLong(at + SEQ, input.seq())
                     .putLong(at + CANARY, canary);
             putText(at + KEY, input.key());
-            publish(at, boot, agent);
+            publish(at, boot, micros, agent);
         }
         return at;
     }
 
     /** Gives what to pass to {@link #ended}. */
-    int attemptBegins(long boot, String agent) {
+    int attemptBegins(long boot, long micros, String agent) {
         int at = take(1);
         if (at != UNNOTED) {
-            publish(at, boot, agent);
+            publish(at, boot, micros, agent);
         }
         return at;
     }
@@ -103,9 +103,9 @@ public final class BlackBox {
         return UNNOTED;
     }
 
-    private void publish(int at, long boot, String agent) {
+    private void publish(int at, long boot, long micros, String agent) {
         putText(at + AGENT, agent);
-        memory.putLong(at + BOOT, boot).put(at + IN_USE, (byte) 1);
+        memory.putLong(at + BOOT, boot).putLong(at + MICROS, micros).put(at + IN_USE, (byte) 1);
     }
 
     private void putText(int at, String text) {
@@ -127,11 +127,13 @@ public final class BlackBox {
     public static List<HostFrame.Crashed> read(ByteBuffer saved) {
         Map<String, Integer> handlers = new TreeMap<>();
         Set<String> attempts = new TreeSet<>();
+        Map<String, Long> lastBegun = new TreeMap<>();
         long noted = 0;
         for (int slot = 0; slot < slotsIn(saved); slot++) {
             int at = slot * SLOT_BYTES;
             if (saved.get(at + IN_USE) == 1) {
                 noted = saved.getLong(at + BOOT);
+                lastBegun.merge(text(saved, at + AGENT), saved.getLong(at + MICROS), Math::max);
                 if (slot % 2 == 0) {
                     handlers.put(text(saved, at + AGENT), at);
                 } else {
@@ -140,21 +142,23 @@ public final class BlackBox {
             }
         }
         long boot = noted;
-        return Stream.concat(handlers.keySet().stream(), attempts.stream())
-                .distinct()
-                .map(agent -> {
+        return lastBegun.entrySet().stream()
+                .map(begun -> {
+                    String agent = begun.getKey();
                     Integer at = handlers.get(agent);
+                    boolean attempt = attempts.contains(agent);
+                    boolean othersAttempt = attempts.size() > (attempt ? 1 : 0);
                     return new HostFrame.Crashed(
                             agent,
-                            at == null
-                                    ? new Crash(boot, null, false, false, true, 0)
-                                    : new Crash(
-                                            boot,
-                                            input(saved, at),
-                                            handlers.size() == 1,
-                                            saved.get(at + SINGLED_OUT) == 1,
-                                            attempts.contains(agent),
-                                            saved.getLong(at + CANARY)));
+                            new Crash(
+                                    boot,
+                                    begun.getValue(),
+                                    at == null ? null : input(saved, at),
+                                    at != null && lastBegun.size() == 1,
+                                    at != null && saved.get(at + SINGLED_OUT) == 1,
+                                    attempt,
+                                    othersAttempt,
+                                    at == null ? 0 : saved.getLong(at + CANARY)));
                 })
                 .toList();
     }

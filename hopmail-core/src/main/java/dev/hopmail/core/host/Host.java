@@ -377,6 +377,10 @@ public final class Host implements Node {
         }
         offered = List.of();
         inSession = true;
+        // Ahead of any turn, which may end this process too.
+        if (crashIsNews()) {
+            workshop.box().lastCrash().forEach(this::send);
+        }
         description.sessionBegan();
         inlets.sessionBegan(uplink);
         ready.complete(null);
@@ -407,12 +411,16 @@ public final class Host implements Node {
 
     /** At ever longer intervals, since an agent's depot may be out of reach for a while. */
     private void tellOfCrash() {
-        if (inSession
-                && level() >= Crash.LEVEL
-                && beatsSinceCrashTold < BEATS_TO_TELL_OF_CRASH
-                && Integer.bitCount(++beatsSinceCrashTold) == 1) {
+        if (crashIsNews() && Integer.bitCount(++beatsSinceCrashTold) == 1) {
             workshop.box().lastCrash().forEach(this::send);
         }
+    }
+
+    private boolean crashIsNews() {
+        return inSession
+                && level() >= Crash.LEVEL
+                && beatsSinceCrashTold < BEATS_TO_TELL_OF_CRASH
+                && !workshop.box().lastCrash().isEmpty();
     }
 
     private void codeReady() {
@@ -511,6 +519,11 @@ public final class Host implements Node {
         @Override
         public void send(HostFrame frame) {
             Host.this.send(frame);
+        }
+
+        @Override
+        public boolean crashIsNews() {
+            return Host.this.crashIsNews();
         }
 
         @Override

@@ -7,6 +7,7 @@ import dev.hopmail.api.Turn;
 import dev.hopmail.core.broadcast.SystemAgents;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Actions;
+import dev.hopmail.core.uplink.Crash;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
 import java.util.Collection;
@@ -172,6 +173,7 @@ final class Job implements Handlers.Task {
         int noted = workshop.box()
                 .handlerBegins(
                         workshop.salt(),
+                        Crash.dated(turn.beganMicros(), workshop.level().getAsInt()),
                         guest.name,
                         step.input(),
                         alone,

@@ -278,6 +278,10 @@ final class LiveTurn implements Turn {
         timersChanged = true;
     }
 
+    long beganMicros() {
+        return micros;
+    }
+
     private static Instant instant(long micros) {
         return Instant.ofEpochSecond(micros / 1_000_000, micros % 1_000_000 * 1000);
     }

@@ -11,6 +11,7 @@ import dev.hopmail.core.mail.Causes;
 import dev.hopmail.core.mail.Digests;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.Crash;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.HostFrame.Performed.Result;
@@ -271,7 +272,7 @@ final class Performer {
 
     private void hand(
             Attempt attempt, Connector.Command command, Supplier<CompletableFuture<Ending>> call, Runnable afterwards) {
-        int noted = box.attemptBegins(boot, command.agent());
+        int noted = box.attemptBegins(boot, Crash.dated(clock.micros(), level.getAsInt()), command.agent());
         var _ = CompletableFuture.completedFuture(command)
                 .thenCompose(_ -> call.get())
                 .whenComplete((ending, thrown) -> env.execute(() -> {

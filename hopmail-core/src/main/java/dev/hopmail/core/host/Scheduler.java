@@ -28,6 +28,9 @@ final class Scheduler implements Job.Listener {
 
         boolean uplinkBusy();
 
+        /** Whether its last process crashed, and it is still telling of that. */
+        boolean crashIsNews();
+
         void drop(Guest guest);
 
         /** For one that was dropped while it ran, and whose memory has counted until now. */
@@ -72,7 +75,7 @@ final class Scheduler implements Job.Listener {
         this.workshop = workshop;
         this.handlers = handlers;
         this.turnRoom = workshop.room();
-        this.suspects = new Suspects(this::announce, turnRoom::release);
+        this.suspects = new Suspects(this::announce, turnRoom::release, host::crashIsNews);
         this.guests = guests;
         this.host = host;
         this.handlerNanos = tuning.handlerMillis() * 1_000_000L;

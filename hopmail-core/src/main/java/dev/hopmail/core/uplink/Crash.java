@@ -6,13 +6,27 @@ import org.jspecify.annotations.Nullable;
  * What an agent was doing when a host's process ended itself, as by halting or running out of heap.
  *
  * @param boot that process's
+ * @param micros when that work began, or 0 if that was below {@link #LEVEL}, where the loss itself was counted
  * @param input what its handler was running on, if one was
- * @param onlyHandler no other agent's handler was running
+ * @param onlyHandler nothing ran for another agent
  * @param singledOut its handler ran under {@link Caution#ALONE}
  * @param attempt a connector had one of its commands or reads
+ * @param othersAttempt a connector had another agent's
  * @param canary the id of the one that was in force, or 0
  */
 public record Crash(
-        long boot, @Nullable Input input, boolean onlyHandler, boolean singledOut, boolean attempt, long canary) {
+        long boot,
+        long micros,
+        @Nullable Input input,
+        boolean onlyHandler,
+        boolean singledOut,
+        boolean attempt,
+        boolean othersAttempt,
+        long canary) {
     public static final int LEVEL = 7;
+
+    /** The {@link #micros} of work that begins at that time and level. */
+    public static long dated(long micros, int level) {
+        return level < LEVEL ? 0 : micros;
+    }
 }

@@ -50,14 +50,18 @@ final class BlameRules {
 
     /** A host has started again, and says that its last process ended itself while this agent was at work. */
     static void crashed(Rules rules, Resident agent, Crash crash) {
-        if (agent.ended || agent.health.deaths().knows(crash)) {
+        if (agent.ended
+                || agent.health.deaths().knows(crash)
+                || agent.health.deaths().outdates(crash, rules.micros)) {
             return;
         }
         Deaths deaths = agent.health.deaths().after(crash, rules.micros);
         agent.health = agent.health.with(deaths);
         if (crash.input() != null && !agent.health.isPaused()) {
             Input input = asSaved(agent, crash.input());
-            if ((crash.singledOut() && agent.has(input)) || (crash.onlyHandler() && deaths.handlersEndHosts())) {
+            // A deadly attempt is stopped after MOST_HOSTS, so only a further crash points past it.
+            boolean singledOut = crash.singledOut() && (!crash.othersAttempt() || deaths.losses() > Deaths.MOST_HOSTS);
+            if ((singledOut && agent.has(input)) || (crash.onlyHandler() && deaths.handlersEndHosts())) {
                 agent.health = agent.health
                         .afterEndingHost(input, "its host died again and again, of a halt, a crash or a full heap")
                         .blaming(crash.canary());
@@ -116,7 +120,7 @@ final class BlameRules {
         if (agent != null && agent.health.isPaused() && agent.health.canary() == pardon.canary()) {
             rules.state.edit(agent);
             OrderEnd.settle(agent, rules.depot());
-            agent.health = agent.health.resumed();
+            agent.health = agent.health.resumed().closedAt(rules.micros);
             rules.reattach(agent);
             rules.state.recount(agent);
             rules.events.pardoned(agent);

@@ -313,6 +313,7 @@ public final class ClientRules {
                     return agent.name + " is not paused, so there is nothing to retry";
                 }
                 agent.health = Skips.current(agent) == null ? agent.health.resumed() : agent.health.retried();
+                agent.health = agent.health.closedAt(rules.micros);
                 if (!rules.follows(OldRule.RETRIES_UNAWAITED)) {
                     agent.health = agent.health.awaiting(agent.health.failed());
                 }
@@ -385,7 +386,7 @@ public final class ClientRules {
 
     private void resume(Resident agent) {
         if (!agent.health.mayRun()) {
-            agent.health = agent.health.resumed();
+            agent.health = agent.health.resumed().closedAt(rules.micros);
             rules.reattach(agent);
         }
     }

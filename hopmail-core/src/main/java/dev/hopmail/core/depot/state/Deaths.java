@@ -28,7 +28,12 @@ public record Deaths(int losses, boolean resting, boolean implicated, boolean ha
     private static final long CRASHES_KEPT_MICROS = 3_600_000_000L;
     private static final int CRASHES_KEPT = 2 * MOST_HOSTS;
 
-    /** A {@link Crash}, with when it was heard of. */
+    /** Hosts' clocks are kept within a second of their depots'. */
+    private static final long CLOCK_DOUBT_MICROS = 1_000_000;
+
+    private static final long NO_BOOT = 0;
+
+    /** A {@link Crash}, with when it was heard of. With {@link #NO_BOOT}, all before then that are yet to be heard of. */
     public record Witnessed(long boot, long micros, boolean onlyHandler, boolean attempt) {}
 
     /** How long work waits after that many hosts were lost under it. */
@@ -49,6 +54,13 @@ public record Deaths(int losses, boolean resting, boolean implicated, boolean ha
         return crashes.stream().anyMatch(known -> known.boot() == crash.boot());
     }
 
+    /** Whether it was long ago, or before an operator dealt with the agent. */
+    boolean outdates(Crash crash, long micros) {
+        return crash.micros() <= Math.max(0, micros - CRASHES_KEPT_MICROS)
+                || crashes.stream()
+                        .anyMatch(all -> all.boot() == NO_BOOT && crash.micros() < all.micros() - CLOCK_DOUBT_MICROS);
+    }
+
     boolean handlersEndHosts() {
         return crashes.stream().filter(Witnessed::onlyHandler).count() >= MOST_HOSTS;
     }
@@ -63,15 +75,24 @@ public record Deaths(int losses, boolean resting, boolean implicated, boolean ha
     }
 
     Deaths after(Crash crash, long micros) {
-        List<Witnessed> kept = at(micros).crashes;
+        return with(new Witnessed(crash.boot(), micros, crash.onlyHandler(), crash.attempt()), crash.input() != null);
+    }
+
+    /** An operator lets it run again. With no crash known and so few losses, late reports could not pause it. */
+    Deaths closedAt(long micros) {
+        return crashes.isEmpty() && losses < MOST_HOSTS - 1
+                ? this
+                : with(new Witnessed(NO_BOOT, micros, false, false), false);
+    }
+
+    private Deaths with(Witnessed latest, boolean inHandler) {
+        List<Witnessed> kept = at(latest.micros()).crashes;
         return new Deaths(
                 losses,
                 resting,
-                implicated || crash.input() != null,
+                implicated || inHandler,
                 handledMail,
-                Stream.concat(
-                                kept.stream().skip(Math.max(0, kept.size() + 1 - CRASHES_KEPT)),
-                                Stream.of(new Witnessed(crash.boot(), micros, crash.onlyHandler(), crash.attempt())))
+                Stream.concat(kept.stream().skip(Math.max(0, kept.size() + 1 - CRASHES_KEPT)), Stream.of(latest))
                         .toList());
     }
 
@@ -94,7 +115,7 @@ public record Deaths(int losses, boolean resting, boolean implicated, boolean ha
                 : new Deaths(losses, resting, implicated, handledMail, List.of());
     }
 
-    /** An operator has dealt with it, so a host that reports late must not pause it again. */
+    /** An operator has dealt with it, so the crashes that are known no longer add up against its handlers. */
     Deaths forgiven() {
         return new Deaths(
                 losses,

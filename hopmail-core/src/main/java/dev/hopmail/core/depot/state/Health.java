@@ -243,6 +243,11 @@ public record Health(
         return withoutFailure().awaiting(null).with(deaths().forgiven());
     }
 
+    /** Crashes before then no longer count, however late their hosts report them. */
+    Health closedAt(long micros) {
+        return with(deaths().closedAt(micros));
+    }
+
     Health withoutFailure() {
         return new Health("", 0, null, losses, null, 0, suspicion, awaited, List.of(), 0, hosts);
     }
