@@ -19,4 +19,4 @@ Members then applied different entries, and an acknowledged one was lost.
 
 **Failed try.** A former leader compared its uncommitted entries with the next leader's. That missed a leader that outgrew its lost future, or restarted first.
 
-**What is left.** A fork that a snapshot has covered cannot be compared. Only one that committed gets that far, which takes [a laggard](../undetectable-rollbacks.md). A salvage from running servers refuses until a side is chosen (`SalvageTest`). One from folders alone compares no digests, and takes the longer side.
+**What is left.** A fork that a snapshot has covered cannot be compared. Only one that committed gets that far, which takes [a laggard](../undetectable-rollbacks.md). Otherwise a salvage [refuses until a side is chosen](salvage-misses-fork-within-a-term.md).
