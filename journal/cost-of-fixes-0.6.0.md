@@ -16,3 +16,18 @@ taskset -c 0-15 scripts/measure --warmup 14 --duration 12 workloads/chains.toml
 
 The bench's five checks held in each. The median CPU is 19% higher, and the quietest pair's 12%. That was not profiled. The likeliest cause is
 [the look at every letter's lane](bugs/handler-gets-message-that-its-state-holds.md). `peak-kill.toml` was not run.
+
+## With the later fixes
+
+`5863cc6d` and `3c38b653` ran in the same way. Each run's cores waited for the hypervisor for 0.3 s at most.
+
+| Each run, in order | 0.5.0 | With the fixes |
+|---|---|---|
+| Applied, thousands a second | 268.5; 268.6; 268.9 | 268.6; 268.6; 268.5 |
+| CPU a message, µs | 25.8; 24.7; 27.8 | 30.3; 31.5; 29.0 |
+| Servers' cores | 5.60; 5.36; 6.01 | 5.90; 6.12; 5.59 |
+| Hosts' cores | 1.32; 1.28; 1.47 | 2.22; 2.35; 2.19 |
+| p99, ms | 20.4; 20.1; 23.0 | 25.0; 22.0; 21.8 |
+| p99.9, ms | 36.0; 40.4; 44.6 | 35.7; 29.0; 27.6 |
+
+The median CPU is 17% higher. Most of that is on the hosts, which also allocate 2.4 times as much for each message. That was not profiled.
