@@ -11,6 +11,8 @@ import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Source;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +31,7 @@ class SourcesTest {
     private final FakeDevice relay = FakeDevice.withoutIds();
     private final TestCluster cluster =
             TestCluster.builder().agents(Feeder.class).connector("rtu", relay).start();
+    private long clockAhead;
 
     @Test
     void aRecordCreatesItsAgentAndIsAsOldAsItsTime() {
@@ -72,12 +75,22 @@ class SourcesTest {
     }
 
     private List<Receipt> report(String host, int from, int until, String text) {
+        return report(
+                host,
+                from,
+                until,
+                (events, number) -> events.send("f-12", number, Instant.ofEpochSecond(1L + number + clockAhead), text));
+    }
+
+    private List<Receipt> reportUntimed(String host, int from, int until, String text) {
+        return report(host, from, until, (events, number) -> events.send("f-12", number, text));
+    }
+
+    private List<Receipt> report(
+            String host, int from, int until, BiFunction<Source, Integer, CompletableFuture<Receipt>> send) {
         cluster.allow(host, Feeder.class);
         Source events = relay.events(host, "r1").creating("Feeder");
-        return IntStream.range(from, until)
-                .mapToObj(number -> events.send("f-12", number, Instant.ofEpochSecond(1L + number), text))
-                .toList()
-                .stream()
+        return IntStream.range(from, until).mapToObj(number -> send.apply(events, number)).toList().stream()
                 .map(cluster::deliver)
                 .toList();
     }
@@ -106,7 +119,61 @@ class SourcesTest {
         report("host-1", 0, 100, "trip");
         report("host-2", 0, 1, "close");
         report("host-2", 1, 5, "trip");
+        clockAhead = 35;
         report("host-3", 50, 60, "close");
         assertThat(heard()).isEqualTo(115);
+    }
+
+    private static boolean mayHaveActed(Receipt receipt) {
+        return receipt.status() == Receipt.Status.UNKNOWN && receipt.problem() == Problem.TOO_OLD;
+    }
+
+    @Test
+    void aHostThatComesBackWithOldEventsDoublesNone() {
+        report("host-1", 0, 100, "trip");
+        report("host-2", 100, 150, "trip");
+        report("host-1", 150, 200, "trip");
+        assertThat(report("host-2", 150, 155, "trip")).allMatch(SourcesTest::mayHaveActed);
+        assertThat(report("host-3", 50, 51, "trip")).allMatch(SourcesTest::mayHaveActed);
+        assertThat(heard()).isEqualTo(200);
+    }
+
+    @Test
+    void norDoesItThoughAnotherDeviceHasThatName() {
+        clockAhead = 9_000;
+        report("host-4", 0, 300, "close");
+        clockAhead = 0;
+        report("host-1", 0, 100, "trip");
+        report("host-2", 100, 200, "trip");
+        assertThat(report("host-1", 140, 145, "trip")).allMatch(SourcesTest::mayHaveActed);
+        assertThat(heard()).isEqualTo(500);
+    }
+
+    @Test
+    void eventsWithNoTimeAreNotDoubled() {
+        reportUntimed("host-1", 0, 100, "trip");
+        assertThat(reportUntimed("host-2", 50, 110, "trip"))
+                .allMatch(receipt -> mayHaveActed(receipt) == receipt.number() < 100);
+        assertThat(heard()).isEqualTo(110);
+    }
+
+    @Test
+    void devicesWithNoTimesThatHaveOnceDifferedMayOvertakeEachOther() {
+        reportUntimed("host-1", 0, 100, "trip");
+        reportUntimed("host-2", 0, 1, "close");
+        reportUntimed("host-2", 1, 200, "trip");
+        reportUntimed("host-1", 100, 300, "trip");
+        reportUntimed("host-2", 200, 300, "trip");
+        assertThat(heard()).isEqualTo(600);
+    }
+
+    @Test
+    void aCounterThatStartsAgainAtTheStandbyIsTakenAndNotDoubled() {
+        report("host-1", 0, 100, "trip");
+        clockAhead = 500;
+        report("host-2", 0, 150, "trip");
+        report("host-1", 149, 250, "trip");
+        assertThat(report("host-2", 150, 155, "trip")).allMatch(SourcesTest::mayHaveActed);
+        assertThat(heard()).isEqualTo(350);
     }
 }

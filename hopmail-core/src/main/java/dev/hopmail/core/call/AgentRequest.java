@@ -5,7 +5,6 @@ import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.mail.Digests;
 import dev.hopmail.core.node.Identity;
-import dev.hopmail.core.source.Glimpse;
 import dev.hopmail.core.source.SourceLetter;
 import dev.hopmail.core.source.SourceMark;
 import java.util.List;
@@ -212,7 +211,6 @@ public sealed interface AgentRequest extends Request {
      * @param createAs the type with which to create the agent if its name is free, or empty
      * @param byAdmin whether it needs no grant for that. The leader that takes the call sets it
      * @param byHost whether they are a device's events. That leader sets it too
-     * @param ahead all that waits at the host, these letters too, if the depot has asked for that with a conflict
      */
     @Tag(20)
     record Ingest(
@@ -222,8 +220,7 @@ public sealed interface AgentRequest extends Request {
             String createAs,
             boolean byAdmin,
             List<SourceLetter> letters,
-            @Since(Ingest.NAMESAKES_LEVEL) boolean byHost,
-            @Since(Ingest.NAMESAKES_LEVEL) List<Glimpse> ahead)
+            @Since(Ingest.NAMESAKES_LEVEL) boolean byHost)
             implements Op {
         public static final int MOST_LETTERS = 256;
 
@@ -231,16 +228,16 @@ public sealed interface AgentRequest extends Request {
 
         public Ingest(
                 String source, long era, long after, String createAs, boolean byAdmin, List<SourceLetter> letters) {
-            this(source, era, after, createAs, byAdmin, letters, false, List.of());
+            this(source, era, after, createAs, byAdmin, letters, false);
         }
 
         public Ingest by(Identity caller, int level) {
             boolean host = caller.role() == Identity.Role.HOST && level >= NAMESAKES_LEVEL;
-            return new Ingest(source, era, after, createAs, caller.may(Identity.Role.ADMIN), letters, host, ahead);
+            return new Ingest(source, era, after, createAs, caller.may(Identity.Role.ADMIN), letters, host);
         }
 
         public int bytes() {
-            int bytes = Glimpse.BYTES * ahead.size();
+            int bytes = 0;
             for (SourceLetter letter : letters) {
                 bytes += letter.bytes();
             }

@@ -115,7 +115,8 @@ final class SourceEntry {
                         position(),
                         Problem.TOO_OLD,
                         record.agent()
-                                + " seems to have had this event from another host; if theirs are two devices, give them different names");
+                                + " may have had this event from another host; another device, or a counter that starts again,"
+                                + " needs another source name");
             case RETIRED ->
                 new Receipt(Receipt.Status.REFUSED, position(), Problem.RETIRED, record.agent() + " has retired");
         };

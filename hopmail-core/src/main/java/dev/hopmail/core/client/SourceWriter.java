@@ -10,7 +10,6 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.source.Fate;
-import dev.hopmail.core.source.Glimpse;
 import dev.hopmail.core.source.SourceLetter;
 import dev.hopmail.core.source.SourceMark;
 import java.util.ArrayList;
@@ -31,8 +30,6 @@ final class SourceWriter {
     private static final int BATCH_BYTES = 256 << 10;
     private static final long FIRST_PAUSE_NANOS = 20_000_000;
     private static final long LONGEST_PAUSE_NANOS = 2_000_000_000;
-    /** In which a device that has turned to this host hands over its backlog. */
-    private static final long GATHERING_NANOS = 1_000_000_000;
 
     private final Env env;
     private final SourceWriters.Carrier carrier;
@@ -48,7 +45,6 @@ final class SourceWriter {
     private final Replay replay;
     private boolean busy;
     private boolean withdrawn;
-    private boolean showsAhead;
     private boolean agentUnknown;
     private long batches;
     private long pauseNanos = FIRST_PAUSE_NANOS;
@@ -135,7 +131,6 @@ final class SourceWriter {
         if (queue.isEmpty()) {
             busy = false;
             withdrawn = false;
-            showsAhead = false;
             awaitRestOfReplay(env.nanos());
             endIfIdle();
             return;
@@ -144,22 +139,8 @@ final class SourceWriter {
         var _ = carrier.carry(
                         key.agent(),
                         new AgentRequest.Ingest(
-                                key.source(),
-                                key.era(),
-                                first.after(),
-                                first.createAs(),
-                                false,
-                                nextLetters(),
-                                false,
-                                showsAhead ? glimpses() : List.of()))
+                                key.source(), key.era(), first.after(), first.createAs(), false, nextLetters()))
                 .whenComplete(this::answered);
-    }
-
-    private List<Glimpse> glimpses() {
-        return queue.stream()
-                .limit(Glimpse.MOST)
-                .map(entry -> new Glimpse(entry.position(), entry.letter.digest()))
-                .toList();
     }
 
     /** It asks again after each wait, since other agents' records may have earned more time. */
@@ -226,9 +207,6 @@ final class SourceWriter {
         if (hindrance == null) {
             pauseNanos = FIRST_PAUSE_NANOS;
             sendBatch();
-        } else if (hindrance.problem() == Problem.CONFLICT) {
-            showsAhead = true;
-            env.schedule(GATHERING_NANOS, this::sendBatch);
         } else {
             failed(new HopmailException(hindrance.problem(), hindrance.detail()));
         }

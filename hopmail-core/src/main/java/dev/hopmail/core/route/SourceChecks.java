@@ -8,7 +8,6 @@ import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.mail.Causes;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Identity;
-import dev.hopmail.core.source.Glimpse;
 import dev.hopmail.core.source.SourceLetter;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +37,7 @@ public final class SourceChecks {
                     "the cluster is in era " + era.number() + ", not " + ingest.era()
                             + ", and may lack records that were settled before it was restored");
         }
-        if (ingest.letters().size() > AgentRequest.Ingest.MOST_LETTERS
-                || ingest.ahead().size() > Glimpse.MOST) {
+        if (ingest.letters().size() > AgentRequest.Ingest.MOST_LETTERS) {
             throw new IllegalArgumentException(
                     "one call takes at most " + AgentRequest.Ingest.MOST_LETTERS + " records");
         }

@@ -3,8 +3,11 @@ package dev.hopmail.core.source;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.node.Invariant;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an agent remembers of one source. A counter that starts again meets the first records, and a replay the latest, so
@@ -20,7 +23,7 @@ import java.util.stream.IntStream;
  * @param forgottenMicros the latest time of any record from before the source was forgotten
  * @param stretches as {@link Stretches} has them
  * @param oldestMicros the earliest time of any record after the first ones, or none if that is not known
- * @param echoed whether another host has reported one of its events too
+ * @param trace null unless a host has reported its last record
  */
 public record SourceMark(
         byte[] kept,
@@ -33,7 +36,7 @@ public record SourceMark(
         @Since(7) long forgottenMicros,
         @Since(7) byte[] stretches,
         @Since(7) long oldestMicros,
-        @Since(7) boolean echoed) {
+        @Since(7) @Nullable DeviceTrace trace) {
     /** Below every position. */
     public static final long NONE = -1;
 
@@ -60,7 +63,7 @@ public record SourceMark(
                 micros,
                 Stretches.NONE,
                 SourceLetter.NO_TIME,
-                false);
+                null);
     }
 
     public long last() {
@@ -95,7 +98,7 @@ public record SourceMark(
                 forgottenMicros,
                 Stretches.with(stretches, last(), letter.position()),
                 size() == first ? letter.micros() : Math.min(oldestMicros, letter.micros()),
-                echoed);
+                trace);
     }
 
     public SourceMark afterReuse() {
@@ -110,10 +113,24 @@ public record SourceMark(
                 forgottenMicros,
                 stretches,
                 oldestMicros,
-                echoed);
+                trace);
     }
 
-    public SourceMark afterEcho() {
+    /** For a host's source that has just saved an event, whose position those namesakes had passed. */
+    public SourceMark behind(List<String> ahead) {
+        return withTrace(Objects.requireNonNullElse(trace, DeviceTrace.EMPTY).with(last(), newestMicros, ahead));
+    }
+
+    public SourceMark withRival(String source) {
+        return trace == null ? this : withTrace(trace.withRival(source));
+    }
+
+    /** Before level 7, every host's source was a device of its own. */
+    public boolean hasRival(String source) {
+        return trace == null ? size() > 0 : trace.hasRival(source);
+    }
+
+    private SourceMark withTrace(DeviceTrace next) {
         return new SourceMark(
                 kept,
                 gapped,
@@ -125,7 +142,7 @@ public record SourceMark(
                 forgottenMicros,
                 stretches,
                 oldestMicros,
-                true);
+                next);
     }
 
     /** Whether it keeps that very record. */
@@ -140,9 +157,23 @@ public record SourceMark(
                 .anyMatch(i -> other.indexOf(position(i)) >= 0 && !other.keeps(position(i), digest(i)));
     }
 
-    /** Whether a record that it no longer keeps may have had that position. */
-    public boolean mayHaveDropped(long position) {
-        return isBetweenKept(position) && ofLeftOut(position).orElse(Fate.DOUBTFUL) != Fate.REUSED;
+    /** Whether it keeps records at both positions, and saved none between. */
+    public boolean stepped(long from, long to) {
+        int i = indexOf(to);
+        return i > 0 && position(i - 1) == from && !isBetweenKept(to - 1);
+    }
+
+    /** Whether nothing tells that letter from one that it has saved. */
+    public boolean mayHaveHad(SourceLetter letter) {
+        long position = letter.position();
+        if (letter.micros() != SourceLetter.NO_TIME && mayBeForgotten(letter)) {
+            return true;
+        } else if (!isBetweenKept(position)) {
+            return keeps(position, letter.digest());
+        }
+        return ofUncompared(letter) != Fate.REUSED
+                && (trace == null || letter.micros() <= trace.latestMicrosAt(position))
+                && ofLeftOut(position).orElse(Fate.DOUBTFUL) != Fate.REUSED;
     }
 
     /** Whether a copy of one of its records could still be told from a new one once it is {@link #forgotten}. */
@@ -215,6 +246,7 @@ public record SourceMark(
     public long extraBytes() {
         return Math.max(0L, kept.length - LEAST_COUNTED * ENTRY_BYTES)
                 + stretches.length
+                + (trace == null ? 0 : trace.bytes())
                 + (long) Long.BYTES * holes.length;
     }
 
@@ -223,7 +255,7 @@ public record SourceMark(
     }
 
     private int indexOf(long position) {
-        int i = size() - 1;
+        int i = position > last() || isBetweenKept(position) ? -1 : size() - 1;
         while (i >= 0 && position(i) != position) {
             i--;
         }

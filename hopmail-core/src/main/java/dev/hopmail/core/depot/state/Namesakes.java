@@ -1,23 +1,27 @@
 package dev.hopmail.core.depot.state;
 
 import dev.hopmail.core.call.AgentRequest;
-import dev.hopmail.core.source.Fate;
 import dev.hopmail.core.source.SourceLetter;
 import dev.hopmail.core.source.SourceMark;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
  * The sources of other hosts that have the same connector's and device's name as one call's. Each may be that device, over
- * another path, or another device. So an event that one of them has had is neither saved nor called a duplicate.
+ * another path, or another device. So an event that one of them may have had is neither saved nor called a duplicate.
+ *
+ * <p>One counter never brings a new event under a position that it has passed. Two sources that do are rivals.
  */
 final class Namesakes {
     private final Map<String, SourceMark> marks = new LinkedHashMap<>(0);
-    private final boolean seesAhead;
+    private final Resident agent;
+    private final AgentRequest.Ingest ingest;
 
-    /** Notes for good which of them have had one of the call's events. */
-    Namesakes(Resident agent, AgentRequest.Ingest ingest, SourceMark own) {
-        seesAhead = !ingest.ahead().isEmpty();
+    Namesakes(Resident agent, AgentRequest.Ingest ingest) {
+        this.agent = agent;
+        this.ingest = ingest;
         if (!ingest.byHost()) {
             return;
         }
@@ -25,38 +29,40 @@ final class Namesakes {
         agent.sources.forEach((source, mark) -> {
             if (source.endsWith(device)
                     && source.indexOf('/') == source.length() - device.length()
-                    && !source.equals(ingest.source())
-                    && !own.contradicts(mark)) {
-                marks.put(source, !mark.echoed() && echoes(ingest, mark) ? mark.afterEcho() : mark);
+                    && !source.equals(ingest.source())) {
+                marks.put(source, mark);
             }
         });
-        marks.forEach(agent::markSource);
     }
 
-    private static boolean echoes(AgentRequest.Ingest ingest, SourceMark mark) {
-        return ingest.letters().stream()
-                        .anyMatch(letter -> isTimed(letter) && mark.keeps(letter.position(), letter.digest()))
-                || ingest.ahead().stream()
-                        .anyMatch(next -> mark.hasTimes() && mark.keeps(next.position(), next.digest()));
-    }
-
-    /** Without times, two devices' events are often equal. */
-    private static boolean isTimed(SourceLetter letter) {
-        return letter.micros() != SourceLetter.NO_TIME;
-    }
-
-    private static boolean fits(SourceLetter letter, SourceMark mark) {
-        return isTimed(letter) && mark.hasPassed(letter) && mark.ofRepeat(letter) != Fate.REUSED;
-    }
-
-    boolean haveHad(SourceLetter letter) {
-        return !marks.isEmpty() && marks.values().stream().anyMatch(mark -> mark.echoed() && fits(letter, mark));
-    }
-
-    /** Whether only the events behind it can tell. A source that has itself saved a namesake's position is another device. */
-    boolean needLaterEvents(SourceLetter letter, SourceMark own) {
+    boolean mayHaveHad(SourceLetter letter, SourceMark own) {
         return !marks.isEmpty()
-                && !seesAhead
-                && marks.values().stream().anyMatch(mark -> fits(letter, mark) && !mark.mayHaveDropped(own.last()));
+                && marks.entrySet().stream().anyMatch(each -> mayHaveHad(letter, own, each.getKey(), each.getValue()));
+    }
+
+    /** A rival may be the same device after a restart. So an equal time counts, unless the two go step for step. */
+    private static boolean mayHaveHad(SourceLetter letter, SourceMark own, String name, SourceMark other) {
+        if (letter.micros() != SourceLetter.NO_TIME && other.keeps(letter.position(), letter.digest())) {
+            return !(other.stepped(own.last(), letter.position()) && own.contradicts(other));
+        }
+        return !own.hasRival(name) && other.mayHaveHad(letter);
+    }
+
+    /** Gives the mark of the call's source, which has just saved an event, with what that shows. */
+    SourceMark afterSaving(SourceMark own) {
+        if (!ingest.byHost()) {
+            return own;
+        }
+        List<String> ahead = new ArrayList<>(0);
+        for (Map.Entry<String, SourceMark> other : marks.entrySet()) {
+            if (other.getValue().last() >= own.last()) {
+                ahead.add(other.getKey());
+                if (!other.getValue().hasRival(ingest.source())) {
+                    other.setValue(other.getValue().withRival(ingest.source()));
+                    agent.markSource(other.getKey(), other.getValue());
+                }
+            }
+        }
+        return own.behind(ahead);
     }
 }

@@ -28,10 +28,10 @@ public final class SourceRules {
         String sender = "@" + ingest.source();
         List<Fate> fates = new ArrayList<>(ingest.letters().size());
         ServerAnswer.Refused hindrance = null;
-        Namesakes namesakes = new Namesakes(agent, ingest, mark);
+        Namesakes namesakes = new Namesakes(agent, ingest);
         for (SourceLetter letter : ingest.letters()) {
             Fate fate = mark.hasPassed(letter) ? mark.ofRepeat(letter) : null;
-            if ((fate == null || fate == Fate.REUSED) && namesakes.haveHad(letter)) {
+            if ((fate == null || fate == Fate.REUSED) && namesakes.mayHaveHad(letter, mark)) {
                 fates.add(Fate.REPORTED_ELSEWHERE);
             } else if (fate != null) {
                 mark = fate == Fate.REUSED && (old || mark.showsReuse(letter)) ? mark.afterReuse() : mark;
@@ -39,13 +39,12 @@ public final class SourceRules {
             } else if (agent.mailbox().closed()) {
                 fates.add(Fate.RETIRED);
             } else {
-                hindrance = namesakes.needLaterEvents(letter, mark)
-                        ? new ServerAnswer.Refused(Problem.CONFLICT, "another host may have reported this event")
-                        : hindrance(agent, ingest, mark, caller);
+                hindrance = hindrance(agent, ingest, mark, caller);
                 if (hindrance != null) {
                     break;
                 }
-                mark = mark.with(letter, ingest.era(), old ? Format6Marks.FIRST : SourceMark.FIRST);
+                mark = namesakes.afterSaving(
+                        mark.with(letter, ingest.era(), old ? Format6Marks.FIRST : SourceMark.FIRST));
                 long sent = letter.micros() == SourceLetter.NO_TIME
                         ? rules.micros
                         : Math.min(letter.micros(), rules.micros);

@@ -21,6 +21,6 @@ public final class Format6Marks {
                 0,
                 SourceMark.EMPTY.stretches(),
                 0,
-                false);
+                null);
     }
 }
