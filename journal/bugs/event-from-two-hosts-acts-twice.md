@@ -11,7 +11,7 @@ It is `too-old` and not `duplicate`, since two substations may each have a `rela
 Before any match, the depot asks the host for all that waits behind such an event, and looks for one there. Sources that differ under one number are two devices, and are not compared.
 
 **Not taken.** One source for each device's name would merge devices that 0.5.0 kept apart. Refusing whatever fits another host's range of numbers and times would shut out a new device for good.
-So events with no time still act twice, and so do old ones that a standby sends one by one before any has matched.
+So events that could not be compared still acted twice, until [a later fix](returning-host-doubles-its-last-events.md) replaced this rule.
 
 **Test.** `SourcesTest.aBacklogThatADeviceReports…` and `devicesThatOnlyShareAName…`
 
