@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -134,7 +133,7 @@ final class Lines {
     /** Null if the map has no such group. */
     @Nullable
     Line leader(int group) {
-        List<String> members = topology == null ? List.of() : topology.members(group);
+        List<String> members = members(group);
         if (members.isEmpty()) {
             return null;
         }
@@ -252,8 +251,13 @@ final class Lines {
     }
 
     private String memberAfter(Line line) {
-        List<String> members = Objects.requireNonNull(topology).members(line.group);
-        return members.get((members.indexOf(line.server) + 1) % members.size());
+        List<String> members = members(line.group);
+        return members.isEmpty() ? line.server : members.get((members.indexOf(line.server) + 1) % members.size());
+    }
+
+    /** A call to a named server needs no map, so a line's group may be unknown. */
+    private List<String> members(int group) {
+        return topology == null ? List.of() : topology.members(group);
     }
 
     @Nullable

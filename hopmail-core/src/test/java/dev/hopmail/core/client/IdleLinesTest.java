@@ -42,11 +42,25 @@ class IdleLinesTest {
         assertThat(lines.member(server, 5)).isNotSameAs(all.get(5));
     }
 
+    @Test
+    void aClientWithoutAMapDialsALeaderAgainWhoseLineHasClosed() {
+        Lines lines = new Lines(env, List.of("seed"));
+        var follower = new ClusterMap.Server("server-1", "first", "region", "machine", "");
+        var leader = new ClusterMap.Server("server-2", "second", "region", "machine", "");
+        lines.redirect(lines.member(follower, ClusterMap.ROSTER), leader.name());
+        Lines.Line line = lines.member(leader, ClusterMap.ROSTER);
+
+        assertThat(lines.unanswered(line, 0, 1)).isFalse();
+        assertThat(lines.closed(line.link)).isSameAs(line);
+        assertThat(lines.member(leader, ClusterMap.ROSTER)).isNotSameAs(line);
+    }
+
     private Link link(Integer group) {
         open.add(group);
-        return fake(Link.class, (_, method, _) -> switch (method.getName()) {
+        return fake(Link.class, (_, method, arguments) -> switch (method.getName()) {
             case "close" -> open.removeIf(group::equals);
             case "hashCode" -> group;
+            case "equals" -> group == arguments[0].hashCode();
             default -> (Object) 0L;
         });
     }
