@@ -24,6 +24,10 @@ final class Follower implements Role {
     private long round;
     private int attempt = -1;
 
+    private final LargeStep room;
+    /** The entry for which it has room, or waits for some, until that is synced. */
+    private long roomFor;
+
     private long leastMissing = Long.MAX_VALUE;
     private long gainedAt;
 
@@ -40,6 +44,7 @@ final class Follower implements Role {
         this.silenceMillis = Candidate.firstSilenceMillis(replica, leader);
         this.since = replica.now();
         this.heardAt = since;
+        this.room = LargeStep.arriving(replica.env, replica.machine.pool());
     }
 
     @Override
@@ -60,12 +65,22 @@ final class Follower implements Role {
             heard();
             round = Math.max(round, heartbeat.round());
             ackDue = true;
+        } else if (frame instanceof LogFrame.AskRoom ask) {
+            makeRoom(ask);
         } else if (frame instanceof TakeOver) {
             Candidate candidate = Candidate.afterSilence(replica);
             if (candidate.obstacle().isEmpty()) {
                 replica.become(candidate);
                 candidate.stand();
             }
+        }
+    }
+
+    private void makeRoom(LogFrame.AskRoom ask) {
+        boolean held = ask.index() <= Math.min(matched, log.synced());
+        roomFor = held ? roomFor : ask.index();
+        if (held || room.begin(ask.bytes())) {
+            replica.network.send(leader, new LogFrame.Room(term, ask.attempt(), ask.index()));
         }
     }
 
@@ -208,6 +223,9 @@ final class Follower implements Role {
     public void flush() {
         replica.verifyIfNamed();
         long match = Math.min(matched, log.synced());
+        if (match >= roomFor) {
+            room.end();
+        }
         if (ackDue || match > ackedMatch || replica.verified != ackedVerified) {
             ackDue = false;
             ackedAt = replica.now();
@@ -283,6 +301,7 @@ final class Follower implements Role {
 
     @Override
     public void end() {
+        room.end();
         replica.patience.leaderEnded(heardAt - since, replica.now() - heardAt >= replica.tuning.loyaltyMillis());
     }
 }

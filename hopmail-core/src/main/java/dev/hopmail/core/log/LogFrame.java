@@ -166,6 +166,18 @@ public sealed interface LogFrame extends Frame {
     @Since(7)
     record FirstRoll(long term, byte[] roll) implements LogFrame, Control {}
 
+    /** Asks the member's server for room for large entries, from that index on. Repeated until they are acknowledged. */
+    @Tag(26)
+    @Since(AskRoom.LEVEL)
+    record AskRoom(long term, int attempt, long index, long bytes) implements LogFrame, Control {
+        static final int LEVEL = 7;
+    }
+
+    /** They may be sent now. */
+    @Tag(27)
+    @Since(AskRoom.LEVEL)
+    record Room(long term, int attempt, long index) implements LogFrame, Control {}
+
     /** Tells a deposed leader of a later term. */
     @Tag(11)
     record LaterTerm(long term) implements LogFrame, Control {}

@@ -53,6 +53,11 @@ final class Peer {
     /** The last entry of the large step that is under way, {@code UNREAD} until that is known, or else 0. */
     private long largeThrough;
 
+    // The first entries of the large steps for which room was last asked, and last given.
+    private long roomAskedFor;
+    private long roomGivenFor;
+    private long roomAskedAt;
+
     private long windowBytes;
     private long round;
     private long sentAt = LONG_AGO;
@@ -154,6 +159,8 @@ final class Peer {
             windowBytes = Math.min(windowBytes + SnapshotTransfer.PIECE_BYTES, replica.tuning.windowBytes());
         } else if (frame instanceof LogFrame.PiecesLost lost && lost.attempt() == attempt && transfer != null) {
             transfer.lost(lost);
+        } else if (frame instanceof LogFrame.Room room && room.attempt() == attempt && room.index() == roomAskedFor) {
+            roomGivenFor = room.index();
         }
     }
 
@@ -245,6 +252,7 @@ final class Peer {
         round = leadersRound;
         if (largeThrough != 0) {
             large.renew();
+            askRoom(roomAskedFor);
         }
         if (transfer != null) {
             transfer.advance(windowBytes);
@@ -318,12 +326,31 @@ final class Peer {
         } else if (largeThrough != 0 || !large.begin(bytes)) {
             return false;
         }
+        askRoom(next);
+        if (asksForRoom() && roomGivenFor != next) {
+            return false;
+        }
         largeThrough = UNREAD;
         return true;
     }
 
+    /** Only the member's own server knows what other leaders are sending it. */
+    private boolean asksForRoom() {
+        return replica.env.levels().current() >= LogFrame.AskRoom.LEVEL;
+    }
+
+    private void askRoom(long index) {
+        if (asksForRoom() && (index != roomAskedFor || replica.now() - roomAskedAt >= replica.tuning.tickMillis())) {
+            roomAskedAt = replica.now();
+            replica.network.send(name, new LogFrame.AskRoom(term, attempt, index, large.bytes()));
+        }
+        roomAskedFor = index;
+    }
+
     private void endLargeStep() {
         largeThrough = 0;
+        roomAskedFor = 0;
+        roomGivenFor = 0;
         large.end();
     }
 

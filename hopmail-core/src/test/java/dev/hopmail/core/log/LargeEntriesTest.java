@@ -34,6 +34,55 @@ class LargeEntriesTest {
         assertThat(occupy(account)).isTrue();
     }
 
+    private BytePool.Account fillArrivalsAt(TestMember member) {
+        BytePool.Account account = LargeStep.arrivals(member.pool);
+        assertThat(account.lease(OTHER_GROUP, 50 << 20, 0, group.now)).isTrue();
+        return account;
+    }
+
+    @Test
+    void norWhileOtherServersEntriesAreArrivingThere() {
+        BytePool.Account account = fillArrivalsAt(follower);
+        long value = leader.propose(LARGE_BYTES);
+        group.run(2_000);
+        assertThat(group.member(1).values).contains(value);
+        assertThat(follower.values).doesNotContain(value);
+
+        account.release(OTHER_GROUP);
+        group.run(500);
+
+        assertThat(follower.values).contains(value);
+        assertThat(account.held()).isZero();
+    }
+
+    @Test
+    void aLeaderStaysWhileItWaitsForRoomAndAsksAgainIfTheAnswerIsLost() {
+        long term = leader.log.term();
+        group.dropped = frame -> frame instanceof LogFrame.Room;
+        long value = leader.propose(LARGE_BYTES);
+        group.run(8_000);
+        assertThat(leader.values).doesNotContain(value);
+
+        group.dropped = _ -> false;
+        group.run(500);
+
+        assertThat(follower.values).contains(value);
+        assertThat(leader.log.term()).isEqualTo(term);
+    }
+
+    @Test
+    void roomForALeaderThatHasDiedIsGivenBack() {
+        group.dropped = frame -> frame instanceof LogFrame.Room;
+        leader.propose(LARGE_BYTES);
+        group.run(200);
+        assertThat(LargeStep.arrivals(follower.pool).held()).isGreaterThanOrEqualTo(LARGE_BYTES);
+
+        leader.kill();
+        group.run(3_000);
+
+        assertThat(LargeStep.arrivals(follower.pool).held()).isZero();
+    }
+
     @Test
     void oneIsReadBackOnlyOnceAnotherGroupsHasBeenApplied() {
         long value = leader.propose(LARGE_BYTES);
