@@ -25,6 +25,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 public final class Bridge implements Executor, AutoCloseable {
     /** The memory that a record takes beside its content. */
     static final int RECORD_BYTES = 1 << 10;
+
+    /** Below it a bridge may go back to a release that does not read what waits on disk. */
+    static final int SIDINGS_LEVEL = 7;
 
     private static final long ERA_CHECK_NANOS = 5_000_000_000L;
 
@@ -58,6 +63,14 @@ public final class Bridge implements Executor, AutoCloseable {
     public interface Withdrawal {
         void withdraw(String source, long era, String agent);
     }
+
+    /**
+     * What a bridge needs of its client beyond the public interface.
+     *
+     * @param level the cluster's
+     * @param lacksOnlyRestOfReplay whether a record that is too old fits all that its agent keeps
+     */
+    public record Internals(Withdrawal withdrawal, IntSupplier level, Predicate<Receipt> lacksOnlyRestOfReplay) {}
 
     private record Sent(
             long serial,
@@ -98,17 +111,18 @@ public final class Bridge implements Executor, AutoCloseable {
     private final Acknowledged acknowledged = new Acknowledged();
     private final SourceOrder order = new SourceOrder();
     private final Map<String, Underway<Sent>> underway = new HashMap<>();
-    private final Withdrawal withdrawal;
+    private final Internals internals;
 
     private @Nullable Sidings sidings;
+    private boolean sidingsHaveOnlyCopy;
     private boolean jammed;
     private long serials;
     private long eraCheckedAt = System.nanoTime();
     private long era;
     private long lastNumber;
 
-    public Bridge(Client client, Withdrawal withdrawal, Settings settings) throws IOException {
-        this.withdrawal = withdrawal;
+    public Bridge(Client client, Internals internals, Settings settings) throws IOException {
+        this.internals = internals;
         this.client = client;
         this.settings = settings;
         agent = new Template("--agent", settings.agent());
@@ -127,6 +141,7 @@ public final class Bridge implements Executor, AutoCloseable {
 
     /** Lets records wait on disk, under that name. {@code resumes} is for a broker that does not keep them too. */
     void openSidings(String name, boolean resumes) throws IOException, InterruptedException {
+        sidingsHaveOnlyCopy = resumes;
         try {
             sidings = Sidings.open(stateFolder().resolve("waiting-" + name), resumes, warnings, this::sendFromDisk);
         } catch (IOException e) {
@@ -281,16 +296,24 @@ public final class Bridge implements Executor, AutoCloseable {
     /** A broker is the better place for records, so they go to disk only once they keep others out. Those from disk take turns. */
     private void refused(String name) {
         Underway<Sent> records = underway.get(name);
-        if (records != null
-                && records.refused()
-                && !records.withdrawn()
-                && sidings != null
-                && (sidings.has(name) ? sidings.crowded() : jammed)) {
+        if (records == null || sidings == null || records.withdrawn()) {
+            return;
+        }
+        boolean onDisk = sidings.has(name);
+        if (!records.refused(onDisk ? 0 : sidings.agents()) || !(onDisk ? sidings.crowded() : jammed)) {
+            return;
+        }
+        if (!onDisk && sidingsHaveOnlyCopy && internals.level().getAsInt() < SIDINGS_LEVEL) {
+            warnings.add(
+                    "aside",
+                    "Records for " + name + " may hold up others. They can wait in " + stateFolder()
+                            + " only after: hopmail upgrade finalize");
+        } else {
             records.withdraw();
             records.records().stream()
                     .map(Sent::source)
                     .distinct()
-                    .forEach(source -> withdrawal.withdraw(source, era, name));
+                    .forEach(source -> internals.withdrawal().withdraw(source, era, name));
             warnings.add(
                     "aside", "Records for " + name + " now wait in " + stateFolder() + ", so that others can pass");
         }
@@ -333,7 +356,8 @@ public final class Bridge implements Executor, AutoCloseable {
             returned(sent);
             return;
         }
-        if (unnumbered && hasPassed(receipt)) {
+        // Another bridge may have given the same number to an equal record.
+        if (unnumbered && (hasPassed(receipt) || receipt.status() == Receipt.Status.DUPLICATE)) {
             sendAboveLast(sent);
             return;
         } else if (unnumbered) {
@@ -342,7 +366,7 @@ public final class Bridge implements Executor, AutoCloseable {
         if (receipt.acknowledged() && !unnumbered) {
             acknowledged.add(sent.source(), sent.record());
         }
-        if (problem == Problem.TOO_OLD && acknowledged.has(sent.source(), sent.record())) {
+        if (problem == Problem.TOO_OLD && isKnownReplay(sent, receipt)) {
             reportDuplicate(sent, receipt);
         } else if (problem != null) {
             // Another bridge may save a skipped record, once its agent exists.
@@ -356,6 +380,13 @@ public final class Bridge implements Executor, AutoCloseable {
         finish(sent.hold(), sent.onSettled());
         fellowsOf(sent).settled(sent.serial());
         leave(sent);
+    }
+
+    /** Whether the bridge has the evidence that its agent lacks. */
+    private boolean isKnownReplay(Sent sent, Receipt receipt) {
+        return acknowledged.has(sent.source(), sent.record())
+                || (sent.place().past() == Place.Past.REPLAYED
+                        && internals.lacksOnlyRestOfReplay().test(receipt));
     }
 
     /** The client repeats a call whose answer is late. Its agent cannot have had a position before a lower one. */

@@ -21,6 +21,7 @@ final class KafkaPartition {
     private final Bridge bridge;
     private final TopicPartition partition;
     private final KafkaBookmark start;
+    private final long unchangedBelow;
     private final String name;
     private final String source;
     private final SequencedSet<OffsetAndMetadata> unsettled = new LinkedHashSet<>();
@@ -29,7 +30,8 @@ final class KafkaPartition {
     @Nullable
     OffsetAndMetadata committed;
 
-    KafkaPartition(Bridge bridge, TopicPartition partition, KafkaBookmark start) {
+    KafkaPartition(Bridge bridge, TopicPartition partition, KafkaBookmark start, long unchangedBelow) {
+        this.unchangedBelow = unchangedBelow;
         this.bridge = bridge;
         this.partition = partition;
         this.start = start;
@@ -42,6 +44,10 @@ final class KafkaPartition {
 
     void readUpTo(OffsetAndMetadata offset) {
         next = offset;
+    }
+
+    OffsetAndMetadata next() {
+        return next;
     }
 
     /** Whoever starts here passes no unsettled record. */
@@ -65,7 +71,9 @@ final class KafkaPartition {
                 record.value(),
                 field -> part(record, field));
         Instant time = record.timestamp() > 0 ? Instant.ofEpochMilli(record.timestamp()) : null;
-        Place.Past past = start.isReused(offset) ? Place.Past.MAYBE_REUSED : Place.Past.MAYBE_REPLAYED;
+        Place.Past past = start.isReused(offset)
+                ? Place.Past.MAYBE_REUSED
+                : offset < unchangedBelow ? Place.Past.REPLAYED : Place.Past.MAYBE_REPLAYED;
         OffsetAndMetadata place = new OffsetAndMetadata(offset, record.leaderEpoch(), "");
         unsettled.add(place);
         Hold hold = new Hold(this, () -> unsettled.remove(place));

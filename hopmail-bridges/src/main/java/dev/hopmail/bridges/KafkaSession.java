@@ -36,6 +36,7 @@ final class KafkaSession implements ConsumerRebalanceListener {
     private final Admin admin;
     private final Consumer<byte[], byte[]> consumer;
     private final Map<String, Uuid> topicIds;
+    private final KafkaReach reach;
     private final Set<TopicPartition> unstarted = new HashSet<>();
     private final Map<TopicPartition, KafkaPartition> started = new HashMap<>();
     /** It counts the records of earlier assignments too. */
@@ -57,6 +58,7 @@ final class KafkaSession implements ConsumerRebalanceListener {
         this.consumer = consumer;
         this.topicIds = topicIds;
         this.waitingBytes = waitingBytes;
+        reach = new KafkaReach(bridge.notebook, settings.group(), topicIds);
     }
 
     void serve() throws InterruptedException, IOException {
@@ -181,7 +183,8 @@ final class KafkaSession implements ConsumerRebalanceListener {
             startAt(
                     partition,
                     safe.at(new OffsetAndMetadata(Math.min(from, safe.place().offset())))
-                            .reusing(from, fork == null ? 0 : offset));
+                            .reusing(from, fork == null ? 0 : offset),
+                    0);
         } else {
             consumer.seek(partition, from);
             progress(partition).readUpTo(new OffsetAndMetadata(from));
@@ -197,10 +200,14 @@ final class KafkaSession implements ConsumerRebalanceListener {
         Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
         current.forEach((partition, progress) -> {
             OffsetAndMetadata safe = progress.safe().stored();
+            if (safe.offset() < progress.next().offset()) {
+                reach.readUpTo(partition, progress.next());
+            }
             if (!safe.equals(progress.committed)) {
                 offsets.put(partition, safe);
             }
         });
+        reach.writeOne();
         if (!offsets.isEmpty()) {
             consumer.commitAsync(offsets, (_, failure) -> {
                 if (failure == null) {
@@ -229,20 +236,23 @@ final class KafkaSession implements ConsumerRebalanceListener {
         unstarted.removeAll(partitions);
     }
 
-    private void startNewPartitions() {
-        Map<TopicPartition, OffsetAndMetadata> stored =
-                unstarted.isEmpty() ? Map.of() : consumer.committed(Set.copyOf(unstarted));
+    private void startNewPartitions() throws InterruptedException {
+        if (unstarted.isEmpty()) {
+            return;
+        }
+        Map<TopicPartition, OffsetAndMetadata> stored = consumer.committed(Set.copyOf(unstarted));
+        Map<TopicPartition, OffsetAndMetadata> furthest = reach.past(stored, unstarted, admin);
         for (TopicPartition partition : List.copyOf(unstarted)) {
             String id = String.valueOf(topicIds.get(partition.topic()));
-            startAt(
-                    partition,
-                    new KafkaStart(bridge, consumer, partition, id, settings.rewindTo()).from(stored.get(partition)));
+            KafkaStart choice = new KafkaStart(bridge, consumer, partition, id, settings.rewindTo());
+            KafkaBookmark start = choice.from(stored.get(partition));
+            startAt(partition, start, choice.unchangedBelow(start, furthest.getOrDefault(partition, start.place())));
         }
     }
 
-    private void startAt(TopicPartition partition, KafkaBookmark start) {
+    private void startAt(TopicPartition partition, KafkaBookmark start, long unchangedBelow) {
         consumer.seek(partition, start.place());
         unstarted.remove(partition);
-        started.put(partition, new KafkaPartition(bridge, partition, start));
+        started.put(partition, new KafkaPartition(bridge, partition, start, unchangedBelow));
     }
 }

@@ -21,6 +21,7 @@ final class KafkaStart {
     private final TopicPartition partition;
     private final String topicId;
     private final long rewindTo;
+    private long keptBeforeRewind;
 
     KafkaStart(
             Bridge bridge,
@@ -57,6 +58,11 @@ final class KafkaStart {
         boolean restored = mark.era() != bridge.era();
         if (rewindTo < (restored ? KafkaBookmark.NEVER : mark.rewoundTo())) {
             long kept = keptUpTo(mark.place());
+            if (kept < mark.place().offset()) {
+                gap("Kafka has cut its log back from offset " + mark.place().offset() + " to " + kept
+                        + ", and the restored cluster may lack those records");
+            }
+            keptBeforeRewind = mark.place().leaderEpoch().isPresent() ? kept : 0;
             return at(Math.min(kept, rewound()), mark.predatesId())
                     .reusing(mark.reusedFrom(), mark.reusedBelow())
                     .reusing(kept, mark.place().offset());
@@ -78,12 +84,20 @@ final class KafkaStart {
     private long keptUpTo(OffsetAndMetadata place) {
         long end =
                 Objects.requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
-        long kept = Math.min(end, validated(place));
-        if (kept < place.offset()) {
-            gap("Kafka has cut its log back from offset " + place.offset() + " to " + kept
-                    + ", and the restored cluster may lack those records");
-        }
-        return kept;
+        return Math.min(end, validated(place));
+    }
+
+    /**
+     * Below which offset the log is still as the group has read it. Only a leader epoch can show that. Ask after {@link #from}.
+     *
+     * @param furthest where an earlier run had got to, past what it could commit
+     */
+    long unchangedBelow(KafkaBookmark start, OffsetAndMetadata furthest) {
+        boolean further =
+                furthest.offset() > Math.max(keptBeforeRewind, start.place().offset());
+        return further && furthest.leaderEpoch().isPresent()
+                ? Math.max(keptBeforeRewind, keptUpTo(furthest))
+                : keptBeforeRewind;
     }
 
     private long validated(OffsetAndMetadata place) {

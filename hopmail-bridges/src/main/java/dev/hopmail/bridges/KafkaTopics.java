@@ -51,7 +51,7 @@ record KafkaTopics(Map<String, Uuid> ids, int partitions) {
                         policy != null && String.valueOf(policy.value()).contains(TopicConfig.CLEANUP_POLICY_COMPACT));
     }
 
-    private static <T> T await(KafkaFuture<T> answer) throws InterruptedException {
+    static <T> T await(KafkaFuture<T> answer) throws InterruptedException {
         try {
             return answer.get();
         } catch (ExecutionException e) {

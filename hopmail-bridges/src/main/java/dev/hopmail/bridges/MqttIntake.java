@@ -14,6 +14,8 @@ final class MqttIntake {
 
     private static final int ROOM_BYTES = 15 << 20;
     private static final Duration LONG_WAIT = Duration.ofSeconds(10);
+    /** A broker does not say how many unacknowledged messages it allows. It only falls silent. */
+    private static final Duration SILENCE = Duration.ofSeconds(2);
 
     private static final class Arrival {
         boolean settled;
@@ -31,6 +33,7 @@ final class MqttIntake {
     private int unacknowledged;
 
     private long takenAt = System.nanoTime();
+    private long windowMovedAt = System.nanoTime();
 
     /** {@code waitingBytes} counts the messages of earlier connections too. */
     MqttIntake(Bridge bridge, MqttReading reading, AtomicLong waitingBytes, BooleanSupplier lost) {
@@ -72,6 +75,7 @@ final class MqttIntake {
             return;
         } else {
             window.add(arrival);
+            windowMovedAt = takenAt;
         }
         bridge.deliver(inbound, () -> reading.placeOf(publish, inbound), null, () -> {
             waitingBytes.addAndGet(-weight);
@@ -88,11 +92,14 @@ final class MqttIntake {
             window.remove();
         }
         int acknowledged = before - window.size();
+        if (acknowledged > 0) {
+            windowMovedAt = System.nanoTime();
+        }
         valve.reopenAfter(() -> unacknowledged -= acknowledged);
         boolean full = window.size() >= MOST_UNACKNOWLEDGED || waitingBytes.get() >= ROOM_BYTES;
         if (full && System.nanoTime() - takenAt > LONG_WAIT.toNanos()) {
             bridge.warnings.add("full", "No more messages are read until some of those that wait are delivered");
         }
-        bridge.jammed(full);
+        bridge.jammed(full || (!window.isEmpty() && System.nanoTime() - windowMovedAt > SILENCE.toNanos()));
     }
 }

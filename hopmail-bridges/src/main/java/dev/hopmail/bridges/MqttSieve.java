@@ -97,12 +97,13 @@ final class MqttSieve extends ByteToMessageDecoder {
             MqttBinaryData.encode(text.getBytes(StandardCharsets.UTF_8), properties);
         }
         int given = MqttVariableByteInteger.decode(body);
-        copyUserProperties(body.readSlice(Math.min(given, body.readableBytes())), properties);
+        copyUsedProperties(body.readSlice(Math.min(given, body.readableBytes())), properties);
         MqttVariableByteInteger.encode(properties.readableBytes(), front);
         return front.writeBytes(properties);
     }
 
-    private static void copyUserProperties(ByteBuf from, ByteBuf to) {
+    private static void copyUsedProperties(ByteBuf from, ByteBuf to) {
+        boolean expires = false;
         while (from.isReadable()) {
             switch (from.readByte()) {
                 case MqttProperty.USER_PROPERTY -> {
@@ -118,7 +119,14 @@ final class MqttSieve extends ByteToMessageDecoder {
                     MqttBinaryData.decode(from);
                 case MqttProperty.SUBSCRIPTION_IDENTIFIER -> MqttVariableByteInteger.decode(from);
                 case MqttProperty.PAYLOAD_FORMAT_INDICATOR -> skip(from, 1);
-                case MqttProperty.MESSAGE_EXPIRY_INTERVAL -> skip(from, Integer.BYTES);
+                case MqttProperty.MESSAGE_EXPIRY_INTERVAL -> {
+                    // Only its presence matters, and a second one would be a flaw.
+                    if (!expires) {
+                        to.writeByte(MqttProperty.MESSAGE_EXPIRY_INTERVAL).writeInt(1);
+                    }
+                    expires = true;
+                    skip(from, Integer.BYTES);
+                }
                 default -> skip(from, from.readableBytes());
             }
         }

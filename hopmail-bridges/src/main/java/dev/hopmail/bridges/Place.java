@@ -23,6 +23,8 @@ record Place(
         /** It has not given this record before, so a duplicate is its publisher's. */
         NEW,
         MAYBE_REPLAYED,
+        /** It has given this very record under this position before. */
+        REPLAYED,
         /** It may have given another record under this position. */
         MAYBE_REUSED
     }

@@ -119,6 +119,10 @@ final class Sidings implements AutoCloseable {
         return byAgent.computeIfAbsent(agent, _ -> new ArrayDeque<>());
     }
 
+    int agents() {
+        return byAgent.size();
+    }
+
     boolean has(String agent) {
         return byAgent.containsKey(agent);
     }

@@ -9,6 +9,9 @@ final class Underway<T> {
     /** The client's pauses between so many attempts add up to about ten seconds. */
     static final int MOST_REFUSALS = 12;
 
+    /** About a third of a second. */
+    static final int FEWEST_REFUSALS = 5;
+
     private final Map<Long, T> records = new LinkedHashMap<>(2);
     private int refusals;
     private int returned;
@@ -23,9 +26,9 @@ final class Underway<T> {
         refusals = 0;
     }
 
-    /** Says whether that is once too often. */
-    boolean refused() {
-        return ++refusals >= MOST_REFUSALS;
+    /** Says whether that is once too often. Each that is stuck already shortens the wait, or their waits would add up. */
+    boolean refused(int stuckBefore) {
+        return ++refusals >= Math.max(FEWEST_REFUSALS, MOST_REFUSALS - stuckBefore);
     }
 
     void withdraw() {

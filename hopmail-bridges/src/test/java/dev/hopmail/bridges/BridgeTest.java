@@ -35,6 +35,7 @@ class BridgeTest {
     private final List<String> settled = new ArrayList<>();
     private final List<String> released = new ArrayList<>();
     private long era = 1;
+    private int level = Bridge.SIDINGS_LEVEL;
     private Source.Patience patience = (_, _) -> true;
     private @Nullable Object keeper;
 
@@ -64,9 +65,12 @@ class BridgeTest {
                 });
         return new Bridge(
                 client,
-                (_, _, name) -> IntStream.range(0, receipts.size())
-                        .filter(i -> addressees.get(i).equals(name))
-                        .forEach(i -> receipts.get(i).complete(FULL)),
+                new Bridge.Internals(
+                        (_, _, name) -> IntStream.range(0, receipts.size())
+                                .filter(i -> addressees.get(i).equals(name))
+                                .forEach(i -> receipts.get(i).complete(FULL)),
+                        () -> level,
+                        receipt -> receipt.detail().contains("stopped short")),
                 new Bridge.Settings("scada", "{topic}", null, null, false, deadLetters));
     }
 
@@ -185,6 +189,60 @@ class BridgeTest {
     }
 
     @Test
+    void aReplayNeedsNoMoreProofIfItsBrokerVouchesForIt(@TempDir Path home) throws Exception {
+        String doubt = "cannot tell whether it had this record";
+        try (Bridge bridge = bridge(home.resolve("dead"))) {
+            deliver(bridge, "open", new Place("topic", "plain", 20, null, Place.Past.REPLAYED));
+            deliver(bridge, "open", 21);
+            answerAll(
+                    bridge,
+                    Receipt.Status.UNKNOWN,
+                    Problem.TOO_OLD,
+                    doubt + ", since the replay stopped short of its latest");
+            deliver(bridge, "perhaps left out", new Place("topic", "plain", 22, null, Place.Past.REPLAYED));
+            answerAll(bridge, Receipt.Status.UNKNOWN, Problem.TOO_OLD, doubt);
+        }
+        assertThat(home.resolve("dead")).content().hasLineCount(2).contains("\"position\":21", "\"position\":22");
+    }
+
+    @Test
+    void anUnnumberedRecordIsNotTakenForAnotherBridgesEqualOne(@TempDir Path home) throws Exception {
+        try (Bridge bridge = bridge(home.resolve("dead"))) {
+            deliver(bridge, "trip", Place.UNNUMBERED);
+            answerAll(bridge, Receipt.Status.DUPLICATE, null, "");
+            assertThat(sent).containsExactly("trip", "trip");
+            assertThat(settled).isEmpty();
+        }
+    }
+
+    @Test
+    void noOnlyCopyGoesToDiskWhileTheBridgeMayGoBack(@TempDir Path home) throws Exception {
+        level--;
+        try (Bridge bridge = bridge(home.resolve("dead"))) {
+            setAside(bridge);
+            assertThat(settled).isEmpty();
+            level++;
+            refuseOften(bridge);
+            assertThat(settled).containsExactly("a", "b", "c");
+        }
+    }
+
+    @Test
+    void theWaitsOfManyStuckAgentsDoNotAddUp(@TempDir Path home) throws Exception {
+        try (Bridge bridge = bridge(home.resolve("dead"))) {
+            bridge.openSidings("test", true);
+            bridge.jammed(true);
+            for (int i = 0; i < 20; i++) {
+                agent = "g-" + i;
+                deliver(bridge, "open", 1);
+                refuse(bridge, i < 10 ? Underway.MOST_REFUSALS : Underway.FEWEST_REFUSALS);
+                bridge.settle(Duration.ZERO);
+            }
+            assertThat(settled).hasSize(20);
+        }
+    }
+
+    @Test
     void aTornLineSpoilsNoLaterDeadLetter(@TempDir Path home) throws Exception {
         Path file = Files.writeString(home.resolve("dead"), "{\"ti");
         for (int run = 0; run < 2; run++) {
@@ -196,7 +254,11 @@ class BridgeTest {
     }
 
     private void refuseOften(Bridge bridge) throws Exception {
-        for (int i = 0; i < Underway.MOST_REFUSALS + 3; i++) {
+        refuse(bridge, Underway.MOST_REFUSALS + 3);
+    }
+
+    private void refuse(Bridge bridge, int times) throws Exception {
+        for (int i = 0; i < times; i++) {
             assertThat(patience.keepsTrying(new SourceRecord(agent, 0, null, Payload.of(""), null), FULL))
                     .isTrue();
             bridge.settle(Duration.ZERO);

@@ -25,6 +25,8 @@ class KafkaStartTest {
     private final Path deadLetters;
     private long end = 200;
     private @Nullable OffsetAndMetadata fork;
+    private OffsetAndMetadata furthest = new OffsetAndMetadata(0);
+    private long unchangedBelow;
 
     KafkaStartTest(@TempDir Path home) {
         deadLetters = home.resolve("dead");
@@ -51,8 +53,10 @@ class KafkaStartTest {
         consumer.updateEndOffsets(Map.of(PARTITION, end));
         consumer.assign(List.of(PARTITION));
         try (Bridge bridge = new BridgeTest().bridge(deadLetters)) {
-            return new KafkaStart(bridge, consumer, PARTITION, "id", rewindTo)
-                    .from(note == null ? null : new OffsetAndMetadata(100, note));
+            KafkaStart choice = new KafkaStart(bridge, consumer, PARTITION, "id", rewindTo);
+            KafkaBookmark start = choice.from(note == null ? null : new OffsetAndMetadata(100, note));
+            unchangedBelow = choice.unchangedBelow(start, furthest);
+            return start;
         }
     }
 
@@ -98,6 +102,20 @@ class KafkaStartTest {
             assertThat(KafkaBookmark.of(mark.stored()))
                     .hasValue(predatesId ? new KafkaBookmark(mark.place(), "id", 0, KafkaBookmark.NEVER, true) : mark);
         }
+    }
+
+    @Test
+    void onlyALeaderEpochShowsThatTheLogIsUnchanged() throws IOException {
+        start(0, "hopmail id 0", Instant.EPOCH);
+        assertThat(unchangedBelow).isZero();
+        start(0, "hopmail id 0 3", Instant.EPOCH);
+        assertThat(unchangedBelow).isEqualTo(100);
+        furthest = new OffsetAndMetadata(180, Optional.of(3), "");
+        start(0, "hopmail id 1 3", null);
+        assertThat(unchangedBelow).isEqualTo(180);
+        fork = new OffsetAndMetadata(150);
+        start(0, "hopmail id 1 3", null);
+        assertThat(unchangedBelow).isEqualTo(150);
     }
 
     @Test

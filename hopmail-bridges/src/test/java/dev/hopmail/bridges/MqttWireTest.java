@@ -137,6 +137,14 @@ class MqttWireTest {
     }
 
     @Test
+    void theBridgeCanSeeThatAMessageHasAnExpiry() {
+        EmbeddedChannel channel = new EmbeddedChannel(new MqttSieve());
+        String expiry = "0200000001";
+        channel.writeInbound(Unpooled.wrappedBuffer(HexFormat.of().parseHex("321000017400010a" + expiry + expiry)));
+        assertThat(ByteBufUtil.hexDump(channel.<ByteBuf>readInbound())).containsOnlyOnce(expiry);
+    }
+
+    @Test
     void aPartOfAMessageIsASignOfLife() {
         EmbeddedChannel channel = new EmbeddedChannel();
         channel.freezeTime();

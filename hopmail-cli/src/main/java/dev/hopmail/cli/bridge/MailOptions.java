@@ -3,6 +3,7 @@ package dev.hopmail.cli.bridge;
 import dev.hopmail.bridges.Bridge;
 import dev.hopmail.cli.Connection;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.client.SourceWriters;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -68,7 +69,10 @@ final class MailOptions {
             try {
                 bridge = new Bridge(
                         client,
-                        client.ownSources()::withdraw,
+                        new Bridge.Internals(
+                                client.ownSources()::withdraw,
+                                client.env().levels()::current,
+                                SourceWriters::lacksOnlyRestOfReplay),
                         new Bridge.Settings(
                                 connection.identity().name(), agent, kind, createAs, skipsUnknown, deadLetters));
             } catch (IOException | RuntimeException e) {
