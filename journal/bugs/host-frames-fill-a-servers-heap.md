@@ -10,9 +10,9 @@ A join token's certificate has a host's role, and could do all that needs no ses
 One host's links share 96 MiB of buffers on each server. While a depot is overloaded, a host loses its link if it sends a large frame without room,
 or 144 MiB of smaller turns that have yet to commit.
 
-**Not fixed.** Nothing counts a flood of small frames that are no turns, or the answers that a host leaves unread. Nor is growth charged to a host:
+**Not fixed.** Small frames and unread answers [came later](host-floods-its-servers.md), with a rule that replaced the one for an overloaded depot. Growth is not charged to a host:
 it can create agents on other hosts and have honest code grow them, so no share for each host would keep it from filling the budget.
 
-**Test.** `FrameItemsTest`, `NetworkTest.oneHostsUnfinishedFramesShareALimit`, and in `StolenHostKeyTest`, `aTurnOfMillionsOfActionsIsRefusedBeforeTheyAreDecoded` and the two after it.
+**Test.** `FrameItemsTest`, `NetworkTest.oneHostsUnfinishedFramesShareALimit`, and in `StolenHostKeyTest`, `aTurnOfMillionsOfActionsIsRefusedBeforeTheyAreDecoded` and the one after it.
 
 **Cost.** A host whose links to one server die with several of the largest turns unfinished may have its next closed too, until the server drops the dead ones after 12 s.

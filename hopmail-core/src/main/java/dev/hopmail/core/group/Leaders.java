@@ -5,6 +5,9 @@ import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.route.Body;
+import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.route.RouteFrame;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -25,6 +28,7 @@ final class Leaders {
     private static final int APART_TICKS = 400;
 
     private static final int FORWARDING_BACKLOG_BYTES = 4 << 20;
+    private static final int MOST_BACKLOG_BYTES = 16 << 20;
     // In a blackout a depot has news at every tick, and every other group to tell.
     private static final int CHANGES_TOLD_A_TICK = 40;
     static final int ALL = Integer.MAX_VALUE;
@@ -121,7 +125,7 @@ final class Leaders {
 
     void send(int group, Frame frame) {
         Leader leader = leaders.get(group);
-        if (leader != null) {
+        if (leader != null && !(isRepeatedByOutsider(frame) && peers.backlogBytes(leader.peer) > MOST_BACKLOG_BYTES)) {
             transmit(
                     leader.peer,
                     frame,
@@ -130,6 +134,14 @@ final class Leaders {
                 leader.kept.keep(frame, context.env().nanos());
             }
         }
+    }
+
+    /** No window paces these, so they could gather without end for a group that takes nothing. */
+    private static boolean isRepeatedByOutsider(Frame frame) {
+        return frame instanceof RouteFrame.HostAnswer
+                || frame instanceof RouteFrame.Relay
+                || (frame instanceof Envelope envelope
+                        && (envelope.body() instanceof Body.Query || envelope.body() instanceof Body.Crashed));
     }
 
     private void transmit(Peers.Peer peer, Frame frame, long waitNanos) {

@@ -74,6 +74,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final Strangers strangers;
     private final SourceWaits sourceWaits;
     private final CrossCheck crossCheck;
+    private final HostTraffic hostTraffic = new HostTraffic(this::afterIntakeCommits);
     private final BackupDesk backups;
     private Topology topology;
     // A halted leader is in office, but its service does not lead.
@@ -216,6 +217,26 @@ public final class Member<R> implements Node, GroupContext<R> {
         if (freeze.drops(link, frame)) {
             return;
         }
+        if (link.peer().role() != Identity.Role.HOST) {
+            dispatch(link, frame);
+        } else if (hostTraffic.turnsAway(link)) {
+            link.close();
+            closed(link);
+        } else {
+            dispatch(link, frame);
+            long weight = link.takeReadWeight();
+            if (leading && topology.host(link.peer().name()) != null) {
+                hostTraffic.handled(link, weight);
+            }
+        }
+    }
+
+    private void afterIntakeCommits(Runnable action) {
+        service.flush();
+        batches.afterCommit(action);
+    }
+
+    private void dispatch(Link link, Frame frame) {
         Identity.Role role = link.peer().role();
         if (frame instanceof Testimony testimony && strangers.turnsAway(link, testimony)) {
             return;
@@ -711,6 +732,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         leading = serves;
         tenure.officeChanged(serves, label());
         batches.abandon();
+        hostTraffic.clear();
         if (serves) {
             leaders.lead();
             crossCheck.lead();

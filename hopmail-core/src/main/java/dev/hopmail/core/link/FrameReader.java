@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FrameReader {
     private static final byte[] NO_BYTES = {};
+    /** For the objects, records and tasks that even the smallest frame can lead to. */
+    private static final int FRAME_WEIGHT = 256;
+
     private static final int OFFER =
             HostFrame.Offer.class.getAnnotation(Tag.class).value();
 
@@ -33,6 +36,7 @@ public final class FrameReader {
     private final IntSupplier level;
     private final IntSupplier mostItems;
     private int lastBytes;
+    private long weight;
     private boolean sawFragment;
     private boolean sawReceipt;
 
@@ -121,6 +125,7 @@ public final class FrameReader {
             return false;
         }
         passRecord(borrowed, length);
+        weight += FRAME_WEIGHT + length;
         undecoded.at(bytes, from, length).in().useFormat(Codec.FIRST_LEVEL);
         return true;
     }
@@ -135,6 +140,7 @@ public final class FrameReader {
 
     private Frame frame(byte[] bytes, int from, int length) {
         lastBytes = length;
+        weight += FRAME_WEIGHT + length;
         return length > 0 && (bytes[from] & 0xFF) == Labelled.MARK
                 ? labelled(new In(bytes, from + 1, length - 1))
                 : frame(bytes, from, length, Codec.FIRST_LEVEL);
@@ -148,6 +154,7 @@ public final class FrameReader {
         // An offer has two numbers for each agent. Few attachments are short, so a number takes two bytes on average.
         boolean offer = length > 0 && bytes[from] == OFFER;
         in.limitItems((long) mostItems.getAsInt() + (offer ? length / 2 : 0));
+        weight += offer ? (long) Long.BYTES * (length / 2) : 0;
         return decode(Wire.FRAMES, bytes, from, length, format);
     }
 
@@ -203,6 +210,13 @@ public final class FrameReader {
     /** The encoded length of the last frame. */
     int lastBytes() {
         return lastBytes;
+    }
+
+    /** As {@link dev.hopmail.core.node.Link#takeReadWeight}. */
+    long takeWeight() {
+        long taken = weight;
+        weight = 0;
+        return taken;
     }
 
     /** Whether an unfinished frame has grown since the last call. */

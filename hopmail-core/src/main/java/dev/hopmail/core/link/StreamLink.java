@@ -11,6 +11,7 @@ import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.node.Link;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A link over anything that carries bytes. A subclass empties {@link #queue} and fills {@link #reader}. */
@@ -18,6 +19,9 @@ public abstract class StreamLink implements Link {
     private static final long RECEIPT_NANOS = 250_000_000;
     // More than this is worth a packet, and a window may be waiting for it.
     private static final int MOST_HELD_BYTES = 4 << 10;
+    /** Far over a caller's, since commands and agents wait there too, and a host that is not read gets no lease. */
+    private static final long MOST_UNREAD_HOST_BYTES = 32 << 20;
+
     private static final long NEVER = Long.MIN_VALUE;
 
     private record Waiter(long bytes, Runnable task) {}
@@ -32,7 +36,11 @@ public abstract class StreamLink implements Link {
     private long wakeAt = NEVER;
     private int levelTold;
     private int levelHeard;
-    private boolean paused;
+    // The two reasons to read nothing.
+    private boolean awaitsPeer;
+    private boolean heldByNode;
+
+    private boolean excusing;
     private boolean heard;
 
     protected StreamLink(LinkOwner owner) {
@@ -212,9 +220,9 @@ public abstract class StreamLink implements Link {
                 heard = true;
                 deliver(frame);
             }
-            if ((frame instanceof CallFrame.Call || frame instanceof LinkLevel.EarlyCall)
-                    && backlogBytes() > MOST_UNREAD_ANSWER_BYTES) {
-                pause();
+            // Two servers must not wait for each other. A host always reads, and may be answered for any frame.
+            if ((frame instanceof CallFrame.Call || frame instanceof LinkLevel.EarlyCall || toHost()) && swamped()) {
+                awaitPeer();
             }
         }
         boolean progress = reader.takeProgress();
@@ -251,26 +259,94 @@ public abstract class StreamLink implements Link {
 
     private @Nullable Frame nextFrame() {
         try {
-            return paused || ended() ? null : reader.next(peer().role().mostFrameBytes());
+            return paused() || ended() ? null : reader.next(peer().role().mostFrameBytes());
         } catch (MalformedException e) {
             refuse("it sent a malformed frame: " + e.getMessage());
             return null;
         }
     }
 
-    private void pause() {
-        paused = true;
-        pauseChanged();
-        whenDrained(MOST_UNREAD_ANSWER_BYTES / 2, () -> {
-            paused = false;
-            readFrames();
-            pauseChanged();
+    private boolean toHost() {
+        return peer().role() == Identity.Role.HOST;
+    }
+
+    /** The backlog past which it is {@link #swamped}. */
+    protected long mostUnreadBytes() {
+        return toHost() ? MOST_UNREAD_HOST_BYTES : MOST_UNREAD_ANSWER_BYTES;
+    }
+
+    @Override
+    public final boolean swamped() {
+        return backlogBytes() > mostUnreadBytes();
+    }
+
+    @Override
+    public final long takeReadWeight() {
+        return reader.takeWeight();
+    }
+
+    @Override
+    public final void hold(boolean held) {
+        heldByNode = held;
+        if (held) {
+            stopReading();
+        } else {
+            owner.execute(this::readOn);
+        }
+    }
+
+    private void awaitPeer() {
+        awaitsPeer = true;
+        stopReading();
+        whenDrained(mostUnreadBytes() / 2, () -> {
+            awaitsPeer = false;
+            readOn();
         });
+    }
+
+    private void stopReading() {
+        if (ended()) {
+            return;
+        }
+        pauseChanged();
+        if (!excusing) {
+            excuseSilence();
+        }
+    }
+
+    private void readOn() {
+        readFrames();
+        if (!ended()) {
+            pauseChanged();
+        }
+    }
+
+    /** The peer's beats lie unread. So it counts as heard while it is held, or takes what it is sent. */
+    private void excuseSilence() {
+        excusing = paused() && !ended();
+        if (excusing) {
+            long before = takenBytes();
+            owner.schedule(RECEIPT_NANOS, () -> {
+                if (heldByNode || takenBytes() > before) {
+                    signOfLife(true);
+                }
+                excuseSilence();
+            });
+        }
+    }
+
+    private long takenBytes() {
+        return Stream.of(Frame.Priority.values()).mapToLong(queue::taken).sum();
+    }
+
+    /** Whether its node has asked it to read nothing. */
+    protected final boolean heldByNode() {
+        return heldByNode;
     }
 
     /** Whether it wants no more bytes for now. */
     protected final boolean paused() {
-        return paused;
+        return awaitsPeer || heldByNode;
     }
 
     /** Whether the node has been given anything from this link. */

@@ -47,6 +47,19 @@ public interface Link {
     /** Runs a task once, later and on the node's thread, when the backlog is at most that. Never if the link ends first. */
     void whenDrained(long bytes, Runnable task);
 
+    /** Whether the peer has left so much unread that it should be sent no answer which it can ask for again. */
+    default boolean swamped() {
+        return backlogBytes() > MOST_UNREAD_ANSWER_BYTES;
+    }
+
+    /** About the heap that the frames which were read since the last call can take. */
+    default long takeReadWeight() {
+        return 0;
+    }
+
+    /** Stops reading, or goes on. Meanwhile both ends hear by {@link Node#arriving} that the other is not to blame. */
+    default void hold(boolean held) {}
+
     /** Whether a certificate that opened it ends about now, and with that the link, though both ends may be well. */
     default boolean certificateEnding() {
         return false;

@@ -265,7 +265,13 @@ public final class ServerSupervisor implements Node {
             case ServerRequest.AskMembers ask when !isHost -> MemberPoll.take(env, members, running, ask, reply);
             case ServerRequest.FindDistrict _ when isHost -> reply.accept(districtOf(caller.name()));
             case SupervisorRequest.FetchPiece fetch
-            when host != null || caller.may(Identity.Role.ADMIN) -> relays.fetch(caller, fetch, reply);
+            when host != null || caller.may(Identity.Role.ADMIN) ->
+                relays.fetch(caller, fetch, piece -> {
+                    // Thousands of one caller's may have waited for the same piece.
+                    if (!link.swamped()) {
+                        reply.accept(piece);
+                    }
+                });
             // This map may lack a new host, which would not say it again.
             case SupervisorRequest.Report report when isHost -> relays.pass(caller, report, reply);
             case SupervisorRequest.ReadVersion read

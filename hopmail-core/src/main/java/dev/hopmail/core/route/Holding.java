@@ -11,6 +11,8 @@ public final class Holding {
     public static final long HOLD_NANOS = 1_000_000_000;
 
     private static final long MAX_BYTES = 64 << 20;
+    /** For two of the longest. */
+    private static final int NAMES_BYTES = 1_000;
 
     private record Held(long since, List<Envelope> envelopes) {}
 
@@ -50,11 +52,13 @@ public final class Holding {
 
     private static int bytes(Envelope envelope) {
         return 200
+                + 2 * envelope.to().length()
                 + switch (envelope.body()) {
                     case Body.Mail mail -> mail.letter().bytes();
                     case Body.Query(var _, AgentRequest.Post post) ->
                         post.payload().bytes().length;
-                    case Body.Query(var _, AgentRequest.Ingest ingest) -> ingest.bytes();
+                    case Body.Query(var _, AgentRequest.Ingest ingest) -> NAMES_BYTES + ingest.bytes();
+                    case Body.Crashed _ -> NAMES_BYTES;
                     default -> 0;
                 };
     }

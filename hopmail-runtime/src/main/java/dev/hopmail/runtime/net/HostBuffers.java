@@ -9,12 +9,31 @@ final class HostBuffers {
     private static final long MOST_BYTES = 96 << 20;
     /** About what TLS and the link itself keep. */
     private static final long LINK_BYTES = 64 << 10;
+    /** A smaller backlog is not counted, and takes no lock. */
+    private static final long BACKLOG_STEP_BYTES = 16 << 10;
 
     private final BytePool.Account ofHost;
+    private final BytePool.Account unreadByHost;
     private long charged;
+    private long unread;
 
-    HostBuffers(BytePool.Account ofHost) {
+    HostBuffers(BytePool.Account ofHost, BytePool.Account unreadByHost) {
         this.ofHost = ofHost;
+        this.unreadByHost = unreadByHost;
+    }
+
+    /** Counts what waits to be sent on this link. */
+    void noteBacklog(long bytes) {
+        long rounded = bytes / BACKLOG_STEP_BYTES * BACKLOG_STEP_BYTES;
+        if (rounded != unread) {
+            unreadByHost.add(rounded - unread);
+            unread = rounded;
+        }
+    }
+
+    /** What the host's other links leave to this one of a limit on their backlogs. */
+    long shareOf(long mostBytes) {
+        return unread == 0 ? mostBytes : Math.max(BACKLOG_STEP_BYTES, mostBytes - (unreadByHost.held() - unread));
     }
 
     /** Counts what the link holds now, and says whether its host may have that much. */
@@ -34,6 +53,7 @@ final class HostBuffers {
     }
 
     void release() {
+        noteBacklog(0);
         ofHost.add(-charged);
         charged = 0;
     }

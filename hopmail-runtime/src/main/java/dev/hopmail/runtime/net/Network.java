@@ -54,6 +54,7 @@ public final class Network implements AutoCloseable {
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
     private final Set<String> recentWarnings = new HashSet<>();
     private final BytePool hostBuffers = BytePool.unlimited();
+    private final BytePool unreadByHosts = BytePool.unlimited();
     private final Exchange exchange;
     private final Eras eras;
     private final Levels levels = new Levels(Release.CURRENT);
@@ -203,7 +204,7 @@ public final class Network implements AutoCloseable {
     }
 
     HostBuffers buffersOf(String host) {
-        return new HostBuffers(hostBuffers.account(host));
+        return new HostBuffers(hostBuffers.account(host), unreadByHosts.account(host));
     }
 
     public Eras eras() {

@@ -172,6 +172,9 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
             if (writer.write()) {
                 loop.execute(this::markDirty);
             }
+            if (hostBuffers != null) {
+                hostBuffers.noteBacklog(backlogBytes());
+            }
             backlogFell();
         }
     }
@@ -194,6 +197,15 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
     @Override
     protected long unwrittenBytes() {
         return writer.unwrittenBytes();
+    }
+
+    @Override
+    protected long mostUnreadBytes() {
+        if (hostBuffers == null) {
+            return super.mostUnreadBytes();
+        }
+        hostBuffers.noteBacklog(backlogBytes());
+        return hostBuffers.shareOf(super.mostUnreadBytes());
     }
 
     @Override
@@ -256,7 +268,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
     }
 
     void everySecond() {
-        secondsSinceRead++;
+        secondsSinceRead = heldByNode() ? 0 : secondsSinceRead + 1;
         if (phase == Phase.OPEN ? secondsSinceRead > DEAD_SECONDS : secondsSinceRead > Network.SETUP_SECONDS) {
             ended("nothing was heard for " + (secondsSinceRead - 1) + " s");
         } else if (certificate != null && Credentials.hasExpired(certificate)) {

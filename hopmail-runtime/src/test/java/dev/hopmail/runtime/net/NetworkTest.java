@@ -49,7 +49,6 @@ import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -521,18 +520,32 @@ final class NetworkTest {
                 .isFalse();
     }
 
-    /** An expected failure. */
     @Test
     void norIsAHostThatReadsNoAnswersToItsOtherFrames() throws Exception {
-        assertThat(servedThoughUnread(HostFrame.Ping::new, 30))
-                .as("this known issue no longer shows: turn the test round, and update docs/known-issues.md")
-                .isTrue();
-        Assumptions.abort("known issue: a host that read nothing was given over 100 MiB of answers");
+        assertThat(servedThoughUnread(HostFrame.Ping::new, 3)).isFalse();
     }
 
-    private boolean servedThoughUnread(IntFunction<Frame> question, int withinSeconds) throws Exception {
-        int calls = 200;
-        String text = "x".repeat(1 << 20);
+    @Test
+    void andItsLinksShareThatLimit() throws Exception {
+        Semaphore served = answerEachFrameWith("x".repeat(1 << 20));
+        List<Raw> links = new ArrayList<>();
+        try {
+            for (int link = 0; link < 10; link++) {
+                links.add(greet(hostKeys(), Frame.VERSION));
+                for (int i = 0; i < 20; i++) {
+                    write(links.getLast(), new HostFrame.Ping(i));
+                }
+            }
+            served.acquire(32);
+            assertThat(served.tryAcquire(100, 3, TimeUnit.SECONDS)).isFalse();
+        } finally {
+            for (Raw link : links) {
+                link.close();
+            }
+        }
+    }
+
+    private Semaphore answerEachFrameWith(String text) {
         Semaphore served = new Semaphore(0);
         server.loop("depot-7", 7).start(new Node() {
             @Override
@@ -547,6 +560,13 @@ final class NetworkTest {
             @Override
             public void closed(Link link) {}
         });
+        return served;
+    }
+
+    private boolean servedThoughUnread(IntFunction<Frame> question, int withinSeconds) throws Exception {
+        int calls = 200;
+        String text = "x".repeat(1 << 20);
+        Semaphore served = answerEachFrameWith(text);
         try (Raw raw = greet(hostKeys(), Frame.VERSION)) {
             for (int i = 0; i < calls; i++) {
                 write(raw, question.apply(i));

@@ -311,6 +311,15 @@ public final class EffectDispatcher implements Reviewer {
         }
     }
 
+    private boolean linkAdmits(Resident agent, Progress progress, Effects.Pending effect) {
+        boolean admits = Objects.requireNonNull(AgentSession.of(agent).host)
+                .admitsCommand(effect.act().command().bytes().length);
+        if (!admits) {
+            wakeIn(agent, progress, POLL_NANOS);
+        }
+        return admits;
+    }
+
     private void advance(Resident agent, Progress progress, Effects.Pending effect) {
         Invariant.check(
                 !effect.unknown() && !progress.busy(effect.number()),
@@ -319,7 +328,9 @@ public final class EffectDispatcher implements Reviewer {
             wakeIn(agent, progress, POLL_NANOS);
             return;
         } else if (effect.released()) {
-            perform(agent, effect, true);
+            if (linkAdmits(agent, progress, effect)) {
+                perform(agent, effect, true);
+            }
             return;
         }
         if (effect.act().read() && agent.mailbox().full() && agent.awaitsHop()) {
@@ -333,7 +344,7 @@ public final class EffectDispatcher implements Reviewer {
                 : nanosUntilRetry(progress, effect);
         if (wait > 0) {
             wakeIn(agent, progress, wait);
-        } else {
+        } else if (linkAdmits(agent, progress, effect)) {
             progress.enter(effect.number(), new Phase.Releasing(effect.act().read()));
             context.propose(new DepotRecord.Release(agent.name, agent.incarnation, effect.number(), boot(agent)));
         }

@@ -11,9 +11,7 @@ import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Lease;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Gives each host a window for its turns, and tells it what has been applied. Hosts hold their own timers back by how
@@ -23,9 +21,6 @@ public final class Admission {
     private static final int TURN_BYTES_IN_ALL = 64 << 20;
     // A host's pings pass its large turns, so they cannot bring the credit for those.
     private static final int MOST_UNPULSED_BYTES = 128 << 10;
-    /** Above all of a host's windows together. Large turns are left to {@link LargeRoom}. */
-    private static final long MOST_EXCESS_BYTES = 144 << 20;
-
     private static final long BEHIND_NANOS = 1_000_000_000;
     // The windows of an overloaded depot grow for seconds between cuts, and agents would flow in during each lull.
     private static final long CALM_NANOS = 5_000_000_000L;
@@ -33,9 +28,6 @@ public final class Admission {
     private final GroupContext<DepotRecord> context;
     private final DepotState state;
     private final Uplinks uplinks;
-    /** The weight of the unapplied turns that came while the depot was overloaded. */
-    private final Map<Uplinks.Uplink, Long> excess = new HashMap<>();
-
     private int turnBytes;
     private boolean closed;
     private boolean holding;
@@ -78,20 +70,9 @@ public final class Admission {
 
     public void turnReceived(HostSession session, long weight) {
         session.turnsReceived += weight;
-        if (context.overloaded() && weight <= HostFrame.LARGE_BYTES && session.uplink != null) {
-            countExcess(session.uplink, weight);
-        }
         if (session.turnsReceived - session.turnsPulsed >= MOST_UNPULSED_BYTES) {
             pulseOnceApplied(session, 0);
         }
-    }
-
-    /** A host that ignores its windows loses its link. Its next session begins only once all this has committed. */
-    private void countExcess(Uplinks.Uplink uplink, long weight) {
-        if (excess.merge(uplink, weight, Long::sum) > MOST_EXCESS_BYTES) {
-            uplinks.close(uplink);
-        }
-        context.afterCommit(() -> excess.computeIfPresent(uplink, (_, sum) -> sum == weight ? null : sum - weight));
     }
 
     /** Returns the host's credit for all the turns that it has sent so far. */

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader's view of one host: who is seated there, and its session. */
 public final class HostSession {
+    private static final int SMALL_COMMAND_BYTES = 1 << 10;
+    private static final int COMMAND_BACKLOG_BYTES = 16 << 20;
+
     public final String host;
     /** In no order. Each knows its place here, since a hash set of them would be most of a new leader's work. */
     public final List<Resident> agents = new ArrayList<>();
@@ -64,6 +67,7 @@ public final class HostSession {
     private final GroupContext<?> context;
     private ClusterMap.@Nullable Host inMap;
     private long lookedUpAt = -1;
+    private long releasingBytes;
     // This session's turns, by weight.
     long turnsReceived;
     long turnsPulsed;
@@ -121,6 +125,21 @@ public final class HostSession {
 
     long backlogBytes() {
         return uplink == null ? 0 : uplink.link.backlogBytes();
+    }
+
+    /**
+     * Takes room on the link for a command that is about to be released, or says that it must wait. Each is a copy that no budget
+     * counts, and a host with too much unread is not read, and so gets no lease to perform them.
+     */
+    public boolean admitsCommand(long bytes) {
+        if (bytes <= SMALL_COMMAND_BYTES) {
+            return true;
+        } else if (backlogBytes() + releasingBytes > COMMAND_BACKLOG_BYTES) {
+            return false;
+        }
+        releasingBytes += bytes;
+        context.afterCommit(() -> releasingBytes -= bytes);
+        return true;
     }
 
     public void send(Frame frame) {

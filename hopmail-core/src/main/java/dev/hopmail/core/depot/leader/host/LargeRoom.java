@@ -50,10 +50,6 @@ public final class LargeRoom {
                 account.release(used);
                 review();
             });
-        } else if (context.overloaded()) {
-            // It did not wait for room. Its next session begins only once all this has committed.
-            uplink.link.close();
-            uplink.open = false;
         }
     }
 
