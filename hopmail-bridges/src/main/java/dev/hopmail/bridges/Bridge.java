@@ -9,6 +9,7 @@ import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Source;
 import dev.hopmail.client.SourceRecord;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -143,7 +144,12 @@ public final class Bridge implements Executor, AutoCloseable {
     void openSidings(String name, boolean resumes) throws IOException, InterruptedException {
         sidingsHaveOnlyCopy = resumes;
         try {
-            sidings = Sidings.open(stateFolder().resolve("waiting-" + name), resumes, warnings, this::sendFromDisk);
+            sidings = Sidings.open(
+                    stateFolder().resolve("waiting-" + name),
+                    resumes,
+                    warnings,
+                    resumes ? deadLetters::gap : Bridge::endToReadAgain,
+                    this::sendFromDisk);
         } catch (IOException e) {
             // An earlier run may have left records there, which no later one must pass.
             if (resumes && Files.exists(stateFolder())) {
@@ -151,6 +157,11 @@ public final class Bridge implements Executor, AutoCloseable {
             }
             warnings.add("sidings", "Cannot use " + stateFolder() + ", so one agent may hold up the others: " + e);
         }
+    }
+
+    private static void endToReadAgain(String file, String loss) {
+        throw new UncheckedIOException(
+                new IOException(file + ": " + loss + "; start the bridge again, and it reads them from the broker"));
     }
 
     long era() {
@@ -253,7 +264,7 @@ public final class Bridge implements Executor, AutoCloseable {
         Place place = line.place();
         SourceRecord record = new SourceRecord(
                 line.agent(), place.position(), place.time(), inbound.payload(line.kind()), line.traceparent());
-        start(new Sent(++serials, inbound, place.perhapsSent(), sourceOf(place), record, era, null, onSettled));
+        start(new Sent(++serials, inbound, place, sourceOf(place), record, era, null, onSettled));
     }
 
     private void send(Sent waiting) {

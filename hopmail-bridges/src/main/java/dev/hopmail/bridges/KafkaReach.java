@@ -68,7 +68,7 @@ final class KafkaReach {
     }
 
     private OffsetAndMetadata of(TopicPartition partition) {
-        Matcher note = NOTE.matcher(notebook.get(key(partition)));
+        Matcher note = NOTE.matcher(unwritten.getOrDefault(partition, notebook.get(key(partition))));
         return note.matches()
                 ? new OffsetAndMetadata(Long.parseLong(note.group(1)), Optional.of(Integer.valueOf(note.group(2))), "")
                 : new OffsetAndMetadata(0);

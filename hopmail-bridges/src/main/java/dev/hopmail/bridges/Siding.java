@@ -6,17 +6,29 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
-/** One file of records that wait for one agent, a line of JSON for each. They are sent together, and it is then deleted. */
+/**
+ * One file of records that wait for one agent, a line of JSON for each. They are sent together, and it is then deleted. Its
+ * name has its number and how many lines were synced, which tells a torn write from a loss.
+ */
 final class Siding {
+    private static final Pattern NAME = Pattern.compile("(\\d{19})-(\\d{1,9})\\.jsonl");
     private static final int ENOUGH_WEIGHT = 256 << 10;
 
     /** A record, with what the templates made of it when it came. */
@@ -26,20 +38,59 @@ final class Siding {
             Place place,
             String origin,
             @Nullable String traceparent,
-            byte[] base64) {}
+            byte[] base64) {
+        /** Of what its agent would get. */
+        UUID digest() {
+            String facts = agent + "\n" + kind + "\n" + place.source() + "\n" + place.position() + "\n" + place.time();
+            return UUID.nameUUIDFromBytes((facts + UUID.nameUUIDFromBytes(base64)).getBytes(StandardCharsets.UTF_8));
+        }
 
-    final Path path;
+        Line perhapsSent() {
+            return new Line(agent, kind, place.perhapsSent(), origin, traceparent, base64);
+        }
+    }
+
+    private record Stored(@Nullable UUID digest, @Nullable Line line) {}
+
+    final long number;
     /** By their places in the file. A later turn leaves them out. */
     final BitSet settled = new BitSet(0);
+    /** Whether an earlier run may have sent it. */
+    boolean perhapsSent;
 
     private final Set<Object> keepers = new HashSet<>(0);
     private final List<Runnable> onDelivered = new ArrayList<>(0);
+    private final List<Runnable> onRoom = new ArrayList<>(0);
+    private final Path folder;
+    private int syncedLines;
+    private int unwrittenLines;
     private ByteArrayOutputStream unwritten = new ByteArrayOutputStream(0);
     private long weight;
     private boolean sealed;
 
-    Siding(Path path) {
-        this.path = path;
+    Siding(Path folder, long number) {
+        this.folder = folder;
+        this.number = number;
+    }
+
+    static Siding found(Path folder, Path file) throws IOException {
+        Matcher name = NAME.matcher(file.getFileName().toString());
+        if (!name.matches()) {
+            throw new IOException(file + " is not named as a bridge's files are; move it away");
+        }
+        Siding siding = new Siding(folder, Long.parseLong(name.group(1)));
+        siding.syncedLines = Integer.parseInt(name.group(2));
+        return siding;
+    }
+
+    Path path() {
+        return folder.resolve(String.format(Locale.ROOT, "%019d-%d.jsonl", number, syncedLines));
+    }
+
+    private void noteSynced(int lines) throws IOException {
+        Path before = path();
+        syncedLines = lines;
+        Files.move(before, path(), StandardCopyOption.ATOMIC_MOVE);
     }
 
     boolean hasRoom() {
@@ -51,7 +102,8 @@ final class Siding {
     }
 
     void add(Line line) {
-        unwritten.writeBytes(JsonMapper.shared().writeValueAsBytes(line));
+        unwritten.writeBytes(JsonMapper.shared().writeValueAsBytes(new Stored(line.digest(), line)));
+        unwrittenLines++;
         unwritten.write('\n');
         weight += weightOf(line);
     }
@@ -69,35 +121,71 @@ final class Siding {
         onDelivered.add(step);
     }
 
+    /** At the latest when it is delivered. */
+    void whenThereIsRoom(Runnable step) {
+        onRoom.add(step);
+    }
+
+    void roomCame() {
+        onRoom.forEach(Runnable::run);
+        onRoom.clear();
+    }
+
     /** Gives the bytes that it wrote. */
     int sync() throws IOException {
         int bytes = unwritten.size();
-        try (FileOutputStream file = new FileOutputStream(path.toFile(), true)) {
+        try (FileOutputStream file = new FileOutputStream(path().toFile(), true)) {
             unwritten.writeTo(file);
             file.getFD().sync();
         }
+        noteSynced(syncedLines + unwrittenLines);
+        unwrittenLines = 0;
         unwritten = new ByteArrayOutputStream(0);
         return bytes;
     }
 
-    /** A torn last line was never acknowledged, so its record comes again. */
-    List<Line> read() throws IOException {
+    /** What was not synced was never acknowledged, and comes again. {@code gaps} gets the origin and the detail of a loss. */
+    List<Line> read(BiConsumer<String, String> gaps) throws IOException {
         seal();
-        String text = new String(Files.readAllBytes(path), StandardCharsets.UTF_8);
-        try {
-            return text.substring(0, text.lastIndexOf('\n') + 1)
-                    .lines()
-                    .map(line -> JsonMapper.shared().readValue(line, Line.class))
-                    .toList();
-        } catch (JacksonException e) {
-            throw new IOException(path + " is damaged; mend or remove its bad line: " + e.getOriginalMessage(), e);
+        List<Line> lines = new ArrayList<>();
+        Map<String, Long> highest = new HashMap<>();
+        String text = new String(Files.readAllBytes(path()), StandardCharsets.UTF_8);
+        for (String json : text.lines().limit(syncedLines).toList()) {
+            Line line = parse(json, lines.size() + 1);
+            Place place = line.place();
+            // One that does not rise is its publisher's repeat, whoever has sent it.
+            boolean rises = place.position() > highest.getOrDefault(place.source(), -1L);
+            highest.merge(place.source(), place.position(), Math::max);
+            lines.add(perhapsSent && rises ? line.perhapsSent() : line);
         }
+        if (lines.size() < syncedLines) {
+            gaps.accept(
+                    path().toString(),
+                    "the file has lost " + (syncedLines - lines.size()) + " of its " + syncedLines
+                            + " waiting records");
+            noteSynced(lines.size());
+        }
+        return lines;
+    }
+
+    private Line parse(String json, int lineNumber) throws IOException {
+        JacksonException cause = null;
+        try {
+            Stored stored = JsonMapper.shared().readValue(json, Stored.class);
+            if (stored.line() != null && stored.line().digest().equals(stored.digest())) {
+                return stored.line();
+            }
+        } catch (JacksonException e) {
+            cause = e;
+        }
+        throw new IOException(path() + " is damaged; mend or remove its line " + lineNumber, cause);
     }
 
     /** Gives the bytes that it freed. */
     long delivered() throws IOException {
-        long bytes = Files.size(path);
-        Files.delete(path);
+        long bytes = Files.size(path());
+        Files.delete(path());
+        roomCame();
         onDelivered.forEach(Runnable::run);
         return bytes;
     }

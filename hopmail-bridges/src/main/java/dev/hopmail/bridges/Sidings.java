@@ -14,7 +14,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -25,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the records of agents that take no mail on disk, so that they hold up no others, and sends them on in order. */
 final class Sidings implements AutoCloseable {
-    private static final long MOST_BYTES = 1L << 30;
     private static final long LEAST_FREE_BYTES = 256 << 20;
     private static final long MOST_LOADED_WEIGHT = 16 << 20;
     /** Each takes some memory, however small its records are. */
@@ -34,7 +32,10 @@ final class Sidings implements AutoCloseable {
     private static final Duration LOCK_PAUSE = Duration.ofMillis(100);
     private static final String SUFFIX = ".jsonl";
 
+    long mostBytes = 1L << 30;
+
     private final Path folder;
+    private final BiConsumer<String, String> gaps;
     private final FileChannel lock;
     private final BiConsumer<Siding.Line, Runnable> send;
     /** The first of each agent's is being sent, or is due. */
@@ -46,14 +47,18 @@ final class Sidings implements AutoCloseable {
 
     private final Deque<String> due = new ArrayDeque<>();
     private final Queue<String> delivered = new ArrayDeque<>();
+    private final Set<Siding> awaitingRoom = new LinkedHashSet<>();
+    private SidingIndex index = new SidingIndex();
     private long lastNumber;
     private long bytes;
     private long loadedWeight;
     private boolean full;
 
-    private Sidings(Path folder, FileChannel lock, BiConsumer<Siding.Line, Runnable> send) {
+    private Sidings(
+            Path folder, FileChannel lock, BiConsumer<String, String> gaps, BiConsumer<Siding.Line, Runnable> send) {
         this.folder = folder;
         this.lock = lock;
+        this.gaps = gaps;
         this.send = send;
     }
 
@@ -62,9 +67,15 @@ final class Sidings implements AutoCloseable {
      *
      * @param resumes whether what an earlier run left there is sent, and not dropped. Nothing may pass that, so it then
      *     waits for the very first folder
+     * @param gaps as {@link Siding#read} has it
      * @param send is given what to run once the record is settled
      */
-    static Sidings open(Path prefix, boolean resumes, Warnings warnings, BiConsumer<Siding.Line, Runnable> send)
+    static Sidings open(
+            Path prefix,
+            boolean resumes,
+            Warnings warnings,
+            BiConsumer<String, String> gaps,
+            BiConsumer<Siding.Line, Runnable> send)
             throws IOException, InterruptedException {
         for (int number = 0; ; number++) {
             Path folder = Files.createDirectories(Path.of(prefix + "-" + number));
@@ -77,7 +88,7 @@ final class Sidings implements AutoCloseable {
                 locked = tryLock(lock);
             }
             if (locked) {
-                Sidings sidings = new Sidings(folder, lock, send);
+                Sidings sidings = new Sidings(folder, lock, gaps, send);
                 Notebook.syncNames(folder.resolve(".."));
                 sidings.takeOver(resumes);
                 return sidings;
@@ -99,14 +110,16 @@ final class Sidings implements AutoCloseable {
             for (Path path : files.filter(file -> file.toString().endsWith(SUFFIX))
                     .sorted()
                     .toList()) {
-                lastNumber = Long.parseLong(path.getFileName().toString().replace(SUFFIX, ""));
-                Siding siding = new Siding(path);
-                List<Siding.Line> lines = resumes ? siding.read() : List.of();
+                Siding siding = Siding.found(folder, path);
+                lastNumber = siding.number;
+                List<Siding.Line> lines = resumes ? siding.read(gaps) : List.of();
                 if (lines.isEmpty()) {
-                    Files.delete(path);
+                    Files.delete(siding.path());
                 } else {
-                    bytes += Files.size(path);
+                    bytes += Files.size(siding.path());
+                    siding.perhapsSent = !has(lines.getFirst().agent());
                     of(lines.getFirst().agent()).add(siding);
+                    lines.forEach(index::add);
                 }
             }
         }
@@ -128,24 +141,15 @@ final class Sidings implements AutoCloseable {
     }
 
     /**
-     * Gives what to run after the next {@link #sync}. The rest runs once the record is delivered: {@code onSettled} if there
-     * is no room for more, and the release of each keeper's first hold in a file.
+     * Gives what to run after the next {@link #sync}. That leaves out {@code onSettled} until there is room for more, and the
+     * release of each keeper's first hold in a file until that is delivered.
      */
     List<Runnable> add(Siding.Line line, @Nullable Hold hold, Runnable onSettled) {
         Deque<Siding> queue = of(line.agent());
-        if (queue.isEmpty() || !queue.getLast().hasRoom()) {
-            queue.add(new Siding(folder.resolve(String.format(Locale.ROOT, "%019d%s", ++lastNumber, SUFFIX))));
-            full = bytes > MOST_BYTES
-                    || byAgent.size() > MOST_AGENTS
-                    || folder.toFile().getUsableSpace() < LEAST_FREE_BYTES;
+        if (queue.isEmpty() || !index.has(line)) {
+            append(queue, line);
         }
         Siding last = queue.getLast();
-        last.add(line);
-        unsynced.add(last);
-        if (queue.size() == 1) {
-            // The first is sent again and again while the agent refuses it.
-            last.seal();
-        }
         List<Runnable> onSynced = new ArrayList<>(2);
         if (hold != null && last.meets(hold.keeper())) {
             last.whenDelivered(hold.release());
@@ -153,11 +157,33 @@ final class Sidings implements AutoCloseable {
             onSynced.add(hold.release());
         }
         if (full) {
-            last.whenDelivered(onSettled);
+            last.whenThereIsRoom(onSettled);
+            awaitingRoom.add(last);
         } else {
             onSynced.add(onSettled);
         }
         return onSynced;
+    }
+
+    private void append(Deque<Siding> queue, Siding.Line line) {
+        if (queue.isEmpty() || !queue.getLast().hasRoom()) {
+            queue.add(new Siding(folder, ++lastNumber));
+            measure();
+        }
+        Siding last = queue.getLast();
+        last.add(line);
+        index.add(line);
+        unsynced.add(last);
+        if (queue.size() == 1) {
+            // The first is sent again and again while the agent refuses it.
+            last.seal();
+        }
+    }
+
+    private void measure() {
+        full = bytes > mostBytes
+                || byAgent.size() > MOST_AGENTS
+                || folder.toFile().getUsableSpace() < LEAST_FREE_BYTES;
     }
 
     /** Whether some agent's records wait for the memory that others have. */
@@ -188,6 +214,13 @@ final class Sidings implements AutoCloseable {
 
     void sendNext() {
         sync();
+        if (full) {
+            measure();
+        }
+        if (!full) {
+            awaitingRoom.forEach(Siding::roomCame);
+            awaitingRoom.clear();
+        }
         try {
             while (!due.isEmpty() && !crowded()) {
                 sendFirst(due.remove());
@@ -200,6 +233,7 @@ final class Sidings implements AutoCloseable {
     /** For when nothing that was sent will be settled. */
     void sendAgain() {
         sync();
+        index = new SidingIndex();
         loaded.clear();
         loadedWeight = 0;
         byAgent.values().forEach(queue -> queue.element().settled.clear());
@@ -233,15 +267,18 @@ final class Sidings implements AutoCloseable {
 
     private void sendFirst(String agent) throws IOException {
         Siding first = of(agent).element();
-        List<Siding.Line> lines = first.read();
+        List<Siding.Line> lines = first.read(gaps);
         int count = lines.size();
+        if (first.settled.nextClearBit(0) >= count) {
+            delivered.add(agent);
+        }
         long weight = 0;
         for (int i = first.settled.nextClearBit(0); i < count; i = first.settled.nextClearBit(i + 1)) {
             int index = i;
             weight += Siding.weightOf(lines.get(index));
             send.accept(lines.get(index), () -> {
                 first.settled.set(index);
-                if (first.settled.cardinality() == count) {
+                if (first.settled.nextClearBit(0) >= count) {
                     delivered.add(agent);
                 }
             });

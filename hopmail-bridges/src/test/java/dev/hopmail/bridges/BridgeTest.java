@@ -353,10 +353,11 @@ class BridgeTest {
     @Test
     void aLaterTurnLeavesOutWhatIsSettled(@TempDir Path home) throws Exception {
         List<Runnable> ends = new ArrayList<>();
-        try (Sidings sidings = Sidings.open(home.resolve("waiting"), true, new Warnings(), (line, onSettled) -> {
-            sent.add(line.origin());
-            ends.add(onSettled);
-        })) {
+        try (Sidings sidings =
+                Sidings.open(home.resolve("waiting"), true, new Warnings(), (_, _) -> {}, (line, onSettled) -> {
+                    sent.add(line.origin());
+                    ends.add(onSettled);
+                })) {
             Place place = new Place("topic", "plain", Place.UNNUMBERED, null, Place.Past.NEW);
             for (String origin : List.of("a", "b", "c")) {
                 sidings.add(new Siding.Line(agent, "", place, origin, null, new byte[0]), null, () -> {});
