@@ -133,6 +133,17 @@ class EnumLabelsTest {
     }
 
     @Test
+    void andSoIsOneWhoseFirstLabelsWereItsNames() {
+        // What a jar writes while the label is the name: it has no mark.
+        Payload written = new Payload("Parsed", "\"OPEN\"".getBytes(UTF_8));
+        relabel("Off", "On");
+        assertThat(written.as(Parsed.class)).isEqualTo(Parsed.OPEN);
+
+        relabel("CLOSED", "OPEN");
+        assertThatThrownBy(() -> written.as(Parsed.class)).hasMessageContaining("the name of another constant");
+    }
+
+    @Test
     void aFieldMayChooseItsFormat() {
         Formatted value = new Formatted(Position.OPEN, Position.CLOSED);
         Payload written = Payload.of(value);

@@ -37,7 +37,7 @@ final class EnumLabels {
     private final Map<String, Enum<?>> byName = new LinkedHashMap<>();
     private final Map<String, Enum<?>> byLabel = new HashMap<>();
     private final Map<Enum<?>, Long> marks = new HashMap<>();
-    /** Its annotations say what a text without a mark means. */
+    /** Its annotations say what a text without a mark means, unless it is the name of a constant that has a label now. */
     private final boolean customised;
 
     private EnumLabels(Class<?> type) {
@@ -119,10 +119,10 @@ final class EnumLabels {
                 return meant.getFirst();
             }
         }
-        if (customised) {
+        Enum<?> named = byName.get(text);
+        if (customised && !marks.containsKey(named)) {
             return null;
         }
-        Enum<?> named = byName.get(text);
         if (named != null && labelled != null && !named.equals(labelled)) {
             Class<?> type = named.getDeclaringClass();
             return context.reportInputMismatch(
