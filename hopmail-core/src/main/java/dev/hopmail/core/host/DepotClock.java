@@ -213,20 +213,17 @@ final class DepotClock {
     /** Only a majority can show that the host's clock is wrong. Any two overlap, so the bounds cannot cross. */
     private void review() {
         int majority = members.size() / 2 + 1;
-        if (leads.size() < majority && carriedNanos != null && env.nanos() - carriedNanos < STALE_NANOS) {
+        boolean checked = leads.size() >= majority && isBackedElsewhere(agreement(majority));
+        if (!checked && carriedNanos != null && env.nanos() - carriedNanos < STALE_NANOS) {
             return;
         }
         carriedNanos = null;
-        if (leads.size() < majority) {
+        if (!checked) {
             dropBounds();
             bounded = false;
             return;
         }
-        long[] least =
-                leads.values().stream().mapToLong(Lead::leastMicros).sorted().toArray();
-        long[] most =
-                leads.values().stream().mapToLong(Lead::mostMicros).sorted().toArray();
-        agreed = new Lead(least[least.length - majority], most[majority - 1], 0);
+        agreed = agreement(majority);
         long[] learnt = leads.values().stream().mapToLong(Lead::nanos).sorted().toArray();
         long witnessSince = learnt[learnt.length - majority] - WITNESS_NANOS;
         furthestMicros = leads.entrySet().stream()
@@ -234,5 +231,25 @@ final class DepotClock {
                 .mapToLong(lead -> lead.getValue().mostMicros)
                 .reduce(-UNBOUNDED, Math::max);
         bounded = true;
+    }
+
+    private Lead agreement(int majority) {
+        long[] least =
+                leads.values().stream().mapToLong(Lead::leastMicros).sorted().toArray();
+        long[] most =
+                leads.values().stream().mapToLong(Lead::mostMicros).sorted().toArray();
+        return new Lead(least[least.length - majority], most[majority - 1], 0);
+    }
+
+    /** A member on the host's machine has the host's clock, and so cannot bear it out against all the others that answer. */
+    private boolean isBackedElsewhere(Lead agreement) {
+        long lead = Math.clamp(ownLeadMicros(), agreement.leastMicros, agreement.mostMicros);
+        List<Lead> others = leads.entrySet().stream()
+                .filter(each -> !onThisMachine.contains(each.getKey()))
+                .map(Map.Entry::getValue)
+                .toList();
+        return others.isEmpty()
+                || (others.stream().anyMatch(other -> lead >= other.leastMicros - TOLERANCE_MICROS)
+                        && others.stream().anyMatch(other -> lead <= other.mostMicros + TOLERANCE_MICROS));
     }
 }
