@@ -159,7 +159,21 @@ class Client:
         self._order(agent, "resume")
 
     def retire(self, agent: str) -> None:
-        self._order(agent, "retire")
+        try:
+            self._order(agent, "retire")
+        except HopmailError as error:
+            if error.code == "retired" and agent.rpartition("/")[0] == "broadcast":
+                self._retire_couriers(agent)
+            raise
+
+    def _retire_couriers(self, coordinator: str) -> None:
+        """An earlier stop may have missed them, and a coordinator that has ended has no tag to repeat it with."""
+        for courier in self.agents(Filter(prefix=f"{coordinator}/", type="hopmail.Courier")):
+            try:
+                self._order(courier["name"], "retire")
+            except HopmailError as error:
+                if error.code != "retired":
+                    raise
 
     def _order(self, agent: str, verb: str, body: bytes | None = None) -> None:
         """It acts once, and never late. It fails with `stale-tag` if another order comes first."""

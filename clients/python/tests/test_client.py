@@ -240,6 +240,16 @@ class ClientTest(unittest.TestCase):
         self.assertTrue(broadcast().done)
         self.assertTrue(self.failure(HopmailError, broadcast).in_doubt)
 
+    def test_a_repeated_stop_of_a_broadcast_retires_the_couriers_that_are_left(self):
+        retired = refusal(410, "retired", retry=False)
+        couriers = {"agents": [{"name": "broadcast/b/0"}, {"name": "broadcast/b/1"}], "next": None}
+        self.answers = [retired, (200, couriers), retired, (200, {"etag": '"1"'}), DONE,
+                        retired, refusal(403, "denied", retry=False)]
+
+        self.assertEqual(self.failure(HopmailError, self.client.retire, "broadcast/b").code, "retired")
+        self.assertEqual(self.requests[-1].path, "/v1/agents/broadcast%2Fb%2F1/retire")
+        self.assertEqual(self.failure(HopmailError, self.client.retire, "broadcast/b").code, "denied")
+
     def test_a_number_that_no_float_holds_keeps_its_digits_both_ways(self):
         self.answers = [(200, b'{"values":{"total":{"value":[123456789012.345678,0.1]}}}'), OPENED, DONE]
 

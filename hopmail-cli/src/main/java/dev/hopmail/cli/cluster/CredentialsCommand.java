@@ -6,6 +6,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.roster.Roster;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.MachinesFile;
 import dev.hopmail.runtime.operate.Operator;
@@ -58,7 +59,8 @@ public final class CredentialsCommand {
         @Override
         public Integer call() {
             ClusterFolder here = folder.folder();
-            if (here.hasCredentials(name)
+            if (name.equals(Roster.SELF)
+                    || here.hasCredentials(name)
                     || here.map().namesByMachine().values().stream().anyMatch(names -> names.contains(name))) {
                 throw new IllegalArgumentException(
                         "the name " + name + " is taken; choose another, or use \"hopmail credentials renew\"");

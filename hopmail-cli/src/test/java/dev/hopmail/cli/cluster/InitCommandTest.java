@@ -34,6 +34,9 @@ class InitCommandTest {
 
         assertThat(ClusterFolder.open(edge).credentialNames()).containsExactly("host-0");
         assertThat(Run.in(office, "init", machines).failed()).contains("holds a cluster already");
+        assertThat(Run.in(office, "credentials", "issue", "roster", "--role", "admin")
+                        .failed())
+                .contains("is taken");
     }
 
     @Test

@@ -113,11 +113,14 @@ public final class Courier implements Agent {
         String coordinator = turn.get(ERRAND).orElseThrow().coordinator();
         if (mail.receiver().equals(coordinator)) {
             Progress report = mail.payload().as(Progress.class);
-            if (mail.reason().equals(Recall.REASON) && !report.equals(Progress.NONE)) {
+            if (!mail.reason().equals(Recall.REASON)) {
+                turn.retire();
+            } else if (!report.equals(Progress.NONE)) {
                 // The counts would be wrong without it.
                 turn.send(coordinator, report);
-            } else {
-                turn.retire();
+            } else if (turn.get(OFFSET).isEmpty()) {
+                // Only its coordinator can say that it is not wanted.
+                turn.setTimer(TIMER, PATIENCE);
             }
         } else {
             turn.send(coordinator, new Progress(0, 1));

@@ -177,8 +177,13 @@ final class DeviceLocks {
                     && reporter.equals(sender) != reporter.equals(owner)
                     && Stream.of(sender, owner).allMatch(name -> host(name).judgedIn() == map.era())) {
                 Target registered = Target.oneDevice(owner, loss.target().device());
-                if (underHostsLock(registered)) {
-                    copies.add(Lock.of(registered, loss.lostKnown(), loss.lostCount(), loss.lost()));
+                // A backup of an open restore has the copies that were made then.
+                List<CommandNote> fresh = new ArrayList<>(loss.lost());
+                fresh.removeAll(locks.getOrDefault(registered, Lock.unproved(registered))
+                        .lost());
+                long count = loss.lostCount() - (loss.lost().size() - fresh.size());
+                if (count > 0 && underHostsLock(registered)) {
+                    copies.add(Lock.of(registered, loss.lostKnown(), count, fresh));
                 }
             }
         }

@@ -44,7 +44,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Roster implements Service<RosterRecord> {
     private static final Answer DONE = new ServerAnswer.Done();
-    private static final String SELF = "roster";
+    /** Its own name in the audit trail. */
+    public static final String SELF = "roster";
+
     private static final int MOST_QUEUED = 10_000;
     private static final long REVIEW_NANOS = 1_000_000_000;
     /** Just under the time that a command waits by default, so that it gets the refusal and its cause. */

@@ -423,12 +423,24 @@ public final class Operator {
 
     /** Waits until every group has a leader, and all its members are verified and caught up. */
     public void awaitGroupsHealthy(Duration timeout) {
-        poll(
-                timeout,
-                () -> status().unwell(),
-                List::isEmpty,
-                unwell -> unwell.size() + " groups are not whole, such as "
-                        + unwell.getFirst().name() + ": " + unwell.getFirst().trouble());
+        poll(timeout, this::groupsTrouble, String::isEmpty, trouble -> trouble);
+    }
+
+    /** Empty if there is none. Servers that are starting may be silent for longer than one call waits. */
+    private String groupsTrouble() {
+        try {
+            List<ClusterStatus.Group> unwell = status().unwell();
+            return unwell.isEmpty()
+                    ? ""
+                    : unwell.size() + " groups are not whole, such as "
+                            + unwell.getFirst().name() + ": "
+                            + unwell.getFirst().trouble();
+        } catch (HopmailException e) {
+            if (e.problem() != Problem.TIMEOUT) {
+                throw e;
+            }
+            return "the servers do not answer: " + e.getMessage();
+        }
     }
 
     /** Restarts servers one at a time, each only once every group is whole again. */

@@ -119,10 +119,28 @@ class BroadcastTest {
     }
 
     @Test
-    void recallingItsQuestionEndsADeadCallersCourier() {
+    void aRecallOfItsQuestionLeavesASlowCallersCourierReady() {
+        createTagged(List.of("a"), "host-1");
+        Runnable commit = rig.drop(BroadcastTest::commits);
+        var made = rig.cluster
+                .connect(rig.cluster.addClientMachine(), Duration.ofMinutes(2))
+                .broadcast("storm", FEEDER, "brace");
+        rig.runSeconds(70);
+        rig.await(rig.client.recall(couriers().getFirst(), null, false));
+        rig.runSeconds(5);
+        commit.run();
+        rig.await(made);
+
+        assertThat(awaitDone().sent()).isEqualTo(1);
+        rig.until(() -> rig.diary("a").contains("brace"));
+    }
+
+    @Test
+    void aDeadCallersCourierEndsOnceItIsRetiredAndItsQuestionRecalled() {
         createTagged(List.of("a"), "host-1");
         dieBeforeTheCommit();
         rig.runSeconds(70);
+        rig.await(rig.client.retire(couriers().getFirst()));
         rig.await(rig.client.recall(couriers().getFirst(), null, false));
         rig.until(() -> couriers().isEmpty());
 
