@@ -2,6 +2,7 @@ package dev.hopmail.core.cluster;
 
 import dev.hopmail.core.node.FeedAddress;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.store.Footprint;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -26,6 +27,8 @@ public final class Topology {
     private final Set<String> revoked;
     private final Admissions admissions;
     private final MapStamp stamp;
+    /** It is 0 until any thread has asked. */
+    private volatile long footprint;
 
     /** By group, a version from which on nothing has changed that all of its hosts are told. */
     private final Map<Integer, Long> unchangedSince = new HashMap<>();
@@ -123,6 +126,25 @@ public final class Topology {
                 .map(ClusterMap.Group::id)
                 .sorted()
                 .toList();
+    }
+
+    /** The heap that it takes with its map, and with the edits that a {@link MapHistory} keeps. */
+    public long footprint() {
+        if (footprint == 0) {
+            long all = (long) Footprint.AGENT
+                    * (1 + map.servers().size() + map.groups().size());
+            for (ClusterMap.Host host : map.hosts()) {
+                all += Footprint.NAME + 2 * Footprint.ofTexts(host.name(), host.region(), host.machine());
+            }
+            for (String entry : map.revoked()) {
+                all += Footprint.NAME + 2 * Footprint.ofTexts(entry);
+            }
+            for (CreationGrant grant : map.grants()) {
+                all += Footprint.ITEM + Footprint.ofTexts(grant.sender(), grant.type(), grant.prefix());
+            }
+            footprint = all;
+        }
+        return footprint;
     }
 
     public ClusterMap map() {

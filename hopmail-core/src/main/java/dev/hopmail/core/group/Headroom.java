@@ -2,6 +2,7 @@ package dev.hopmail.core.group;
 
 import dev.hopmail.core.node.BytePool;
 import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.MemoryBudget;
 import dev.hopmail.core.node.RoomLedger;
 import dev.hopmail.core.node.SpillDisk;
@@ -77,6 +78,8 @@ public final class Headroom {
         long now = context.env().nanos();
         List<String> members = context.topology().members(context.group());
         long mine = held.getAsLong();
+        // Each server has the map, whichever groups it runs.
+        budget.report(Link.SUPERVISOR, context.topology().footprint());
         SpillDisk spill = context.env().spill();
         // It takes from the quota, and so leaves the least one. As use, it would hold work back for good.
         long kept = spill.keptBytes();

@@ -75,9 +75,7 @@ final class Names {
         if (name != null) {
             livingCount += sign;
             livingFootprint += (long) sign
-                    * (Footprint.HOME_NAME
-                            + name.agent().length()
-                            + name.creator().length());
+                    * (Footprint.HOME_NAME + Footprint.ofChars(name.agent()) + Footprint.ofChars(name.creator()));
         }
     }
 

@@ -27,6 +27,8 @@ public final class MailStore {
     long mailFootprint;
     /** That of agents' slots and replies that are not spilled. */
     long lanesInHeap;
+    /** What long names add to receivers' queues. */
+    long receiverNames;
 
     private long footprint;
 
@@ -76,9 +78,9 @@ public final class MailStore {
         return footprint() - spiller.lettersOut;
     }
 
-    /** The heap that backlogs and spilling take, less what outside lanes count and have spilled. It may be negative. */
+    /** The heap that backlogs, spilling and receivers' names take, less what outside lanes count and have spilled. It may be negative. */
     public long footprintBeyondArena() {
-        return spiller.footprint() - spiller.lanesOut;
+        return spiller.footprint() + receiverNames - spiller.lanesOut;
     }
 
     /** For the simulator: throws unless each run is held by as many as it counts. Takes the sum of {@link MailHeader#runs}. */

@@ -241,7 +241,13 @@ public final class Outbox {
         }
     }
 
+    /** A queue has it as text, and its letter as UTF-8. {@link Footprint#QUEUE} has room for a short one. */
+    private static long footprintOfName(String receiver) {
+        return Math.max(0, 3 * Footprint.ofChars(receiver) - Footprint.ENTRY);
+    }
+
     private ReceiverQueue newQueue(String receiver) {
+        agent.store.receiverNames += footprintOfName(receiver);
         ReceiverQueue queue = new ReceiverQueue(agent, receiver);
         Slab slab = agent.store.slab;
         if (agent.queues == Slab.NONE) {
@@ -416,6 +422,7 @@ public final class Outbox {
         if (queue.size() > 0) {
             return;
         }
+        agent.store.receiverNames -= footprintOfName(queue.receiver());
         if (agent.store.slab.get(agent.queues) instanceof ReceiverQueue
                 || several(agent).size() == 1) {
             agent.queues = agent.store.slab.release(agent.queues);

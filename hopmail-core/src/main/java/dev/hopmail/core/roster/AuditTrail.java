@@ -1,6 +1,7 @@
 package dev.hopmail.core.roster;
 
 import dev.hopmail.core.call.AuditEntry;
+import dev.hopmail.core.store.Footprint;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
@@ -16,14 +17,20 @@ final class AuditTrail {
 
     private final ArrayDeque<AuditEntry> operators = new ArrayDeque<>();
     private final Map<String, ArrayDeque<AuditEntry>> hosts = new TreeMap<>();
+    private long footprint;
 
     void add(AuditEntry entry, boolean byHost) {
         ArrayDeque<AuditEntry> entries =
                 byHost ? hosts.computeIfAbsent(entry.subject(), _ -> new ArrayDeque<>(ENTRIES_OF_A_HOST)) : operators;
         entries.add(entry);
+        footprint += entry.footprint();
         if (entries.size() > (byHost ? ENTRIES_OF_A_HOST : ENTRIES)) {
-            entries.remove();
+            footprint -= entries.remove().footprint();
         }
+    }
+
+    long footprint() {
+        return footprint + (long) Footprint.ITEM * hosts.size();
     }
 
     /** Oldest first. */

@@ -1,5 +1,6 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.core.store.Footprint;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +17,16 @@ final class DeviceRegister {
     private final NavigableMap<String, String> hosts = new TreeMap<>();
     private final Map<String, Integer> counts = new HashMap<>();
     private boolean opened;
+    private long footprint;
+
+    long footprint() {
+        return footprint;
+    }
+
+    /** Each order brings its own copy of the host's name, and may be for one device. */
+    private static long footprintOf(String device, String host) {
+        return host.isEmpty() ? 0 : Footprint.ITEM / 2 + Footprint.ofTexts(device, host);
+    }
 
     /** Empty if it is not assigned. */
     String hostOf(String device) {
@@ -41,6 +52,7 @@ final class DeviceRegister {
 
     void apply(RosterRecord.Assigned assigned) {
         for (String device : assigned.devices()) {
+            footprint += footprintOf(device, assigned.host()) - footprintOf(device, hostOf(device));
             counts.computeIfPresent(hostOf(device), (_, count) -> count == 1 ? null : count - 1);
             if (assigned.host().isEmpty()) {
                 hosts.remove(device);
@@ -56,6 +68,7 @@ final class DeviceRegister {
         Set<String> entries = Set.copyOf(revoked);
         Predicate<String> gone = host -> entries.contains(RosterState.revocationOfHost(host));
         if (!entries.isEmpty() && counts.keySet().removeIf(gone)) {
+            hosts.forEach((device, host) -> footprint -= gone.test(host) ? footprintOf(device, host) : 0);
             hosts.values().removeIf(gone);
         }
     }

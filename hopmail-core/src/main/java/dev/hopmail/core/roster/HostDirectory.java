@@ -3,6 +3,7 @@ package dev.hopmail.core.roster;
 import dev.hopmail.api.HostFilter;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.HostProfile;
+import dev.hopmail.core.store.Footprint;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +28,7 @@ final class HostDirectory {
     private final NavigableMap<String, String> regions = new TreeMap<>();
     private List<Integer> indexedSizes = List.of();
     private boolean trial;
+    private long footprint;
 
     HostDirectory(DeviceRegister register) {
         this.register = register;
@@ -38,9 +40,21 @@ final class HostDirectory {
 
     void put(String host, HostProfile profile) {
         HostProfile old = profile(host);
+        footprint += footprintOf(profile) - footprintOf(old);
         reindex(byLabel, host, old.labels(), profile.labels());
         reindex(byDevice, host, old.devices(), profile.devices());
         profiles.compute(host, (_, _) -> profile.equals(HostProfile.NONE) ? null : profile);
+    }
+
+    long footprint() {
+        return footprint;
+    }
+
+    /** With a place in an index for each name. */
+    private static long footprintOf(HostProfile profile) {
+        return Stream.concat(profile.labels().stream(), profile.devices().stream())
+                .mapToLong(name -> Footprint.ENTRY + Footprint.ofChars(name))
+                .sum();
     }
 
     private static void reindex(Map<String, Set<String>> index, String host, List<String> before, List<String> after) {

@@ -3,6 +3,7 @@ package dev.hopmail.core.roster;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.store.Footprint;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -34,6 +35,12 @@ final class Orders {
                 ? new RosterRecord.Ordered(
                         order.count(), order.token(), why.problem().name(), String.valueOf(why.getMessage()))
                 : order);
+    }
+
+    long footprint() {
+        return latest.stream()
+                .mapToLong(order -> Footprint.ENTRY + 2L * order.detail().length())
+                .sum();
     }
 
     Collection<RosterRecord.Ordered> asRecords() {

@@ -117,7 +117,7 @@ public final class Roster implements Service<RosterRecord> {
 
     @Override
     public long footprint() {
-        return state.shelf.footprint() + state.tokensFootprint;
+        return state.footprint();
     }
 
     @Override

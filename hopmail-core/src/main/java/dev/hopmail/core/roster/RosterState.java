@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The roster's replicated state. Only records change it. */
 final class RosterState {
+    /** A host's release, presence and proof, and its places in indexes. */
+    private static final int HOST_BYTES = 600;
 
     final BundleShelf shelf = new BundleShelf();
     final Map<String, RosterRecord.Token> tokens = new LinkedHashMap<>();
@@ -41,6 +43,21 @@ final class RosterState {
     private RosterRecord.Staged staged = RosterRecord.Staged.NONE;
     private long restoreStamp;
     private RosterRecord.@Nullable CanaryChanged lastCanary;
+
+    /** It is 0 after each change, until it is asked for. */
+    private long footprint;
+
+    long footprint() {
+        if (footprint == 0 && founded()) {
+            footprint = topology().footprint()
+                    + (long) HOST_BYTES * map().hosts().size()
+                    + directory.footprint()
+                    + register.footprint()
+                    + audit.footprint()
+                    + orders.footprint();
+        }
+        return footprint + shelf.footprint() + tokensFootprint;
+    }
 
     boolean founded() {
         return maps != null;
@@ -107,6 +124,7 @@ final class RosterState {
     }
 
     void apply(RosterRecord record, long micros) {
+        footprint = 0;
         switch (record) {
             case RosterRecord.Founded first -> {
                 maps = new MapHistory(first.map());

@@ -18,6 +18,7 @@ public final class Footprint {
     /** A depot's pointer, or an outside lane. */
     public static final int NAME = 240;
 
+    private static final int TEXT = 48;
     private static final int REGION = 2 << 20;
     private static final int ARRAY_HEADER = 16;
 
@@ -39,6 +40,25 @@ public final class Footprint {
     /** One character outside Latin-1 doubles a text, and a failure's may quote anything. */
     public static long ofFailure(String text) {
         return ofText(text) + text.length();
+    }
+
+    /** A text's characters alone. One outside Latin-1 makes each take two bytes. */
+    public static long ofChars(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (text.charAt(i) > 0xFF) {
+                return 2L * text.length();
+            }
+        }
+        return text.length();
+    }
+
+    /** Those texts, with their objects. */
+    public static long ofTexts(String... texts) {
+        long all = 0;
+        for (String text : texts) {
+            all += TEXT + ofChars(text);
+        }
+        return all;
     }
 
     public static long ofPayload(int kindChars, int bytes) {

@@ -22,7 +22,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.openjdk.jol.info.GraphStats;
 
 /** Sets what a depot counts for each kind of state beside the heap that a follower's objects take, with the widest names. */
 class CountedSizesTest {
@@ -32,13 +31,6 @@ class CountedSizesTest {
     /** One to an agent, and of a few names at most. */
     private static final List<String> SMALL =
             List.of("arrival", "wantedHost", "chosenHost", "hopRequest", "putOff", "hopCauses", "ring", "awaitedFirst");
-
-    static {
-        // Or it cannot look into records.
-        System.setProperty("jol.magicFieldOffset", "true");
-        System.setProperty("jol.skipDynamicAttach", "true");
-        System.setProperty("jol.skipHotspotSAAttach", "true");
-    }
 
     /** Each names the parts of an agent's image that it fills. */
     enum Kind {
@@ -54,7 +46,9 @@ class CountedSizesTest {
         EFFECTS("effects"),
         PAUSES("health"),
         SKIPS("skipped"),
-        ORDERS("orders orderEnds");
+        ORDERS("orders orderEnds"),
+        AUDIT(""),
+        POINTERS("");
 
         final String parts;
 
@@ -63,7 +57,7 @@ class CountedSizesTest {
         }
     }
 
-    private final Rig rig = new Rig(2, 2, Tuning.DEFAULT);
+    private final Rig rig = new Rig(4, 2, Tuning.DEFAULT);
 
     @Test
     void everyPartOfAnAgentThatCanGrowIsMeasured() {
@@ -76,17 +70,9 @@ class CountedSizesTest {
     }
 
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "OUTBOX")
+    @EnumSource
     void aDepotCountsAllThatItKeeps(Kind kind) {
         assertThat(uncountedBytes(kind)).as("%s", kind).isLessThan(SLACK_BYTES);
-    }
-
-    @KnownIssue
-    void aDepotCountsTheNamesOfReceiversThatMailWaitsFor() {
-        long uncounted = uncountedBytes(Kind.OUTBOX);
-
-        assertThat(uncounted).isLessThan(2 * SLACK_BYTES);
-        ExpectedFailure.rightBehaviour(() -> assertThat(uncounted).isLessThan(SLACK_BYTES));
     }
 
     private long uncountedBytes(Kind kind) {
@@ -109,13 +95,10 @@ class CountedSizesTest {
         return growth - (state.footprint() - counted);
     }
 
-    /** Without what has a small, fixed bound for a whole depot: the audit trail, and the room left in the arena's pages. */
+    /** Without what has a small, fixed bound for a whole depot: the room left in the arena's pages. */
     private static long realBytes(DepotState state) {
         Arena arena = state.totals.mail.arena;
-        return GraphStats.parseInstance(state).totalSize()
-                - GraphStats.parseInstance(arena, state.audit).totalSize()
-                + arena.usedBytes()
-                + arena.wastedBytes();
+        return RealSizes.of(state) - RealSizes.of(arena) + arena.usedBytes() + arena.wastedBytes();
     }
 
     private void add(Kind kind, String name) {
@@ -161,6 +144,14 @@ class CountedSizesTest {
                         Objects.requireNonNull(
                                         rig.await(rig.client.diagnose(agent)).failure())
                                 .id()));
+            }
+            case AUDIT -> {
+                rig.await(rig.client.pause(oneOfTen(name)));
+                rig.await(rig.client.resume(NAMES.get(NAMES.indexOf(name) % 10)));
+            }
+            case POINTERS -> {
+                rig.create(name, "host-1");
+                rig.move(name, "host-3");
             }
             case ORDERS -> {
                 rig.create(name, "host-1");

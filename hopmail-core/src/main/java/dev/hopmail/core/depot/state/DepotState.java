@@ -66,6 +66,8 @@ public final class DepotState {
     private final Compaction compaction;
     private final BacklogStreams streams = new BacklogStreams();
 
+    private long pointersFootprint;
+    private long auditFootprint;
     private long attachments;
     DepotItem.@Nullable Restore restore;
 
@@ -176,7 +178,7 @@ public final class DepotState {
         Resident agent = new Resident(image, totals.mail);
         agent.snapshot = snapshots;
         Invariant.check(agents.add(agent), "an agent lands only where it is not");
-        pointers.remove(agent.name);
+        removePointer(agent.name);
         recount(agent);
         return agent;
     }
@@ -236,10 +238,7 @@ public final class DepotState {
 
     /** The heap that all of it takes, as {@link Footprint} estimates it. */
     public long footprint() {
-        return totals.footprint()
-                + (long) Footprint.NAME * pointers.size()
-                + outbound.footprint()
-                + inbound.footprint();
+        return totals.footprint() + pointersFootprint + auditFootprint + outbound.footprint() + inbound.footprint();
     }
 
     void remove(Resident agent) {
@@ -263,6 +262,7 @@ public final class DepotState {
         outbound.clear();
         inbound.clear();
         pointers.clear();
+        pointersFootprint = 0;
         heard.clear();
         retirements.clear();
         harm.clear();
@@ -274,10 +274,27 @@ public final class DepotState {
         agent.attachment = 0;
     }
 
+    void addPointer(DepotItem.Pointer pointer) {
+        pointersFootprint += footprintOf(pointer) - footprintOf(pointers.put(pointer.agent(), pointer));
+    }
+
+    void removePointer(String agent) {
+        pointersFootprint -= footprintOf(pointers.remove(agent));
+    }
+
+    private static long footprintOf(DepotItem.@Nullable Pointer pointer) {
+        return pointer == null
+                ? 0
+                : Footprint.NAME
+                        + Footprint.ofChars(pointer.agent())
+                        + Footprint.ofChars(pointer.next().host());
+    }
+
     void audit(AuditEntry entry) {
         audit.add(entry);
+        auditFootprint += entry.footprint();
         if (audit.size() > AUDIT_ENTRIES) {
-            audit.remove();
+            auditFootprint -= audit.remove().footprint();
         }
     }
 
@@ -369,7 +386,7 @@ public final class DepotState {
                 outbound.restore(header.issued());
                 header.landed().forEach(inbound::restore);
                 header.partials().forEach(inbound.old::restore);
-                audit.addAll(header.audit());
+                header.audit().forEach(this::audit);
             }
             case DepotItem.Seated(AgentImage image, long attachment) -> {
                 Resident agent = add(image);
@@ -395,7 +412,7 @@ public final class DepotState {
             case DepotItem.Retirements kept -> retirements.putAll(kept.positions());
             case DepotItem.Harm kept -> harm.put(kept);
             case DepotItem.Restore last -> restore = last;
-            case DepotItem.Pointer pointer -> pointers.put(pointer.agent(), pointer);
+            case DepotItem.Pointer pointer -> addPointer(pointer);
             case DepotItem.Shipping shipping -> outbound.restore(refrozen(shipping.parcel()));
         }
         relieve();

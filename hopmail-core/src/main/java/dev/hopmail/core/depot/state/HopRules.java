@@ -89,8 +89,7 @@ final class HopRules {
         Parcel parcel = state.outbound.put(target, agent.frozenWithoutBacklog(), Backlog.of(agent));
         state.remove(agent);
         Location next = new Location(agent.host, target, agent.incarnation);
-        state.pointers.put(
-                agent.name, new DepotItem.Pointer(agent.name, next, rules.micros, state.outbound.departures()));
+        state.addPointer(new DepotItem.Pointer(agent.name, next, rules.micros, state.outbound.departures()));
         return parcel;
     }
 
@@ -208,7 +207,7 @@ final class HopRules {
     void expire(DepotRecord.Expire expire) {
         DepotItem.Pointer pointer = state.pointers.get(expire.agent());
         if (pointer != null && pointer.next().incarnation() == expire.incarnation()) {
-            state.pointers.remove(expire.agent());
+            state.removePointer(expire.agent());
             rules.events.pointerExpired();
         }
     }
