@@ -13,7 +13,7 @@ at each event, so a counter that restarts at a standby is taken, and is compared
 **What cannot be fixed.** One device that restarts at its standby, and then repeats an event to its first host, sends just what two devices of one name would. Only an equal time tells them apart.
 The same goes for two sources from before level 7, when doubles were saved. Refusing those would shut a sound device out for good.
 
-**Test.** `SourcesTest`, from `aHostThatComesBack…` on, and `standby-doubles-what-cannot-be-compared`. In `devicesThatOnlyShareAName…` the third device had the very times of the first's forgotten events,
+**Test.** `SourcesTest`, from `aHostThatComesBack…` on, `standby-doubles-after-counter-restart` and `standby-doubles-what-cannot-be-compared`. In `devicesThatOnlyShareAName…` the third device had the very times of the first's forgotten events,
 which no agent can tell from the standby of that script. Its clock now differs.
 
 **Cost.** Level 7, and up to 290 bytes for a host's source. A second device with the same name for the same agent makes dead letters until one of its events differs. With no times and a lower counter, that can last until it is renamed.

@@ -119,6 +119,8 @@ public final class Bridge implements Executor, AutoCloseable {
     private boolean jammed;
     private long serials;
     private long eraCheckedAt = System.nanoTime();
+    private volatile long answeredAt = System.nanoTime();
+    private long eraChecks;
     private long era;
     private long lastNumber;
 
@@ -292,6 +294,8 @@ public final class Bridge implements Executor, AutoCloseable {
             return false;
         } else if (failure.problem() != Problem.TIMEOUT) {
             execute(() -> refused(record.agent()));
+        } else {
+            execute(() -> timedOut(record.agent()));
         }
         String advice =
                 failure.problem() == Problem.UNKNOWN_AGENT ? "; create it, or give --create or --skip-unknown" : "";
@@ -302,6 +306,15 @@ public final class Bridge implements Executor, AutoCloseable {
 
     private boolean skips(Receipt failure) {
         return settings.skipsUnknown() && failure.problem() == Problem.UNKNOWN_AGENT;
+    }
+
+    /** While the whole cluster is silent, nobody could pass. */
+    private void timedOut(String name) {
+        if (System.nanoTime() - answeredAt < 3 * ERA_CHECK_NANOS) {
+            for (int i = 0; i < Underway.REFUSALS_A_TIMEOUT; i++) {
+                refused(name);
+            }
+        }
     }
 
     /** A broker is the better place for records, so they go to disk only once they keep others out. Those from disk take turns. */
@@ -446,14 +459,21 @@ public final class Bridge implements Executor, AutoCloseable {
         }
     }
 
-    /** A client learns of a restore only by a call, and no record may come for days. Any call will do. */
+    /** A client learns of a restore only by a call, and no record may come for days. Each name asks another home. */
     private void checkEra() {
         if (System.nanoTime() - eraCheckedAt < ERA_CHECK_NANOS) {
             return;
         }
         eraCheckedAt = System.nanoTime();
-        var _ = client.locate(settings.sender())
-                .handle((_, _) -> client)
+        var _ = client.locate("bridge-" + eraChecks++)
+                .handle((_, failure) -> {
+                    if (failure == null
+                            || !(Warnings.rootOf(failure) instanceof HopmailException e
+                                    && e.problem() == Problem.TIMEOUT)) {
+                        answeredAt = System.nanoTime();
+                    }
+                    return client;
+                })
                 .thenCompose(Client::era)
                 .thenAccept(present -> execute(() -> {
                     if (present > era) {

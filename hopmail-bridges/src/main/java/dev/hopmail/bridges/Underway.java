@@ -9,6 +9,8 @@ final class Underway<T> {
     /** The client's pauses between so many attempts add up to about ten seconds. */
     static final int MOST_REFUSALS = 12;
 
+    static final int REFUSALS_A_TIMEOUT = 4;
+
     /** About a third of a second. */
     static final int FEWEST_REFUSALS = 5;
 

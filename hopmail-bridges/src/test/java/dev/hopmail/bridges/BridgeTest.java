@@ -53,6 +53,8 @@ class BridgeTest {
                         yield self;
                     }
                     case "era" -> CompletableFuture.completedFuture(era);
+                    case "locate" ->
+                        CompletableFuture.failedFuture(new HopmailException(Problem.UNKNOWN_AGENT, "none"));
                     case "sources" -> CompletableFuture.completedFuture(List.of());
                     case "send" -> {
                         sent.add(new String(
@@ -239,6 +241,22 @@ class BridgeTest {
                 bridge.settle(Duration.ZERO);
             }
             assertThat(settled).hasSize(20);
+        }
+    }
+
+    @Test
+    void recordsForAStalledDepotGoToDiskToo(@TempDir Path home) throws Exception {
+        Receipt timeout = new Receipt(Receipt.Status.UNKNOWN, 0, Problem.TIMEOUT, "no answer");
+        try (Bridge bridge = bridge(home.resolve("dead"))) {
+            bridge.openSidings("test", true);
+            bridge.jammed(true);
+            deliver(bridge, "open", 1);
+            for (int i = 0; i < Underway.MOST_REFUSALS; i++) {
+                assertThat(patience.keepsTrying(new SourceRecord(agent, 0, null, Payload.of(""), null), timeout))
+                        .isTrue();
+                bridge.settle(Duration.ZERO);
+            }
+            assertThat(settled).containsExactly("open");
         }
     }
 
