@@ -1,6 +1,7 @@
 package dev.hopmail.core.backup;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.log.Digests;
 import dev.hopmail.core.log.History.Relation;
 import dev.hopmail.core.log.Pedigree;
 import java.nio.charset.StandardCharsets;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Manifests are written last and deleted first, so no crash leaves one without its files.
  */
 final class Archive {
-    private static final Pattern DATA = Pattern.compile("[a-z]+(-\\d+)?-[0-9a-f]{16}\\.(snapshot|log)");
+    private static final Pattern DATA = Pattern.compile("[a-z]+(-\\d+)?-[0-9a-f]{16}\\.(snapshot|log|trail)");
 
     private final BackupStore store;
     private final Catalog catalog;
@@ -82,8 +83,10 @@ final class Archive {
      * would hide, overwrite or prune the ones that have it. Before level 7 only the number and the founding can show that.
      *
      * @param logs by group, as their leaders have them
+     * @param digests theirs at the entries of {@link #marksToContinue}
      */
-    String objectionTo(String cluster, Catalog.Id next, long founding, Map<Integer, Pedigree> logs) {
+    String objectionTo(
+            String cluster, Catalog.Id next, long founding, Map<Integer, Pedigree> logs, Map<Integer, Long> digests) {
         for (Manifest earlier : manifests.values()) {
             if (!earlier.cluster().equals(cluster)) {
                 return "the folder holds backups of " + earlier.cluster() + ", and this is " + cluster
@@ -96,13 +99,27 @@ final class Archive {
         }
         boolean later = Catalog.Id.OLDEST_FIRST.compare(next, cuts.getLast()) > 0;
         Manifest newest = newestOf(next.era());
+        boolean forked = marksToContinue(next.era()).entrySet().stream()
+                .anyMatch(mark ->
+                        Digests.differ(mark.getValue().digest(), digests.getOrDefault(mark.getKey(), Digests.UNKNOWN)));
         return later
+                        && !forked
                         && (newest == null
                                 || (newest.founding() == founding
                                         && relations(logs, newest).noneMatch(Relation::lacks)))
                 ? ""
                 : "the cluster has gone back behind cut " + cuts.getLast().cut()
                         + ", as when its servers have lost their data. Restore it, or use another folder";
+    }
+
+    /** By group, those marks of the era's newest cut that have a digest. */
+    Map<Integer, Pedigree.Mark> marksToContinue(long era) {
+        Map<Integer, Pedigree.Mark> marks = new TreeMap<>();
+        Stream.ofNullable(newestOf(era))
+                .flatMap(cut -> cut.parts().stream())
+                .filter(part -> part.mark().digest() != Digests.UNKNOWN)
+                .forEach(part -> marks.put(part.group(), part.mark()));
+        return marks;
     }
 
     /** For {@link Manifest#continuesFrom} of a cut of those logs, to which there is no objection. */

@@ -4,6 +4,11 @@ import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.group.EntryHeader;
 import dev.hopmail.core.group.GroupState;
+import dev.hopmail.core.log.DigestTrail;
+import dev.hopmail.core.log.Digests;
+import dev.hopmail.core.log.Fingerprints;
+import dev.hopmail.core.log.LogEntry;
+import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.node.SpillDisk;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -27,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Backup implements AutoCloseable {
     private static final int BLOCK_BYTES = 1 << 20;
+    private static final int MOST_COMPARED = 1024;
 
     private final Manifest manifest;
     private final Map<String, BackupStore.Reader> files = new HashMap<>();
@@ -155,6 +161,30 @@ public final class Backup implements AutoCloseable {
             throw new BackupException("this release cannot replay " + part.label() + ": " + e.getMessage(), e);
         }
         return state;
+    }
+
+    /** Whether that log is known to have other entries than this part, up to an index that the part reaches. */
+    public boolean differs(Manifest.Part part, Fingerprints log, LogPosition through) {
+        if (through.index() <= part.snapshotIndex()) {
+            Manifest.File trail = part.trail();
+            return trail != null
+                    && Digests.differ(
+                            DigestTrail.STORED.decode(new Records(trail).next()).digestAt(through.index()),
+                            log.digestAt(through));
+        }
+        // A backup has no rolls, so only the entries since the last one can be compared.
+        List<Integer> run = new ArrayList<>();
+        Records entries = new Records(part.log());
+        for (long index = part.snapshotIndex() + 1; index <= through.index(); index++) {
+            byte[] entry = entries.next();
+            if (entry.length == 0) {
+                run.clear();
+            } else if (through.index() - index < MOST_COMPARED) {
+                run.add(new LogEntry(through.term(), false, entry).checksum());
+            }
+        }
+        // The last by itself too, since that log's term may have begun within the run.
+        return !run.isEmpty() && (log.differFrom(run, through) || log.differFrom(List.of(run.getLast()), through));
     }
 
     @Override

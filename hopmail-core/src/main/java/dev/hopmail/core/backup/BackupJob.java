@@ -17,6 +17,7 @@ import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -240,6 +241,7 @@ public final class BackupJob {
         /** Each group's log, as its leader last told of it. */
         private final Map<Integer, Pedigree> logs = new TreeMap<>();
 
+        private final Map<Integer, Long> digests = new TreeMap<>();
         private long number;
 
         Cut(ClusterMap map) {
@@ -254,6 +256,25 @@ public final class BackupJob {
                 answers.forEach((group, answer) -> raised.put(group, (BackupAnswer.Raised) answer));
                 raised.forEach((group, answer) -> logs.put(group, answer.pedigree()));
                 then.accept(raised);
+            });
+        }
+
+        /** A leader that gives no pedigree is below level 7, and could not read the request. */
+        private void readDigests(Runnable then) {
+            Map<Integer, Request> requests = new TreeMap<>();
+            archive().marksToContinue(map.era()).forEach((group, mark) -> {
+                Pedigree log = logs.get(group);
+                if (log != null && log.last().known()) {
+                    requests.put(group, new BackupRequest.ReadDigest(mark.position()));
+                }
+            });
+            if (requests.isEmpty()) {
+                then.run();
+                return;
+            }
+            askLeaders(requests, answers -> {
+                answers.forEach((group, answer) -> digests.put(group, ((BackupAnswer.Digest) answer).value()));
+                then.run();
             });
         }
 
@@ -275,7 +296,12 @@ public final class BackupJob {
                         long founding = Objects.requireNonNull(answers.get(ClusterMap.ROSTER))
                                 .founding();
                         objection = archive()
-                                .objectionTo(Manifest.nameOf(map), new Catalog.Id(map.era(), number), founding, logs);
+                                .objectionTo(
+                                        Manifest.nameOf(map),
+                                        new Catalog.Id(map.era(), number),
+                                        founding,
+                                        logs,
+                                        digests);
                         if (objection.isEmpty()) {
                             then.accept(founding);
                         } else if (settings.every() == null) {
@@ -291,7 +317,7 @@ public final class BackupJob {
         void propose(Runnable then) {
             raise(depotsAndHomes(map), archive().leastNumber(map.era()), answers -> {
                 answers.values().forEach(answer -> number = Math.max(number, answer.cut()));
-                admit(false, _ -> then.run());
+                readDigests(() -> admit(false, _ -> then.run()));
             });
         }
 
@@ -329,7 +355,7 @@ public final class BackupJob {
 
         /** A group that is added after this check is in no part of the cut, the roster's included. */
         private void sealed() {
-            admit(false, _ -> awaitLogs());
+            readDigests(() -> admit(false, _ -> awaitLogs()));
         }
 
         private void seal(List<Integer> groups, long atLeast, Runnable then) {
@@ -431,17 +457,23 @@ public final class BackupJob {
     }
 
     private void askLeaders(List<Integer> groups, Request request, Consumer<Map<Integer, Answer>> then) {
+        Map<Integer, Request> requests = new LinkedHashMap<>();
+        groups.forEach(group -> requests.put(group, request));
+        askLeaders(requests, then);
+    }
+
+    private void askLeaders(Map<Integer, Request> requests, Consumer<Map<Integer, Answer>> then) {
         Map<Integer, Answer> answers = new TreeMap<>();
-        for (int group : groups) {
+        requests.forEach((group, request) -> {
             unanswered.put(group, new Unanswered(env.nanos(), ""));
             askLeader(group, request, answer -> {
                 unanswered.remove(group);
                 answers.put(group, answer);
-                if (answers.size() == groups.size()) {
+                if (answers.size() == requests.size()) {
                     then.accept(answers);
                 }
             });
-        }
+        });
     }
 
     private void askLeader(int group, Request request, Consumer<Answer> then) {

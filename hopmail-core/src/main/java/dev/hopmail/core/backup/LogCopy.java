@@ -6,9 +6,12 @@ import dev.hopmail.core.call.BackupRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.group.EntryHeader;
+import dev.hopmail.core.log.DigestTrail;
+import dev.hopmail.core.log.Digests;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.Pedigree;
 import dev.hopmail.core.log.Storage;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,9 +52,12 @@ final class LogCopy {
     private final Mode mode;
     private final DataFile snapshot;
     private final DataFile log;
+    private final String stem;
+    private @Nullable DataFile trail;
 
     private LogPosition base = LogPosition.START;
     private LogPosition last = LogPosition.START;
+    private long lastDigest;
     private long lastMicros;
     private long newestSnapshot;
     /** How many entries it was behind after its last read. Only what a read gains on that is paced. */
@@ -90,7 +96,7 @@ final class LogCopy {
         this.pace = pace;
         this.group = group;
         this.mode = mode;
-        String stem = archive.newStem(group);
+        stem = archive.newStem(group);
         snapshot = archive.create(stem + ".snapshot");
         log = archive.create(stem + ".log");
         advancedAt = session.env.nanos();
@@ -194,6 +200,7 @@ final class LogCopy {
         ask(member, new BackupRequest.ReadSnapshot(base.index(), position, steps), this::lose, answer -> {
             if (answer instanceof BackupAnswer.Chunks piece) {
                 advancedAt = session.env.nanos();
+                save(piece.trail());
                 later(
                         delayAfter(snapshot.append(piece.chunks())),
                         piece.next() == Storage.Piece.END ? this::readLog : () -> readSnapshot(member, piece.next()));
@@ -203,11 +210,19 @@ final class LogCopy {
         });
     }
 
+    private void save(DigestTrail ofSnapshot) {
+        if (ofSnapshot.through() > 0) {
+            lastDigest = ofSnapshot.digestAt(base.index());
+            trail = archive.create(stem + ".trail");
+            var _ = trail.append(List.of(DigestTrail.STORED.encode(ofSnapshot)));
+        }
+    }
+
     private void readLog() {
         polling = false;
         String member = source.server();
         ask(member, new BackupRequest.ReadLog(last, steps), this::readLog, answer -> {
-            if (answer instanceof BackupAnswer.Entries entries) {
+            if (answer instanceof BackupAnswer.Entries entries && !Digests.differ(entries.digestBefore(), lastDigest)) {
                 take(member, entries);
             } else {
                 lose();
@@ -220,6 +235,7 @@ final class LogCopy {
         BackupAnswer.Extent extent = read.extent();
         int bytes = log.append(read.entries());
         last = read.last();
+        lastDigest = read.digest();
         read.entries().reversed().stream()
                 .filter(entry -> entry.length > 0)
                 .findFirst()
@@ -375,7 +391,7 @@ final class LogCopy {
 
     /** It is lost if its files are no longer in the folder as it wrote them. */
     void checkFiles() {
-        if (!snapshot.inPlace() || !log.inPlace()) {
+        if (!snapshot.inPlace() || !log.inPlace() || (trail != null && !trail.inPlace())) {
             lose();
         }
     }
@@ -396,12 +412,16 @@ final class LogCopy {
                 log.sync(),
                 through,
                 mark,
-                mark.known() ? lastMicros : 0);
+                mark.known() ? lastMicros : 0,
+                trail == null || !mark.known() ? null : trail.sync());
     }
 
     void close() {
         lose();
         archive.close(snapshot);
         archive.close(log);
+        if (trail != null) {
+            archive.close(trail);
+        }
     }
 }

@@ -4,7 +4,9 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.log.Pedigree;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One cut of a cluster, and the files that hold it.
@@ -37,6 +39,7 @@ public record Manifest(
      * @param through the cut ends with this entry, or before the first with a higher cut number
      * @param mark that entry or a committed one soon after, which every log that continues the cut has. Unknown before level 7.
      * @param micros when that entry was written, by its leader's clock, or 0 before level 7
+     * @param trail the snapshot's {@code DigestTrail}, if it has one
      */
     public record Part(
             int group,
@@ -46,7 +49,8 @@ public record Manifest(
             File log,
             long through,
             @Since(7) Pedigree.Mark mark,
-            @Since(7) long micros) {
+            @Since(7) long micros,
+            @Since(7) @Nullable File trail) {
         public String label() {
             return new ClusterMap.Group(group, kind, List.of()).label();
         }
@@ -62,7 +66,8 @@ public record Manifest(
 
     public List<File> files() {
         return parts.stream()
-                .flatMap(part -> Stream.of(part.snapshot(), part.log()))
+                .flatMap(part -> Stream.of(part.snapshot(), part.log(), part.trail()))
+                .filter(Objects::nonNull)
                 .toList();
     }
 

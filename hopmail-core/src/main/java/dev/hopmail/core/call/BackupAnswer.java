@@ -2,6 +2,7 @@ package dev.hopmail.core.call;
 
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.log.DigestTrail;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.Pedigree;
 import java.util.List;
@@ -17,13 +18,18 @@ public sealed interface BackupAnswer extends Answer {
     @Tag(101)
     record Extent(LogPosition snapshot, long commitIndex, boolean leading) implements BackupAnswer {}
 
-    /** As {@code Storage.Piece}. */
+    /** As {@code Storage.Piece}. The last has a trail that reaches at least as far as the snapshot. */
     @Tag(102)
-    record Chunks(List<byte[]> chunks, long next) implements BackupAnswer {}
+    record Chunks(List<byte[]> chunks, long next, @Since(7) DigestTrail trail) implements BackupAnswer {}
 
-    /** Consecutive committed entries, perhaps none, with an empty one in place of each roll. They end at {@code last}. */
+    /** Consecutive committed entries, perhaps none, with an empty one in place of each roll. They end at {@code last}, and lie between those digests. */
     @Tag(103)
-    record Entries(List<byte[]> entries, LogPosition last, Extent extent) implements BackupAnswer {}
+    record Entries(
+            List<byte[]> entries,
+            LogPosition last,
+            Extent extent,
+            @Since(7) long digestBefore,
+            @Since(7) long digest) implements BackupAnswer {}
 
     /** The member no longer has what was asked for. */
     @Tag(104)
@@ -45,8 +51,8 @@ public sealed interface BackupAnswer extends Answer {
             @Since(7) Pedigree pedigree)
             implements BackupAnswer {}
 
-    /** As {@code Fingerprints.digestAt}. The member has none before the index {@code oldest}. */
+    /** As {@code Fingerprints.digestAt}. */
     @Since(7)
     @Tag(106)
-    record Digest(long value, long oldest) implements BackupAnswer {}
+    record Digest(long value) implements BackupAnswer {}
 }

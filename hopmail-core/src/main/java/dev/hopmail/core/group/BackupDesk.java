@@ -4,6 +4,7 @@ import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.BackupAnswer;
 import dev.hopmail.core.call.BackupRequest;
 import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.log.DigestTrail;
 import dev.hopmail.core.log.LogEntry;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.ReplicatedLog;
@@ -54,8 +55,7 @@ final class BackupDesk {
             case BackupRequest.NoteCut _ -> throw new IllegalArgumentException("that is for the roster's service");
             case BackupRequest.DescribeLog _ -> reply.accept(extent());
             case BackupRequest.ReadDigest(LogPosition entry) ->
-                reply.accept(new BackupAnswer.Digest(
-                        log.committed().digestAt(entry), log.committed().oldestDigest()));
+                reply.accept(new BackupAnswer.Digest(log.committed().digestAt(entry)));
             case BackupRequest.KeepLog _ -> {
                 LogPosition offered = log.committed().keep();
                 reply.accept(offered == null ? new BackupAnswer.Gone() : extent(offered));
@@ -92,22 +92,27 @@ final class BackupDesk {
         return !Long.valueOf(Math.abs(id)).equals(lastReads.put(link, Math.abs(id)));
     }
 
-    private static Answer chunks(Storage.Piece piece) {
+    private Answer chunks(Storage.Piece piece) {
         return piece.next() == Storage.Piece.GONE
                 ? new BackupAnswer.Gone()
-                : new BackupAnswer.Chunks(piece.chunks(), piece.next());
+                : new BackupAnswer.Chunks(
+                        piece.chunks(),
+                        piece.next(),
+                        piece.next() == Storage.Piece.END ? log.committed().trail() : DigestTrail.NONE);
     }
 
     private Answer entries(LogPosition after, List<LogEntry> found) {
+        LogPosition last = found.isEmpty()
+                ? after
+                : new LogPosition(after.index() + found.size(), found.getLast().term());
         return new BackupAnswer.Entries(
                 found.stream()
                         .map(entry -> entry.roll() ? ROLL : entry.data().toBytes())
                         .toList(),
-                found.isEmpty()
-                        ? after
-                        : new LogPosition(
-                                after.index() + found.size(), found.getLast().term()),
-                extent());
+                last,
+                extent(),
+                log.committed().digestAt(after),
+                log.committed().digestAt(last));
     }
 
     private BackupAnswer.Extent extent() {

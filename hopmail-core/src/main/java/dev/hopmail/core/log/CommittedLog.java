@@ -93,15 +93,7 @@ public final class CommittedLog {
 
     /** Also below the log's base, where only the history still knows. */
     private long termAt(long index) {
-        if (index >= log.base()) {
-            return log.termAt(index);
-        }
-        for (History.Reign reign : log.roll().history().earlier()) {
-            if (reign.end().index() >= index) {
-                return reign.end().term();
-            }
-        }
-        return log.lastTerm();
+        return index >= log.base() ? log.termAt(index) : log.roll().history().termAt(index, log.lastTerm());
     }
 
     private void keepForReader() {
@@ -130,12 +122,12 @@ public final class CommittedLog {
 
     /** As {@link Fingerprints#digestAt}, committed or not. */
     public long digestAt(LogPosition entry) {
-        return log.holds(entry.index(), entry.term()) ? log.digestAt(entry.index()) : Digests.UNKNOWN;
+        return log.digestAt(entry.index(), entry.term());
     }
 
-    /** The index before which it has none. */
-    public long oldestDigest() {
-        return log.base();
+    /** That of its snapshot. */
+    public DigestTrail trail() {
+        return log.snapshot().trail();
     }
 
     public long commitIndex() {

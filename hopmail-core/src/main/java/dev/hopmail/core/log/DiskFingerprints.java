@@ -11,6 +11,7 @@ public final class DiskFingerprints implements Fingerprints {
     /** The index of the entry before the first that has a checksum. The arrays start there. */
     private final long base;
 
+    private final Snapshot snapshot;
     private final long[] terms;
     private final int[] checksums;
     private final long[] digests;
@@ -19,6 +20,7 @@ public final class DiskFingerprints implements Fingerprints {
     public DiskFingerprints(Storage.Recovered disk, List<Covered> covered) {
         int size = 1 + covered.size() + disk.entries().size();
         base = disk.snapshot().index() - covered.size();
+        snapshot = disk.snapshot();
         terms = new long[size];
         checksums = new int[size];
         digests = new long[size];
@@ -32,7 +34,7 @@ public final class DiskFingerprints implements Fingerprints {
         for (int i = 0; i < disk.entries().size(); i++) {
             terms[++at] = disk.entries().get(i).term();
             checksums[at] = disk.checksums().get(i);
-            digests[at] = Digests.after(digests[at - 1], terms[at] != terms[at - 1], checksums[at]);
+            digests[at] = Digests.after(digests[at - 1], base + at, terms[at] != terms[at - 1], checksums[at]);
         }
     }
 
@@ -43,6 +45,9 @@ public final class DiskFingerprints implements Fingerprints {
 
     @Override
     public long digestAt(LogPosition entry) {
+        if (entry.index() < snapshot.index()) {
+            return snapshot.digestAt(entry);
+        }
         return has(entry) ? digests[(int) (entry.index() - base)] : Digests.UNKNOWN;
     }
 

@@ -1,5 +1,6 @@
 package dev.hopmail.core.log;
 
+import java.util.List;
 import java.util.OptionalInt;
 
 /** What tells a log's entries from others of the same index and term, as a leader that is put back with its memory writes them. */
@@ -19,12 +20,24 @@ public interface Fingerprints {
         return Digests.differ(digestAt(mark.position()), mark.digest());
     }
 
+    /** Whether the log is known to have come to that entry by others than those with these checksums, of which none begins a term. */
+    default boolean differFrom(List<Integer> checksums, LogPosition through) {
+        long index = through.index() - checksums.size();
+        long digest = digestAt(new LogPosition(index, through.term()));
+        for (int checksum : checksums) {
+            digest = Digests.after(digest, ++index, false, checksum);
+        }
+        return Digests.differ(digestAt(through), digest);
+    }
+
     /** Whether the two logs are known to differ in the term of that entry, up to it. */
     default boolean differFrom(Fingerprints other, LogPosition through) {
         long own = digestAt(through);
         long theirs = other.digestAt(through);
-        if (own != Digests.UNKNOWN && theirs != Digests.UNKNOWN) {
-            return own != theirs;
+        if (Digests.differ(own, theirs)) {
+            return true;
+        } else if (Digests.field(own, 0) != Digests.UNKNOWN && Digests.field(theirs, 0) != Digests.UNKNOWN) {
+            return false;
         }
         for (long index = through.index(); ; index--) {
             LogPosition entry = new LogPosition(index, through.term());

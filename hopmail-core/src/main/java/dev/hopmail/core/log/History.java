@@ -88,6 +88,22 @@ public record History(
         return relationTo(landmark, end).lacks();
     }
 
+    /** The same, with the reigns before its own if it needs them. */
+    boolean lacks(Landmark landmark, LogPosition end, Supplier<List<Reign>> forgotten) {
+        return (relationTo(landmark, end) == Relation.UNKNOWN ? remembering(forgotten.get()) : this)
+                .lacks(landmark, end);
+    }
+
+    /** The term of that entry of a log that ends in {@code lastTerm}. Too high if that term is no longer remembered. */
+    long termAt(long index, long lastTerm) {
+        for (Reign reign : earlier) {
+            if (reign.end().index() >= index) {
+                return reign.end().term();
+            }
+        }
+        return lastTerm;
+    }
+
     private static boolean precedes(LogPosition one, LogPosition other) {
         return one.term() < other.term() && one.index() < other.index();
     }

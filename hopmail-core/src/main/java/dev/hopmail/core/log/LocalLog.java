@@ -142,12 +142,9 @@ final class LocalLog {
 
     /** Whether it is known not to have that entry. */
     boolean lacks(Landmark landmark) {
-        History history = roll.history();
-        if (history.relationTo(landmark, end()) == History.Relation.UNKNOWN) {
-            history = history.remembering(forgottenAt(last));
-        }
         LogPosition entry = landmark.position();
-        return history.lacks(landmark, end()) || differs(entry.index(), entry.term(), landmark.digest());
+        return roll.history().lacks(landmark, end(), () -> forgottenAt(last))
+                || differs(entry.index(), entry.term(), landmark.digest());
     }
 
     /** Whether nothing in it shows that the group was ever founded. */
@@ -175,16 +172,28 @@ final class LocalLog {
         return index < base || index > last ? Digests.UNKNOWN : digests.at(index);
     }
 
+    /** As {@link Fingerprints#digestAt}. */
+    long digestAt(long index, long term) {
+        if (index < base) {
+            return snapshot.digestAt(new LogPosition(index, term));
+        }
+        return holds(index, term) ? digestAt(index) : Digests.UNKNOWN;
+    }
+
+    DigestTrail trailAt(long index) {
+        return DigestTrail.of(index, at -> at < base ? snapshot.trail().digestAt(at) : digestAt(at));
+    }
+
     /** What {@link #digestAt} would be with that entry there, given that this log holds one of the same term. */
     long digestWith(long index, LogEntry entry) {
         return index <= base
                 ? Digests.UNKNOWN
-                : Digests.after(digestAt(index - 1), termAt(index - 1) != entry.term(), entry.checksum());
+                : Digests.after(digestAt(index - 1), index, termAt(index - 1) != entry.term(), entry.checksum());
     }
 
     /** Whether this log has an entry of that index and term, and yet is another than the one with that digest there. */
     boolean differs(long index, long term, long digest) {
-        return Digests.differ(digestAt(index), digest) && termAt(index) == term;
+        return digest != Digests.UNKNOWN && Digests.differ(digestAt(index, term), digest);
     }
 
     boolean differs(Snapshot other) {
@@ -257,7 +266,7 @@ final class LocalLog {
         } else {
             hadEntries = true;
         }
-        digests.put(last + 1, Digests.after(digestAt(last), entry.term() != lastTerm, checksum));
+        digests.put(last + 1, Digests.after(digestAt(last), last + 1, entry.term() != lastTerm, checksum));
         last++;
         if (entry.term() != lastTerm) {
             lastTerm = entry.term();

@@ -116,7 +116,12 @@ final class Snapshots {
         return env.levels().current() < Digests.LEVEL
                 ? new Snapshot(index, log.termAt(index), log.rollAt(index))
                 : new Snapshot(
-                        index, log.termAt(index), log.rollAt(index), log.digestAt(index), log.forgottenAt(index));
+                        index,
+                        log.termAt(index),
+                        log.rollAt(index),
+                        log.digestAt(index),
+                        log.forgottenAt(index),
+                        log.trailAt(index));
     }
 
     private Draft begin(Snapshot snapshot, int attempt) {

@@ -2,9 +2,11 @@ package dev.hopmail.core.restore;
 
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
+import dev.hopmail.core.backup.Backup;
 import dev.hopmail.core.backup.Manifest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.History.Relation;
+import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.Pedigree;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -41,7 +43,8 @@ final class LogChoice {
      * @param era that of the copies
      * @return false if they are of a cluster that emptied servers began in its place, whose map says nothing of the cut's
      */
-    boolean keepThoseAfter(Manifest cut, long era) {
+    boolean keepThoseAfter(Backup backup, long era) {
+        Manifest cut = backup.manifest();
         if (cut.era() < era) {
             cut.parts().stream()
                     .filter(part -> !of(part.group()).isEmpty())
@@ -58,11 +61,25 @@ final class LogChoice {
             drop(
                     part.group(),
                     copy -> copy.pedigree().relationTo(part.mark()) == Relation.FORKED
-                            || copy.fingerprints().differFrom(part.mark()),
+                            || copy.fingerprints().differFrom(part.mark())
+                            || endsApart(copy, backup, part),
                     "which went on without some of the backup's data");
             of(part.group()).removeIf(copy -> copy.end().index() < part.through());
         }
         return true;
+    }
+
+    /** For a copy that ends before the cut's mark. Its tail may never have committed, unless it is of the mark's own term. */
+    private static boolean endsApart(LogCopy copy, Backup backup, Manifest.Part part) {
+        LogPosition mark = part.mark().position();
+        LogPosition last = copy.end().term() == mark.term()
+                ? copy.end()
+                : copy.pedigree().committed().position();
+        return copy.end().index() < mark.index()
+                && backup.differs(
+                        part,
+                        copy.fingerprints(),
+                        new LogPosition(Math.min(last.index(), part.through()), last.term()));
     }
 
     /** If only the roster's servers were emptied, the others halt it, and their own logs are sound. */

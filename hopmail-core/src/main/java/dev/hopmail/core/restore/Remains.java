@@ -47,8 +47,7 @@ public final class Remains {
         this.backup = backup;
         this.copies = List.copyOf(copies);
         LogChoice choice = new LogChoice(copies);
-        this.seen =
-                backup == null || seen == null || choice.keepThoseAfter(backup.manifest(), seen.era()) ? seen : null;
+        this.seen = backup == null || seen == null || choice.keepThoseAfter(backup, seen.era()) ? seen : null;
         logs = choice.choose(preferred);
         dropped = choice.dropped();
         if (backup != null) {

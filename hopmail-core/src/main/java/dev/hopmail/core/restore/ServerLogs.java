@@ -14,7 +14,9 @@ import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.Pedigree;
 import dev.hopmail.core.log.Storage;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -76,8 +78,8 @@ public final class ServerLogs {
         final ClusterMap.Server at;
         final int group;
         private final BackupAnswer.Frozen frozen;
-        /** Spares a call for each old term. */
-        private long oldestDigest;
+        /** Spares a call for each other copy. */
+        private final Map<LogPosition, Long> digests = new HashMap<>();
 
         Log(ClusterMap.Server at, int group, BackupAnswer.Frozen frozen) {
             this.at = at;
@@ -112,12 +114,8 @@ public final class ServerLogs {
         }
 
         private long digestAt(LogPosition entry) {
-            if (entry.index() < oldestDigest) {
-                return 0;
-            }
-            BackupAnswer.Digest digest = (BackupAnswer.Digest) ask(new BackupRequest.ReadDigest(entry));
-            oldestDigest = digest.oldest();
-            return digest.value();
+            return digests.computeIfAbsent(
+                    entry, _ -> ((BackupAnswer.Digest) ask(new BackupRequest.ReadDigest(entry))).value());
         }
 
         @Override

@@ -121,6 +121,66 @@ class ResumedLeaderTest {
                         assertThat(member.log.status().waitingFor()).contains("restore", "different entries"));
     }
 
+    /** The resumed leader and a laggard commit the other side, and keep no entry of it. */
+    private void outgrowTheFutureOf(TestMember holder) {
+        resumeAndWrite(5, List.of(holder));
+        group.heal();
+        group.isolate("s1");
+        resumed.disk.snapshotEvery(1);
+        group.member(2).disk.snapshotEvery(1);
+        for (int i = 0; i < 4; i++) {
+            group.commit();
+            group.run(200);
+        }
+    }
+
+    @Test
+    void noSnapshotOfThatTermReplacesTheOtherSide() {
+        outgrowTheFutureOf(group.member(1));
+        long last = group.member(1).log.lastIndex();
+        group.heal();
+        group.run(10_000);
+
+        assertThat(group.member(1).log.lastIndex()).isEqualTo(last);
+        assertThat(group.leader()).isNull();
+    }
+
+    @Test
+    void aMemberBearsWitnessAgainstALaterLeadersSnapshotThatLacksItsCommit() {
+        TestGroup lostFuture = TestGroup.running(1, 3);
+        lostFuture.commit();
+        lostFuture.run(300);
+        outgrowTheFutureOf(group.member(1));
+        Snapshot snapshot = resumed.disk.durable().snapshot();
+        lostFuture
+                .member(1)
+                .act(log -> log.receive("s2", new LogFrame.SnapshotPiece(9, 0, snapshot, 0, List.of(), false, false)));
+
+        assertThat(lostFuture.lastSent.get(LogFrame.Contradicted.class))
+                .isInstanceOfSatisfying(
+                        LogFrame.Contradicted.class,
+                        word -> assertThat(resumed.log.lacks(word.seen())).isTrue());
+    }
+
+    @Test
+    void aFormerLeaderOfFiveThatGetsHalfItsTailBackHasForgottenNothing() {
+        TestGroup five = TestGroup.running(1, 5);
+        TestMember former = five.member(0);
+        long last = former.log.lastIndex();
+        five.isolate("s0");
+        LogEntry own = new LogEntry(
+                1, false, ByteBuffer.allocate(8).putLong(former.propose()).array());
+        former.propose();
+        five.run(10);
+        LogEntry successors = new LogEntry(2, false, new byte[8]);
+        former.act(log -> log.receive("s2", new LogFrame.Append(2, 0, last, 1, List.of(successors), last, 0, 0)));
+        former.act(log -> log.receive("s1", new LogFrame.Append(3, 0, last, 1, List.of(own), last, 0, 0)));
+        Tip whole = new Tip(last + 2, 1, Digests.UNKNOWN);
+        former.act(log -> log.receive("s1", new LogFrame.PollAnswer(1, 1, true, false, DiskOrigin.OWN, whole)));
+
+        assertThat(former.log.status().verified()).isTrue();
+    }
+
     @Test
     void aWitnessTellsItsEntryFromAnotherOfTheSameLeader() {
         TestGroup lostFuture = TestGroup.running(1, 3);

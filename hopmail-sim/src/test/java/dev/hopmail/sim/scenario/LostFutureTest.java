@@ -15,6 +15,8 @@ import dev.hopmail.sim.load.Backups;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two runs of one seed have the same leaders and terms, so one is what servers that were put back with their memory have lost. */
 class LostFutureTest {
@@ -33,6 +35,12 @@ class LostFutureTest {
     private static void backUp(Rig rig, MemoryStore store) {
         rig.await(BackupJob.start(
                 rig.newClient(), store, BackupJob.Settings.once(Backups.AUTHORITY), BackupJob.Listener.NONE));
+    }
+
+    private static Plan salvage(Rig rig, MemoryStore store) {
+        SimRestore restore = new SimRestore(rig.cluster);
+        Remains remains = new ServerLogs(restore, restore.site()).remains(dev.hopmail.core.backup.Backup.open(store));
+        return Backup.tellClients(rig.cluster, restore.run(remains));
     }
 
     private void outgrow(int bytesEach) {
@@ -65,9 +73,7 @@ class LostFutureTest {
         backUp(lost, store);
         outgrow(1);
 
-        SimRestore restore = new SimRestore(resumed.cluster);
-        Remains remains = new ServerLogs(restore, restore.site()).remains(dev.hopmail.core.backup.Backup.open(store));
-        Plan plan = Backup.tellClients(resumed.cluster, restore.run(remains));
+        Plan plan = salvage(resumed, store);
 
         assertThat(resumed.diary("a")).containsExactly("first");
         assertThat(plan.losses().droppedCopies()).anyMatch(line -> line.startsWith("depot " + depot + " on "));
@@ -80,12 +86,11 @@ class LostFutureTest {
         assertThat(salvageOfBoth()).hasMessageContaining("one history on server-1 and another on server-3");
     }
 
-    @KnownIssue
+    @Test
     void andThoughItKeepsNoEntryFromWhereTheyParted() {
         outgrow(20_000);
 
-        Throwable refusal = salvageOfBoth();
-        ExpectedFailure.rightBehaviour(() -> assertThat(refusal).isNotNull());
+        assertThat(salvageOfBoth()).hasMessageContaining("one history on server-1 and another on server-3");
     }
 
     @Test
@@ -95,22 +100,31 @@ class LostFutureTest {
         assertThat(hearWitness()).startsWith("host-1");
     }
 
-    @KnownIssue
+    @Test
     void soDoesOneWhoseEntrySnapshotsHaveCovered() {
         outgrow(20_000);
 
-        String halt = hearWitness();
-        ExpectedFailure.rightBehaviour(() -> assertThat(halt).startsWith("host-1"));
+        assertThat(hearWitness()).startsWith("host-1");
     }
 
-    @KnownIssue
+    @Test
     void noLaterCutIsAddedToItsBackup() {
         MemoryStore store = new MemoryStore();
         backUp(lost, store);
         outgrow(1);
         backUp(resumed, new MemoryStore());
 
-        Throwable refusal = catchThrowable(() -> backUp(resumed, store));
-        ExpectedFailure.rightBehaviour(() -> assertThat(refusal).isNotNull());
+        assertThat(catchThrowable(() -> backUp(resumed, store))).hasMessageContaining("has gone back behind cut");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20_000})
+    void aSalvageNamesItsLogsThoughTheyEndBeforeTheOtherSidesBackup(int bytesEach) {
+        MemoryStore store = new MemoryStore();
+        outgrow(bytesEach);
+        backUp(resumed, store);
+
+        assertThat(salvage(lost, store).losses().droppedCopies())
+                .anyMatch(line -> line.startsWith("depot " + depot + " on "));
     }
 }
