@@ -38,6 +38,7 @@ final class LocalLog {
     private boolean unflushed;
     private boolean hadEntries;
     private long appendedBytes;
+    private long droppedTerm;
 
     // base <= snapshot.index() <= commit <= last. Whatever is not in the cache is synced.
     private long base;
@@ -277,6 +278,7 @@ final class LocalLog {
     /** Drops the entries from that index on. The next append does the same on disk. */
     void truncate(long index) {
         Invariant.atMost("a committed entry is never replaced", commit + 1, index);
+        droppedTerm = Math.max(droppedTerm, lastTerm);
         terms.tailMap(index).clear();
         rolls.tailMap(index).clear();
         last = index - 1;
@@ -285,6 +287,11 @@ final class LocalLog {
         cache.truncate(index);
         synced = Math.min(synced, last);
         pendingSyncs.forEach(sync -> sync.through = Math.min(sync.through, last));
+    }
+
+    /** Whether it may have dropped entries of that term since it was opened. */
+    boolean hasDropped(long term) {
+        return term <= droppedTerm;
     }
 
     /** Takes note of a snapshot that is now durable. Entries after it stay only if they follow from it. */

@@ -143,9 +143,10 @@ final class Replica {
             return false;
         }
         long author = log.roll().history().boot();
-        // An earlier boot may have sent more than it had synced.
+        // An earlier boot may have sent more than it had synced, and this one may be getting back a tail that it gave
+        // up.
         return tip.index() > log.lastIndex()
-                ? author == boot
+                ? author == boot && !log.hasDropped(tip.term())
                 : forkedFrom(tip) && log.roll().names(self, author);
     }
 
