@@ -23,6 +23,8 @@ final class Follower implements Role {
     private long leadersCommit;
     private long round;
     private int attempt = -1;
+    /** This leader's snapshot lacks what it knows to be committed. */
+    private boolean passedBy;
 
     private final LargeStep room;
     /** The entry for which it has room, or waits for some, until that is synced. */
@@ -147,18 +149,34 @@ final class Follower implements Role {
             ackDue = true;
             return true;
         }
-        boolean contradicted = log.contradicts(index, entryTerm) || (forked && index <= log.commit());
+        boolean contradicted = passedBy || log.contradicts(index, entryTerm) || (forked && index <= log.commit());
         if (contradicted) {
-            long commit = log.commit();
-            Landmark known = new Landmark(
-                    new LogPosition(commit, log.termAt(commit)),
-                    log.rollAt(commit).history().boot(),
-                    0,
-                    replica.shownDigest(commit),
-                    0);
-            replica.network.send(leader, new LogFrame.Contradicted(term, known));
+            bearWitness();
         }
         return contradicted;
+    }
+
+    /** A snapshot would replace its whole log. */
+    private boolean admits(Snapshot described) {
+        passedBy = described.passesBy(lastCommit());
+        if (passedBy) {
+            bearWitness();
+        }
+        return !passedBy;
+    }
+
+    private void bearWitness() {
+        replica.network.send(leader, new LogFrame.Contradicted(term, lastCommit()));
+    }
+
+    private Landmark lastCommit() {
+        long commit = log.commit();
+        return new Landmark(
+                new LogPosition(commit, log.termAt(commit)),
+                log.rollAt(commit).history().boot(),
+                0,
+                replica.shownDigest(commit),
+                0);
     }
 
     private void noteGain() {
@@ -178,6 +196,7 @@ final class Follower implements Role {
         if (readyFor(piece.snapshot())) {
             replica.snapshots.receive(
                     piece,
+                    this::admits,
                     count -> replica.network.send(leader, new PiecesWritten(term, piece.attempt(), count)),
                     () -> acknowledgeIfHeld(piece.snapshot()));
         }

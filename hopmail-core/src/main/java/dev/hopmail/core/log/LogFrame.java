@@ -111,13 +111,21 @@ public sealed interface LogFrame extends Frame {
             implements LogFrame, Control, ShowsTip {}
 
     /**
-     * Part of a snapshot. The pieces of an attempt are numbered from 0, and only the first describes it in full.
+     * Part of a snapshot. The pieces of an attempt are numbered from 0. The first few hold only parts of its encoded {@code trail}, and
+     * only the next describes the rest in full.
      *
      * @param cut whether the last chunk goes on in the next piece's first
      */
     @Tag(9)
     record SnapshotPiece(
-            long term, int attempt, Snapshot snapshot, int number, List<byte[]> chunks, boolean cut, boolean last)
+            long term,
+            int attempt,
+            Snapshot snapshot,
+            int number,
+            List<byte[]> chunks,
+            boolean cut,
+            boolean last,
+            @Since(7) byte[] trail)
             implements LogFrame {}
 
     /**

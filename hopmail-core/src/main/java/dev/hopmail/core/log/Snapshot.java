@@ -30,6 +30,10 @@ public record Snapshot(
         return new Snapshot(index, term, NONE.roll(), digest, List.of(), DigestTrail.NONE);
     }
 
+    Snapshot with(DigestTrail other) {
+        return new Snapshot(index, term, roll, digest, forgotten, other);
+    }
+
     /** As {@link Fingerprints#digestAt}, for an entry that it covers. */
     long digestAt(LogPosition entry) {
         boolean old = !forgotten.isEmpty()

@@ -5,6 +5,7 @@ import dev.hopmail.core.log.LogFrame.PiecesSent;
 import dev.hopmail.core.log.LogFrame.SnapshotPiece;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,8 @@ final class SnapshotTransfer {
     private final Snapshot snapshot;
     private final Runnable onReplaced;
     private final int pieceBytes;
+    private final byte[] trail;
+    private final int trailPieces;
     private final long logBytesAtStart;
     private final LargeStep large;
 
@@ -56,6 +59,9 @@ final class SnapshotTransfer {
         this.snapshot = snapshot;
         this.onReplaced = onReplaced;
         this.pieceBytes = Math.min(PIECE_BYTES, replica.tuning.frameBytes());
+        this.trail = snapshot.trail().through() == 0 ? new byte[0] : DigestTrail.STORED.encode(snapshot.trail());
+        this.trailPieces = Math.ceilDiv(trail.length, pieceBytes);
+        starts.addAll(Collections.nCopies(trailPieces, starts.getFirst()));
         this.logBytesAtStart = replica.log.appendedBytes();
         this.progressAt = replica.now();
         this.large = new LargeStep(replica.env, LargeStep.toward(replica.machine.pool(), member));
@@ -143,11 +149,19 @@ final class SnapshotTransfer {
     }
 
     private void send(Storage.Piece from, Start start) {
+        if (next < trailPieces) {
+            byte[] part = Arrays.copyOfRange(trail, next * pieceBytes, Math.min(trail.length, (next + 1) * pieceBytes));
+            replica.network.send(
+                    member,
+                    new SnapshotPiece(term, attempt, snapshot.inBrief(), next++, List.of(), false, false, part));
+            return;
+        }
         List<byte[]> parts = new ArrayList<>();
         int chunk = start.chunk();
         int offset = start.offset();
-        Snapshot described = next == 0 ? snapshot : snapshot.inBrief();
-        int room = next == 0 ? Math.max(1, pieceBytes - Snapshot.STORED.encode(snapshot).length) : pieceBytes;
+        Snapshot described = next == trailPieces ? snapshot.with(DigestTrail.NONE) : snapshot.inBrief();
+        int room =
+                next == trailPieces ? Math.max(1, pieceBytes - Snapshot.STORED.encode(described).length) : pieceBytes;
         while (room > 0 && chunk < from.chunks().size()) {
             byte[] bytes = from.chunks().get(chunk);
             int length = Math.min(room, bytes.length - offset);
@@ -163,7 +177,8 @@ final class SnapshotTransfer {
                 ? new Start(start.position(), chunk, offset)
                 : new Start(from.next(), 0, 0);
         boolean last = following.position() == Storage.Piece.END;
-        replica.network.send(member, new SnapshotPiece(term, attempt, described, next++, parts, offset > 0, last));
+        replica.network.send(
+                member, new SnapshotPiece(term, attempt, described, next++, parts, offset > 0, last, new byte[0]));
         if (next == starts.size()) {
             starts.add(following);
         }

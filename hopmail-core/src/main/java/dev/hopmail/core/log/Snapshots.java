@@ -9,17 +9,22 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a member's snapshots, one at a time: its own, pulled from its state machine, and those that a leader sends. */
 final class Snapshots {
     /** A snapshot being written. {@code attempt} is the leader's, or {@link #OWN}. */
     private static final class Draft {
-        final Snapshot snapshot;
         final long term;
         final int attempt;
-        final Storage.SnapshotWriter writer;
+        final ByteArrayOutputStream trail = new ByteArrayOutputStream();
+        Snapshot snapshot;
+        /** Null until it has been described in full. */
+        Storage.@Nullable SnapshotWriter opened;
+
         long begunNanos;
         long advancedNanos;
         int received;
@@ -27,11 +32,14 @@ final class Snapshots {
         boolean finishing;
         private ByteArrayOutputStream cutChunk = new ByteArrayOutputStream();
 
-        Draft(Snapshot snapshot, long term, int attempt, Storage.SnapshotWriter writer) {
+        Draft(Snapshot snapshot, long term, int attempt) {
             this.snapshot = snapshot;
             this.term = term;
             this.attempt = attempt;
-            this.writer = writer;
+        }
+
+        Storage.SnapshotWriter writer() {
+            return Objects.requireNonNull(opened);
         }
 
         /** The chunks that the next piece completes. */
@@ -103,10 +111,11 @@ final class Snapshots {
         if (draft == null && applier.aheadOfSnapshot() && storage.wantsSnapshot()) {
             long index = applier.applied();
             Draft own = begin(describe(index), OWN);
+            open(own);
             own.begunNanos = env.nanos();
             Iterator<byte[]> source = machine.snapshot(stepBytes);
             if (source instanceof Overflowing ahead) {
-                ahead.overflowTo(own.writer::writeNow);
+                ahead.overflowTo(own.writer()::writeNow);
             }
             pull(own, source);
         }
@@ -125,12 +134,12 @@ final class Snapshots {
     }
 
     private Draft begin(Snapshot snapshot, int attempt) {
-        draft = new Draft(
-                snapshot,
-                log.ballot().term(),
-                attempt,
-                storage.writeSnapshot(snapshot, attempt != OWN, () -> draft = null));
+        draft = new Draft(snapshot, log.ballot().term(), attempt);
         return draft;
+    }
+
+    private void open(Draft described) {
+        described.opened = storage.writeSnapshot(described.snapshot, described.attempt != OWN, () -> draft = null);
     }
 
     private void pull(Draft own, Iterator<byte[]> source) {
@@ -142,13 +151,13 @@ final class Snapshots {
         if (chunks.isEmpty()) {
             finish(own, () -> {});
         } else {
-            own.writer.write(chunks, () -> pull(own, source));
+            own.writer().write(chunks, () -> pull(own, source));
         }
     }
 
     private void finish(Draft done, Runnable then) {
         done.finishing = true;
-        done.writer.finish(() -> {
+        done.writer().finish(() -> {
             draft = null;
             log.adopt(done.snapshot);
             applier.advance();
@@ -159,10 +168,11 @@ final class Snapshots {
     /**
      * Takes a piece from the current leader, for a snapshot that is ahead of this log.
      *
+     * @param admits asked once it has been described in full
      * @param written told how many of the attempt's pieces are written
      * @param installed runs once the log starts from the snapshot
      */
-    void receive(SnapshotPiece piece, IntConsumer written, Runnable installed) {
+    void receive(SnapshotPiece piece, Predicate<Snapshot> admits, IntConsumer written, Runnable installed) {
         if (draft != null && draft.attempt < piece.attempt()) {
             abandon();
         }
@@ -170,12 +180,28 @@ final class Snapshots {
             begin(piece.snapshot(), piece.attempt());
         }
         Draft current = draftOf(piece.attempt());
-        if (current != null && piece.number() == current.received) {
-            current.received++;
-            current.writer.write(current.wholeChunks(piece), () -> written.accept(++current.written));
-            if (piece.last()) {
-                finish(current, installed);
+        if (current == null || piece.number() != current.received) {
+            return;
+        }
+        current.received++;
+        if (piece.trail().length > 0) {
+            current.trail.writeBytes(piece.trail());
+            written.accept(++current.written);
+            return;
+        }
+        if (current.opened == null) {
+            current.snapshot = current.trail.size() == 0
+                    ? piece.snapshot()
+                    : piece.snapshot().with(DigestTrail.STORED.decode(current.trail.toByteArray()));
+            if (!admits.test(current.snapshot)) {
+                abandon();
+                return;
             }
+            open(current);
+        }
+        current.writer().write(current.wholeChunks(piece), () -> written.accept(++current.written));
+        if (piece.last()) {
+            finish(current, installed);
         }
     }
 
@@ -203,7 +229,9 @@ final class Snapshots {
 
     private void abandon() {
         if (draft != null && !draft.finishing) {
-            draft.writer.abandon();
+            if (draft.opened != null) {
+                draft.opened.abandon();
+            }
             draft = null;
         }
     }

@@ -152,9 +152,12 @@ class ResumedLeaderTest {
         lostFuture.run(300);
         outgrowTheFutureOf(group.member(1));
         Snapshot snapshot = resumed.disk.durable().snapshot();
-        lostFuture
-                .member(1)
-                .act(log -> log.receive("s2", new LogFrame.SnapshotPiece(9, 0, snapshot, 0, List.of(), false, false)));
+        List<byte[]> trail = List.of(DigestTrail.STORED.encode(snapshot.trail()), new byte[0]);
+        for (int i = 0; i < trail.size(); i++) {
+            var piece = new LogFrame.SnapshotPiece(
+                    9, 0, snapshot.with(DigestTrail.NONE), i, List.of(), false, false, trail.get(i));
+            lostFuture.member(1).act(log -> log.receive("s2", piece));
+        }
 
         assertThat(lostFuture.lastSent.get(LogFrame.Contradicted.class))
                 .isInstanceOfSatisfying(
