@@ -14,4 +14,4 @@ One mark for the whole map would have been simpler, but one move would then lock
 
 **Cost.** A number in a host's entry and in its district, at level 7. A host that has given up a device since the backup is locked whole.
 
-**What is left.** If the first host is cut off from the move until the restore, and every server's data is lost too, nothing that the restore can reach knows of the move. Waiting for every other host's report would let one dead host lock the fleet, and would still miss hosts that were added later.
+**What was left,** and is [now fixed](restore-misses-forgotten-move.md). If the first host is cut off from the move until the restore, and every server's data is lost too, nothing that the restore can reach knows of the move. Waiting for every other host's report would let one dead host lock the fleet, and would still miss hosts that were added later.

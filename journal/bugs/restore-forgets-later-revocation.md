@@ -7,7 +7,7 @@
 **Cause.** Nothing is left that knows of the revocation, and the restore took that for proof that there was none.
 
 **Fix.** Unless a roster serves that continues the restored data, every client but the restoring admin is held until `hopmail credentials admit` lets it in. Holds and admissions are entries among the map's revocations (`cluster/Admissions`). So they need no new format, apply to a backup of 0.5.0, and outlast a second restore.
-Hosts are not held, since running hosts must rejoin by themselves. The restore tells the operator to repeat their revocations.
+Hosts were not held at first, and [now are](restore-admits-revoked-host.md).
 
 **Tests.** `RestoreTest.withoutTheRosterClientsAreHeldUntilTheyAreAdmitted`, `whileTheRosterServesNoRestoreOrSalvageHoldsAClient`, and the fault script of this name.
 

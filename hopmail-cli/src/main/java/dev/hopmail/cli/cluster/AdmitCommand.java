@@ -13,22 +13,22 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "admit",
         description =
-                "Let in clients that a restore holds, since it could not tell who had been revoked. Revoked ones stay out.")
+                "Let in clients, hosts and servers that a restore holds, since it could not tell who had been revoked. Revoked ones stay out.")
 final class AdmitCommand extends OperatorCommand {
-    @Parameters(paramLabel = "NAME", description = "The clients.")
+    @Parameters(paramLabel = "NAME", description = "The clients, hosts or servers.")
     private List<String> names = List.of();
 
-    @Option(names = "--all", description = "Every client. First repeat the revocations that came after the backup.")
+    @Option(names = "--all", description = "Everyone. First repeat the revocations that came after the backup.")
     private boolean all;
 
     @Override
     int run(Operator operator) {
         if (all != names.isEmpty()) {
-            throw new IllegalArgumentException("name the clients, or give --all");
+            throw new IllegalArgumentException("name whom to admit, or give --all");
         }
         Admissions admissions = new Admissions(operator.map().revoked());
         if (!admissions.holdsAny()) {
-            output.print(Map.of("holding", false), "No client is held.");
+            output.print(Map.of("holding", false), "Nobody is held.");
             return 0;
         }
         for (String entry : all
@@ -37,8 +37,7 @@ final class AdmitCommand extends OperatorCommand {
             operator.ask(new RosterRequest.Revoke(entry));
         }
         output.print(
-                Map.of("holding", !all),
-                "Admitted " + (all ? "every client" : Names.summary(names)) + ", unless revoked.");
+                Map.of("holding", !all), "Admitted " + (all ? "everyone" : Names.summary(names)) + ", unless revoked.");
         return 0;
     }
 }

@@ -186,7 +186,7 @@ public final class RestoreCommand implements Callable<Integer> {
                 leftOut,
                 plan.losses(),
                 new Admissions(map.revoked()).holdsAny());
-        output.print(report, () -> describe(report));
+        output.print(report, () -> describe(report, map.trial()));
     }
 
     private ClusterMap layout(ClusterMap site) {
@@ -214,7 +214,7 @@ public final class RestoreCommand implements Callable<Integer> {
         folder.refresh(map);
     }
 
-    private void describe(Report report) {
+    private void describe(Report report, boolean trial) {
         output.line("Restored " + report.agents() + " agents on " + Names.summary(report.servers()) + ", as era "
                 + report.era() + ".");
         if (!salvage && !report.losses().lost().isEmpty()) {
@@ -228,8 +228,10 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         if (report.clientsHeld()) {
             output.line(
-                    "The servers may have forgotten revocations, so other clients are refused for now. Repeat each revocation"
-                            + " of a client or host since the backup, and then run: hopmail credentials admit --all");
+                    "The servers may have forgotten revocations, so other clients are refused for now"
+                            + (trial ? "" : ", and so are hosts and any server that did not answer")
+                            + ". Repeat each revocation"
+                            + " since the backup, and each removal of a server or a grant, and then run: hopmail credentials admit --all");
         }
         output.line("Each server keeps its old data in before-" + report.era()
                 + " in its data folder, until you delete that.");

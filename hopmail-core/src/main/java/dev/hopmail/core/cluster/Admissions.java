@@ -5,10 +5,11 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
- * Which clients are <b>held</b>. A restore that cannot learn who was revoked after its data holds all but its own, until an
- * admin admits them. Holds and admissions are entries of {@link ClusterMap#revoked}, so they work at any backup's level,
+ * Who is <b>held</b>. A restore that cannot learn who was revoked after its data holds every host, every client but its own,
+ * and the servers that it did not reach, until an admin admits them. Holds and admissions are entries of {@link ClusterMap#revoked}, so they work at any backup's level,
  * and outlast later restores just as revocations do. Only the newest hold counts.
  */
 public final class Admissions {
@@ -33,14 +34,28 @@ public final class Admissions {
                 .orElse(0);
     }
 
-    /** The entries by which that era's restore holds every client but its operator. */
-    public static List<String> holding(long era, String operator) {
-        return List.of(HOLD + era, new Admissions(List.of(HOLD + era)).admitting(operator));
+    /** The entries by which that era's restore holds those servers, and every host and client but its operator. */
+    public static List<String> holding(long era, String operator, List<String> servers) {
+        Admissions hold = new Admissions(List.of(HOLD + era));
+        return Stream.concat(
+                        Stream.of(HOLD + era, hold.admitting(operator)),
+                        servers.stream().map(hold::holdingServer))
+                .toList();
     }
 
-    /** The entry that admits that client. */
-    public String admitting(String client) {
-        return admittingAll() + ":" + client;
+    /** By name, or a server that missed the end of the hold would refuse all that have been added since. */
+    private String holdingServer(String name) {
+        return HOLD + era + ":" + name;
+    }
+
+    /** Whether some restore after that era could not learn what the roster had decided before it. */
+    public boolean heldAfter(long earlier) {
+        return era > earlier;
+    }
+
+    /** The entry that admits whoever has that name. */
+    public String admitting(String name) {
+        return admittingAll() + ":" + name;
     }
 
     /** The entry that ends the hold. */
@@ -51,9 +66,7 @@ public final class Admissions {
     /** Whom that entry admits, in words, if it is an admission. */
     public static Optional<String> admittedBy(String entry) {
         int name = entry.indexOf(':', ADMIT.length()) + 1;
-        return entry.startsWith(ADMIT)
-                ? Optional.of(name == 0 ? "all clients" : entry.substring(name))
-                : Optional.empty();
+        return entry.startsWith(ADMIT) ? Optional.of(name == 0 ? "all" : entry.substring(name)) : Optional.empty();
     }
 
     public boolean holdsAny() {
@@ -61,7 +74,24 @@ public final class Admissions {
     }
 
     public boolean holds(Identity identity) {
-        return holdsAny() && identity.may(Identity.Role.READ) && !entries.contains(admitting(identity.name()));
+        return holdsAny() && inDoubt(identity) && !entries.contains(admitting(identity.name()));
+    }
+
+    /** No join token outlasts a restore. */
+    private boolean inDoubt(Identity identity) {
+        return identity.role() == Identity.Role.SERVER
+                ? entries.contains(holdingServer(identity.name()))
+                : !Names.isTicket(identity);
+    }
+
+    /** The entries that admit that map's hosts and servers, and leave clients held. */
+    public List<String> admittingMembers(ClusterMap map) {
+        return Stream.concat(
+                        map.servers().stream().map(server -> new Identity(Identity.Role.SERVER, server.name())),
+                        map.hosts().stream().map(host -> new Identity(Identity.Role.HOST, host.name())))
+                .filter(this::holds)
+                .map(member -> admitting(member.name()))
+                .toList();
     }
 
     /** Why that identity, which is revoked or held, is refused. */

@@ -1,10 +1,40 @@
 package dev.hopmail.core.cluster;
 
+import dev.hopmail.core.node.Identity;
+import java.nio.charset.StandardCharsets;
+import java.util.Collection;
+import java.util.NavigableSet;
+import java.util.UUID;
+
 /** Lets the sources of one client or host create agents of one type, under names with that prefix. */
 public record CreationGrant(String sender, String type, String prefix) {
     public boolean covers(String caller, String agentType, String agent) {
         // Or a sender could use up the id of a broadcast that has yet to be made.
         boolean reserved = agent.startsWith(Names.BROADCASTS) && !prefix.startsWith(Names.BROADCASTS);
         return sender.equals(caller) && type.equals(agentType) && agent.startsWith(prefix) && !reserved;
+    }
+
+    /** The entry of {@link ClusterMap#revoked} that takes it from the map of that version. It bars nobody. */
+    public String removalFrom(long mapVersion) {
+        return removalPrefix() + mapVersion;
+    }
+
+    public boolean removedBy(NavigableSet<String> entries) {
+        String start = removalPrefix();
+        String next = entries.ceiling(start);
+        return next != null && next.startsWith(start);
+    }
+
+    /** A digest, since names are long and entries are kept for good. */
+    private String removalPrefix() {
+        return "grant:"
+                + UUID.nameUUIDFromBytes(String.join("\n", sender, type, prefix).getBytes(StandardCharsets.UTF_8))
+                + ":";
+    }
+
+    /** Whether one of those entries revokes its client. It has only a name, so a host that took that would inherit it. */
+    public boolean orphanedBy(Collection<String> entries, Topology topology) {
+        return topology.host(sender) == null
+                && entries.contains(ClusterMap.revocationOf(new Identity(Identity.Role.SEND, sender)));
     }
 }

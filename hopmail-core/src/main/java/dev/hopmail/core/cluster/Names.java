@@ -1,6 +1,7 @@
 package dev.hopmail.core.cluster;
 
 import dev.hopmail.core.node.Identity;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -14,7 +15,19 @@ public final class Names {
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
     private static final Pattern ADDRESS = Pattern.compile("([A-Za-z0-9._-]+|\\[[0-9A-Fa-f:.]+]):([0-9]{1,5})");
 
+    private static final Pattern TICKET = Pattern.compile("join-[0-9a-f]{16}");
+
     private Names() {}
+
+    /** The name in a join token's certificate, which has a host's role. */
+    public static String ticket(long number) {
+        return "join-" + HexFormat.of().toHexDigits(number);
+    }
+
+    static boolean isTicket(Identity identity) {
+        return identity.role() == Identity.Role.HOST
+                && TICKET.matcher(identity.name()).matches();
+    }
 
     /** The name of a cluster, a machine, a server or a host. */
     public static String check(String what, String name) {

@@ -5,9 +5,11 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.cluster.Admissions;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Reseating;
 import dev.hopmail.core.cluster.Restore;
+import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.roster.RosterRewrite;
@@ -15,6 +17,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -107,7 +112,7 @@ public final class Plan {
         List<String> running =
                 site.running().stream().map(ClusterMap.Server::name).toList();
         // Their groups are placed anew, which is all that their removal waited for.
-        List<String> removed = site.map().retiring().stream()
+        List<String> removed = Stream.concat(site.map().retiring().stream(), unlistedServers(contents))
                 .map(server -> ClusterMap.revocationOf(new Identity(Identity.Role.SERVER, server)))
                 .toList();
         boolean informed = remains.continuedAt(site, contents.era());
@@ -115,20 +120,24 @@ public final class Plan {
                         contents.revoked(),
                         site.revoked(),
                         removed,
-                        informed ? List.<String>of() : Admissions.holding(era, order.operator()))
+                        informed ? List.<String>of() : Admissions.holding(era, order.operator(), site.silent()))
                 .flatMap(List::stream)
                 .toList();
         // Nobody else may be left who could admit the other clients.
         if (revoked.contains(ClusterMap.revocationOf(new Identity(Identity.Role.ADMIN, order.operator())))) {
             throw refusal(order.operator() + " is revoked in that data. Restore as another admin, with --credentials");
         }
-        // Data of an earlier level proves nothing of any host.
-        List<ClusterMap.Host> hosts = level() < ClusterMap.Host.REWIRED_LEVEL
-                ? contents.hosts()
-                : contents.hosts().stream().map(site::withRewiring).toList();
+        Admissions admissions = new Admissions(revoked);
+        List<ClusterMap.Host> hosts = markedHosts(contents, admissions.heldAfter(contents.era()), version);
+        // A trial's keys are all on the machine that it is restored on.
+        List<String> entries = site.map().trial() && contents.trial()
+                ? Stream.concat(revoked.stream(), admissions.admittingMembers(contents).stream())
+                        .toList()
+                : revoked;
         try {
             return Reseating.of(
-                    restored.reseated(contents.servers(), contents.groups(), hosts, revoked)
+                    restored.reseated(contents.servers(), contents.groups(), hosts, entries)
+                            .granting(lastingGrants(contents))
                             .numbered(version),
                     wanted,
                     running);
@@ -139,6 +148,42 @@ public final class Plan {
                             : "too few servers answer (" + e.getMessage() + "). Start " + Names.summary(site.silent())
                                     + ", if need be with empty data folders, or make new servers with: hopmail init --like");
         }
+    }
+
+    /** The old servers that a take-over knows of only from its operator, since they were added after the backup. */
+    private Stream<String> unlistedServers(ClusterMap contents) {
+        Topology heirs = new Topology(site.map());
+        return Strays.leftBehind(contents, site.map()).isEmpty()
+                ? Stream.of()
+                : order.switchedOff().stream().filter(name -> heirs.server(name) == null);
+    }
+
+    /** If the register's later changes may be forgotten, any host that had a device may have lost it to another. */
+    private List<ClusterMap.Host> markedHosts(ClusterMap contents, boolean forgotten, long mark) {
+        // Data of an earlier level proves nothing of any host.
+        if (level() < ClusterMap.Host.REWIRED_LEVEL) {
+            return contents.hosts();
+        }
+        return contents.hosts().stream()
+                .map(site::withRewiring)
+                .map(host -> forgotten && roster.hasDevices(host.name())
+                        ? host.rewiredAt(Math.max(host.rewired() + 1, mark))
+                        : host)
+                .toList();
+    }
+
+    /** The data's grants, without those that have been taken back since, unless they were then given again. */
+    private List<CreationGrant> lastingGrants(ClusterMap contents) {
+        NavigableSet<String> later = new TreeSet<>(site.revoked());
+        contents.revoked().forEach(later::remove);
+        NavigableSet<String> afterSite = new TreeSet<>(later);
+        site.map().revoked().forEach(afterSite::remove);
+        Set<CreationGrant> present = Set.copyOf(site.map().grants());
+        Topology topology = new Topology(contents);
+        return contents.grants().stream()
+                .filter(grant -> !grant.removedBy(present.contains(grant) ? afterSite : later))
+                .filter(grant -> !grant.orphanedBy(later, topology))
+                .toList();
     }
 
     /** The data's servers, if new ones take over from them. */
@@ -194,7 +239,7 @@ public final class Plan {
         return remains.level();
     }
 
-    /** What every server must be able to read: its data, and its hold on clients if it has one. */
+    /** What every server must be able to read: its data, and its hold if it has one. */
     int levelNeeded() {
         return Math.max(level(), new Admissions(map.revoked()).holdsAny() ? Admissions.LEVEL : 0);
     }

@@ -59,11 +59,9 @@ final class AccessChanges {
                         client -> decision.audit("admit", client, ""), () -> decision.audit("revoke", entry, ""));
     }
 
-    /** A grant has only a name, so a host that took a revoked client's would inherit it. */
     private void dropGrantsOf(String entry) {
         List<CreationGrant> grants = new ArrayList<>(state.map().grants());
-        if (grants.removeIf(grant -> state.topology().host(grant.sender()) == null
-                && entry.equals(ClusterMap.revocationOf(new Identity(Identity.Role.SEND, grant.sender()))))) {
+        if (grants.removeIf(grant -> grant.orphanedBy(List.of(entry), state.topology()))) {
             decision.records.add(new RosterRecord.Granted(grants));
         }
     }
@@ -89,9 +87,9 @@ final class AccessChanges {
         }
         decision.records.add(new RosterRecord.Granted(grants));
         if (!allowed) {
-            // It bars nobody. Logs count these entries, so a leader can tell that its map still has the grant.
-            decision.records.add(
-                    RosterRecord.Edited.ofRevoked(List.of("grant:" + state.map().version())));
+            // A leader or a restore can then tell that its map still has the grant.
+            decision.records.add(RosterRecord.Edited.ofRevoked(
+                    List.of(grant.removalFrom(state.map().version()))));
         }
         decision.audit(
                 allowed ? "allow" : "disallow",

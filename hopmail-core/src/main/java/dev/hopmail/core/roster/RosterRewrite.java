@@ -21,6 +21,12 @@ public final class RosterRewrite {
         return state.founded() ? state.map() : null;
     }
 
+    /** Whether the register gives that host a device, or it reports one. */
+    public boolean hasDevices(String host) {
+        return state.register.countOf(host) > 0
+                || !state.directory.profile(host).devices().isEmpty();
+    }
+
     /**
      * Gives the snapshot's chunks. Join tokens are gone, since the lost future may have used them.
      *

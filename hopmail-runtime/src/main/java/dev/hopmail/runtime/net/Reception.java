@@ -67,7 +67,9 @@ final class Reception implements TlsConnection.Owner {
     private void decide(Greeting.Hello hello) {
         Identity peer = Credentials.identityOf(connection.peerCertificate());
         if (network.isRevoked(peer)) {
-            refuse(network.refusalOf(peer), false);
+            // One that is only held must not go on in the era that the restore has ended.
+            boolean ours = hello.cluster().equals(Greeting.clusterOf(network));
+            refuse(network.refusalOf(peer), false, ours ? network.eras().highest() : Era.NONE);
         } else if (Credentials.hasExpired(connection.peerCertificate())) {
             refuse("the certificate of " + peer.name() + " has expired", false);
         } else if (standing == null || hello.version() != Frame.VERSION) {

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.operate;
 
+import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.node.Identity;
@@ -29,7 +30,6 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
-import java.util.HexFormat;
 import java.util.List;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
@@ -50,7 +50,7 @@ public record JoinToken(List<String> seeds, byte[] authority, byte[] certificate
     /** Leaves those identities' kit with the roster, and returns the token's text. */
     public static String issue(
             Operator operator, Authority authority, Kit kit, List<Identity> holders, Duration validity) {
-        String ticket = "join-" + HexFormat.of().toHexDigits(RANDOM.nextLong());
+        String ticket = Names.ticket(RANDOM.nextLong());
         KeyPair pair = Credentials.newKeyPair();
         byte[] secret = new byte[32];
         RANDOM.nextBytes(secret);

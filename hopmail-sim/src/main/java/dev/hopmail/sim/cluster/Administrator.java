@@ -7,6 +7,7 @@ import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.Admissions;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Reshaper;
 import dev.hopmail.core.cluster.Topology;
@@ -53,14 +54,21 @@ public final class Administrator {
         orders.clear();
     }
 
-    /** After a restore: switches off the servers that its map lacks, and ends the backup's drains. */
+    /** After a restore: switches off the servers that its map lacks, admits whoever is held, and ends the backup's drains. */
     public void resume(ClusterMap restored) {
         suspended = false;
         Topology topology = new Topology(restored);
         cluster.servers().stream()
                 .filter(server -> topology.server(server.machine().name()) == null)
                 .forEach(cluster::remove);
+        admitMembers(restored);
         drain(restored.hosts().stream().map(ClusterMap.Host::name).toList(), false);
+    }
+
+    public void admitMembers(ClusterMap restored) {
+        new Admissions(restored.revoked())
+                .admittingMembers(restored)
+                .forEach(entry -> order(new RosterRequest.Revoke(entry), _ -> true));
     }
 
     public void drain(List<String> hosts, boolean draining) {

@@ -78,7 +78,7 @@ public final class SimRestore implements Connection {
         return new Restorer(this, plan, _ -> {});
     }
 
-    /** Takes every step, and waits until each group of the new era has a leader. */
+    /** Takes every step, and waits until each group of the new era has a leader. Held hosts and servers are then admitted. */
     public Plan run(Remains remains) {
         return run(plan(remains));
     }
@@ -94,6 +94,7 @@ public final class SimRestore implements Connection {
                 throw new AssertionError("the restored cluster did not start");
             }
         }
+        cluster.administrator().admitMembers(plan.map());
         return plan;
     }
 

@@ -14,6 +14,7 @@ import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.Admissions;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.group.Chunks;
@@ -199,6 +200,7 @@ class RestoreTest {
         rig.until(() -> servers.stream()
                 .allMatch(server -> server.era().number() == plan.map().era()));
         Backup.tellClients(rig.cluster, plan);
+        rig.cluster.administrator().admitMembers(plan.map());
         assertServesNewMail("copied");
     }
 
@@ -340,10 +342,10 @@ class RestoreTest {
         assertThat(List.of("leaked", "meters")).filteredOn(this::serves).containsExactly("meters");
         assertThat(rig.await(rig.newClient().audit()))
                 .map(entry -> entry.action() + " " + entry.subject())
-                .containsSubsequence("admit scada", "revoke client:leaked", "admit all clients");
+                .containsSubsequence("admit scada", "revoke client:leaked", "admit all");
     }
 
-    @KnownIssue
+    @Test
     void aHostThatWasRevokedSinceStaysOutThoughNoServerRemembers() {
         Backup backup = new Backup(rig.cluster);
         Identity stolen = new Identity(Identity.Role.HOST, "host-2");
@@ -352,8 +354,31 @@ class RestoreTest {
 
         Topology restored = new Topology(backup.restore().map());
 
-        ExpectedFailure.rightBehaviour(
-                () -> assertThat(restored.revokes(stolen)).isTrue());
+        assertThat(restored.bars(stolen)).isTrue();
+    }
+
+    @Test
+    void aGrantThatWasRemovedSinceStaysRemoved() {
+        CreationGrant kept = new CreationGrant("scada", Rig.TYPE, "kept-");
+        CreationGrant removed = new CreationGrant("scada", Rig.TYPE, "removed-");
+        CreationGrant renewed = new CreationGrant("scada", Rig.TYPE, "renewed-");
+        CreationGrant leaked = new CreationGrant("leaked", Rig.TYPE, "");
+        List.of(kept, removed, renewed, leaked).forEach(grant -> allow(grant, true));
+        Backup backup = new Backup(rig.cluster);
+        allow(removed, false);
+        allow(renewed, false);
+        allow(renewed, true);
+        order("client:leaked");
+
+        assertThat(backup.restore().map().grants()).containsExactly(kept, renewed);
+        assertThat(backup.restore().map().grants()).containsExactly(kept, renewed);
+        allow(removed, true);
+        assertThat(new Backup(rig.cluster).restore().map().grants()).containsExactly(kept, renewed, removed);
+    }
+
+    private void allow(CreationGrant grant, boolean allowed) {
+        rig.await(rig.newClient().call(ClusterMap.ROSTER, new RosterRequest.Allow(grant, allowed)));
+        rig.runSeconds(1);
     }
 
     @Test

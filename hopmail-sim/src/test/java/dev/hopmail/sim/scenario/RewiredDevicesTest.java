@@ -3,6 +3,7 @@ package dev.hopmail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hopmail.core.lock.Lock;
 import dev.hopmail.core.lock.Target;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.sim.world.World;
@@ -87,16 +88,32 @@ class RewiredDevicesTest extends RestoredGrid {
         assertThat(locked()).isEmpty();
     }
 
-    @KnownIssue
-    void itIsLockedThoughNeitherItsHostNorAnyServerKnowsOfTheMove() {
+    @Test
+    void aSecondRestoreCountsTheOtherHostsLossOnce() {
+        Backup backup = new Backup(grid.cluster);
+        lendAndTrip();
+        restore(backup);
+        restore(new Backup(grid.cluster));
+
+        assertThat(listing().locks())
+                .filteredOn(lock -> lock.target().equals(BREAKER))
+                .map(Lock::lostCount)
+                .containsExactly(1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void itIsLockedThoughNeitherItsHostNorAnyServerKnowsOfTheMove(int restores) {
         Backup backup = new Backup(grid.cluster);
         freezeItsHost();
         grid.runSeconds(10);
         lendAndTrip();
         emptyServers();
-        restore(backup);
+        for (int i = 0; i < restores; i++) {
+            restore(backup);
+        }
         grid.runSeconds(60);
         tripAt("host-1");
-        ExpectedFailure.rightBehaviour(() -> assertThat(grid.operated).hasSize(1));
+        assertThat(grid.operated).hasSize(1);
     }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.restore.Plan;
 import dev.hopmail.core.restore.Restorer;
@@ -90,6 +92,24 @@ class StrayServersTest {
         assertThat(restorer.announce()).hasSize(2);
 
         expectTheOldEraToEnd(plan);
+    }
+
+    @Test
+    void aSilentServerIsHeldIfNobodyCanTellWhetherItWasRemoved() {
+        List<SimServer> servers = rig.cluster.servers();
+        servers.forEach(server -> server.machine().kill());
+        for (SimServer server : servers.subList(1, servers.size())) {
+            server.swapFolder(server.folder().empty());
+            rig.cluster.restart(server.machine());
+        }
+        rig.runSeconds(10);
+
+        Topology restored = new Topology(backup.restore().map());
+
+        assertThat(servers)
+                .filteredOn(server -> restored.bars(
+                        new Identity(Identity.Role.SERVER, server.machine().name())))
+                .containsExactly(servers.getFirst());
     }
 
     @Test
