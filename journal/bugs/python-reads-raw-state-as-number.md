@@ -11,3 +11,5 @@
 **Test.** `RawStateTest`
 
 **Cost.** Level 7. A raw value that begins like JSON is parsed when it is written. One that was stored before has no mark until its agent writes it again, since nothing tells it from JSON.
+
+**Why that cannot be mended.** Take one jar whose agent stores either the number 17 or the bytes `17` under one key, as a message tells it. Under 0.5.0 both runs leave the same snapshot once that message is consumed. A read after the upgrade has only that snapshot and that jar, so it gives both runs one answer, and one of them is wrong.
