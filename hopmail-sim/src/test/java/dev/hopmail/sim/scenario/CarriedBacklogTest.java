@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.StateKey;
+import dev.hopmail.client.Source;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.SimMachine;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -59,5 +62,28 @@ class CarriedBacklogTest {
         int sent = count("feeder");
         assertThat(sent).as("the load went on").isGreaterThan(190 * (5 + 4 * seconds));
         assertThat(sent - count(CREW)).as("messages not handled").isLessThan(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void aSourcesOldRecordLowersTheCapOnlyOnceItHasBeenCarriedFar(int moves) {
+        Rig rig = Rig.brisk();
+        rig.create("a", "host-1");
+        Runnable move = () -> rig.move("a", rig.hostOf("a").equals("host-1") ? "host-5" : "host-1");
+        IntStream.range(0, 6).forEach(_ -> move.run());
+        Source source = rig.client.source("ops/log", rig.await(rig.client.era()));
+        rig.await(rig.client.pause("a"));
+        rig.await(source.send("a", 0, Instant.ofEpochSecond(1), "block"));
+        rig.block("a");
+        IntStream.range(0, moves).forEach(_ -> move.run());
+        rig.await(rig.client.resume("a"));
+
+        var receipts = IntStream.range(1, 2_000)
+                .mapToObj(i -> source.send("a", i, "x"))
+                .toList();
+        rig.runSeconds(3);
+
+        assertThat(receipts.getLast().isDone() && receipts.getLast().join().acknowledged())
+                .isEqualTo(moves == 1);
     }
 }

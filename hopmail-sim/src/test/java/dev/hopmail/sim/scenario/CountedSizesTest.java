@@ -29,8 +29,16 @@ class CountedSizesTest {
     // Tables grow in steps.
     private static final int SLACK_BYTES = 24 << 10;
     /** One to an agent, and of a few names at most. */
-    private static final List<String> SMALL =
-            List.of("arrival", "wantedHost", "chosenHost", "hopRequest", "putOff", "hopCauses", "ring", "awaitedFirst");
+    private static final List<String> SMALL = List.of(
+            "arrival",
+            "wantedHost",
+            "chosenHost",
+            "hopRequest",
+            "putOff",
+            "hopCauses",
+            "ring",
+            "numberedAtMoves",
+            "awaitedFirst");
 
     /** Each names the parts of an agent's image that it fills. */
     enum Kind {

@@ -62,6 +62,7 @@ public record AgentImage(
         @Since(5) @Nullable HopCauses hopCauses,
         @Since(7) List<OrderEnd> orderEnds,
         @Since(7) long pausedUnder,
+        @Since(7) List<Long> numberedAtMoves,
         @Since(7) @Nullable FirstMessage awaitedFirst)
         implements Cargo {
 
@@ -112,6 +113,7 @@ public record AgentImage(
                 null,
                 List.of(),
                 0,
+                List.of(),
                 FirstMessage.of(newborn));
     }
 
@@ -156,6 +158,7 @@ public record AgentImage(
                 hopCauses,
                 orderEnds,
                 pausedUnder,
+                numberedAtMoves,
                 awaitedFirst);
     }
 

@@ -134,6 +134,7 @@ final class HopRules {
             HopRequestRules.reached(rules, agent);
         }
         agent.noteHop(new AgentInfo.Hop(rules.micros, agent.host, agent.incarnation, depart.cause()));
+        CarriedMail.moved(rules, agent);
     }
 
     private void seat(Resident agent) {

@@ -92,6 +92,9 @@ public final class Resident extends AgentHeader {
     /** Depots passed since the home was last known to have heard of it. */
     public int chain;
 
+    /** The mailbox's last number at each of its latest moves, oldest first, if it has sources. */
+    List<Long> numberedAtMoves;
+
     private Trail trail;
     /** With its trail, and its name as text and as UTF-8. */
     private int bareFootprint;
@@ -167,6 +170,7 @@ public final class Resident extends AgentHeader {
         orders = image.orders();
         orderEnds = List.copyOf(image.orderEnds());
         pausedUnder = image.pausedUnder();
+        numberedAtMoves = List.copyOf(image.numberedAtMoves());
         awaitedFirst = image.awaitedFirst();
         ordersJudged = image.ordersJudged();
         retryOvertaken = image.retryOvertaken();
@@ -257,6 +261,7 @@ public final class Resident extends AgentHeader {
                 hopCauses,
                 orderEnds,
                 pausedUnder,
+                numberedAtMoves,
                 awaitedFirst);
     }
 

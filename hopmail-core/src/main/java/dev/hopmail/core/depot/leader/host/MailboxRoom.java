@@ -1,11 +1,10 @@
 package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.api.Limits;
-import dev.hopmail.client.AgentInfo;
+import dev.hopmail.core.depot.state.CarriedMail;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.node.Env;
-import java.util.List;
 
 /**
  * The cap on a mailbox, by which an agent that is too slow slows its senders. Mail that gathers while the agent is absent says
@@ -18,7 +17,6 @@ public final class MailboxRoom {
     static final long UNMEASURED = -1;
 
     private static final long CAP_WHILE_LADEN = CAP / 32;
-    private static final int LADEN_MOVES = 4;
     /** One that stays this long has stopped carrying. */
     private static final long LADEN_NANOS = 10_000_000_000L;
 
@@ -34,11 +32,7 @@ public final class MailboxRoom {
      * might never catch up. So one that has carried a message through several moves is laden, and new mail waits with its senders.
      */
     public static void landed(Resident agent, Env env) {
-        List<AgentInfo.Hop> trail = agent.trail();
-        if (agent.mailbox().size() > 0
-                && trail.size() > LADEN_MOVES
-                && agent.mailbox().oldestMicros()
-                        < trail.get(trail.size() - LADEN_MOVES).micros()) {
+        if (CarriedMail.hasComeFar(agent)) {
             AgentSession stay = AgentSession.of(agent);
             stay.laden = true;
             env.schedule(LADEN_NANOS, () -> stay.laden = false);

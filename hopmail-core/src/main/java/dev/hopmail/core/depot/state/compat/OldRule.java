@@ -97,6 +97,8 @@ public enum OldRule {
     CANARY_HARM_UNCOUNTED(1, 6),
     /** Hosts that were only lost could pause an agent, and two made it announce its turns. */
     LOSSES_PAUSE(1, 6),
+    /** It was not kept what mail an agent had at its latest moves. */
+    MOVES_UNNUMBERED(1, 6),
     /** A second rescue replaced a diversion of which its agent had yet to hear. */
     DIVERSIONS_FORGOTTEN(1, 6),
     /** A lane remembered a digest of a message's spelling, which the depot made. */
