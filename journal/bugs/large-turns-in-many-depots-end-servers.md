@@ -9,7 +9,7 @@ Each link kept the buffers of its largest frame for seconds. And each depot's vi
 
 **Fix.** A server's groups queue at shared `Turnstiles`: for turns, for entries toward each other server, and for reads. Links and views let go of a large frame at once.
 The first try left out the views, and servers still ended. Heap dumps showed them. A smaller limit on turns for small heaps was considered, and would have weakened a promise.
-A server can still be sent one large entry by each other server at once. [Snapshots' chunks](snapshots-of-many-depots-add-up.md) came later. The script also passed with `turns=30`, and with `depots=12 kib=11000 turns=12`.
+[The sum from many servers](many-leaders-large-entries-add-up.md) and [snapshots' chunks](snapshots-of-many-depots-add-up.md) came later. The script also passed with `turns=30`, and with `depots=12 kib=11000 turns=12`.
 
 **Test.** `TransitTest.theDepotsThatOneServerLeadsTakeLargeTurnsOneAtATime`, `LargeEntriesTest` and `FrameQueueTest.aHugeFrameLeavesNoHugeBuffersBehind`. Only the script covers the views.
 

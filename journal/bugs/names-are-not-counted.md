@@ -8,7 +8,7 @@
 
 **Fix.** A depot counts those names, texts and orders apart from the footprints by which parcels are cut, so no format changes. The roster counts tokens, and refuses one for which it has no room.
 
-Queues for receivers with such names still take about a quarter more than their count. A depot's audit trail is bounded, and not counted. Homes and the rest of the roster have not been measured.
+Receivers' queues, audit trails, homes and the rest of the roster [came later](roster-and-audit-are-not-counted.md).
 
 **Test.** `CountedSizesTest` measures a follower's objects with JOL, and fails for a new part of an agent that it does not know. `RosterTest.tokensAreCountedAndRefusedPastTheBudget`.
 
