@@ -44,6 +44,7 @@ final class DataFolder implements AutoCloseable {
                 folder.checkOwner();
                 var _ = LevelFile.read(folder.root);
                 folder.enterNextEra();
+                FileStorage.attempt("write its identity again", () -> folder.identity.renew(folder.root));
                 folder.makeFolders();
                 return folder;
             } catch (IOException e) {

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.disk;
 
+import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.runtime.files.PrivateFiles;
@@ -31,11 +32,14 @@ public final class LevelFile {
         }
         Matcher line = LINE.matcher(new String(Files.readAllBytes(file), StandardCharsets.UTF_8).strip());
         if (!line.matches()) {
-            throw new IOException(file + " is damaged; delete it, and it is written again");
+            throw damaged(file);
         }
         int level = Integer.parseInt(line.group(1));
         if (level > Release.CURRENT.newest()) {
             throw new IOException(Levels.tooOld("the server of " + folder, Release.CURRENT, level, line.group(2)));
+        } else if (level < Codec.FIRST_LEVEL
+                || !line.group(2).equals(Release.firstOf(level).name())) {
+            throw damaged(file);
         } else if (level < Release.CURRENT.oldest()) {
             throw new IOException(
                     folder + " is at level " + level + ", and release " + Release.CURRENT.name() + " needs "
@@ -44,6 +48,10 @@ public final class LevelFile {
                             + " first, and run: hopmail upgrade finalize");
         }
         return level;
+    }
+
+    static IOException damaged(Path file) {
+        return new IOException(file + " is damaged; delete it, and it is written again");
     }
 
     public static void write(Path folder, int level) {
