@@ -29,7 +29,6 @@ import dev.hopmail.core.route.Desk;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.route.Forwarding;
 import dev.hopmail.core.route.Holding;
-import dev.hopmail.core.route.LastLane;
 import dev.hopmail.core.route.Place;
 import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.route.Ticket;
@@ -229,8 +228,8 @@ final class HomeLeader {
     }
 
     private void forward(Envelope envelope, HomeItem.Name name) {
-        if (name.lastLanes() != null) {
-            answerForRetired(envelope, name.lastLanes());
+        if (name.retired()) {
+            answerForRetired(envelope, name);
         } else if (forwarding.forward(
                         name.location().depot(), envelope.byHome(name.location().incarnation()), name.place())
                 && envelope.missed()) {
@@ -238,7 +237,7 @@ final class HomeLeader {
         }
     }
 
-    private void answerForRetired(Envelope envelope, List<LastLane> lanes) {
+    private void answerForRetired(Envelope envelope, HomeItem.Name name) {
         String agent = envelope.to();
         switch (envelope.body()) {
             case Body.Mail mail -> respond(envelope, mail, Body.Verdict.RETIRED);
@@ -251,7 +250,10 @@ final class HomeLeader {
                                 agent, request.sender(), Place.UNKNOWN, Limits.MAILBOX_MESSAGES, Limits.QUEUE_BYTES));
             case Body.AskMark ask -> reply(ask.receiver(), ask.place(), new Body.Mark(agent, Long.MAX_VALUE));
             case Body.Query query ->
-                desk.answer(query.ticket(), RetiredAnswers.to(query.op(), agent, lanes), Place.UNKNOWN);
+                desk.answer(
+                        query.ticket(),
+                        RetiredAnswers.to(query.op(), agent, sender -> names.lastLanes(name, sender)),
+                        Place.UNKNOWN);
             case Body.Bar bar -> barredWhole(envelope, bar);
             case Body.Response _, Body.Mark _, Body.Barred _, Body.SlowDown _, Body.Crashed _ -> {}
         }

@@ -2,6 +2,7 @@ package dev.hopmail.core.home;
 
 import dev.hopmail.client.Location;
 import dev.hopmail.core.node.SpillDisk;
+import dev.hopmail.core.route.LastLane;
 import dev.hopmail.core.store.Footprint;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Every name that a home has given out, and every creation that it has refused. Only living agents' names are in the heap. */
@@ -39,6 +41,11 @@ final class Names {
     HomeItem.@Nullable Name get(String agent) {
         HomeItem.Name name = living.get(shardOf(agent)).get(agent);
         return name != null ? name : tombstones.retired(agent);
+    }
+
+    /** As {@link Tombstones#lastLanes}. Only a snapshot is sure to have them in the name itself. */
+    Stream<LastLane> lastLanes(HomeItem.Name retired, String key) {
+        return tombstones.lastLanes(retired, key);
     }
 
     boolean isTaken(String agent) {

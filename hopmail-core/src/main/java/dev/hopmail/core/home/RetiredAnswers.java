@@ -5,24 +5,32 @@ import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer.Refused;
+import dev.hopmail.core.depot.state.Namesakes;
 import dev.hopmail.core.route.LastLane;
 import dev.hopmail.core.source.Fate;
+import dev.hopmail.core.source.SourceLetter;
 import dev.hopmail.core.source.SourceMark;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** What a home tells the callers of a retired agent. Of a message that was saved, it never says just "retired". */
 final class RetiredAnswers {
+    /** Namesakes are read from disk at each call. With more, one that was not read may have had the event. */
+    private static final int MOST_COMPARED = 16;
+
     private RetiredAnswers() {}
 
-    static Answer to(AgentRequest.Op op, String agent, List<LastLane> lanes) {
+    static Answer to(AgentRequest.Op op, String agent, Function<String, Stream<LastLane>> lanesOf) {
         if (op instanceof AgentRequest.Ingest ingest) {
-            return to(ingest, lanes);
+            return to(ingest, lanesOf);
         }
         Answer retired = new Refused(Problem.RETIRED, agent + " has retired");
         String sender = op instanceof AgentRequest.LaneOp laneOp ? laneOp.sender() : "";
-        LastLane lane = lanes.stream()
-                .filter(each -> each.mark() == null && each.sender().equals(sender))
+        LastLane lane = lanesOf.apply(sender)
+                .filter(each -> each.mark() == null)
                 .findAny()
                 .orElse(null);
         return switch (op) {
@@ -45,15 +53,33 @@ final class RetiredAnswers {
         };
     }
 
-    private static Answer to(AgentRequest.Ingest ingest, List<LastLane> lanes) {
-        SourceMark mark = lanes.stream()
-                .filter(lane -> lane.sender().equals(ingest.source()))
+    private static Answer to(AgentRequest.Ingest ingest, Function<String, Stream<LastLane>> lanesOf) {
+        SourceMark mark = lanesOf.apply(ingest.source())
                 .flatMap(lane -> Optional.ofNullable(lane.mark()).stream())
                 .findAny()
                 .orElse(SourceMark.EMPTY);
-        List<Fate> fates = ingest.letters().stream()
-                .map(letter -> mark.hasPassed(letter) ? mark.ofRepeat(letter) : Fate.RETIRED)
-                .toList();
-        return new AgentAnswer.Ingested(fates, null);
+        List<LastLane> namesakes = ingest.byHost()
+                ? lanesOf.apply(Namesakes.deviceOf(ingest.source()))
+                        .filter(lane -> lane.mark() != null && !lane.sender().equals(ingest.source()))
+                        .limit(MOST_COMPARED + 1)
+                        .toList()
+                : List.of();
+        return new AgentAnswer.Ingested(
+                ingest.letters().stream()
+                        .map(letter -> fateOf(letter, mark, namesakes))
+                        .toList(),
+                null);
+    }
+
+    private static Fate fateOf(SourceLetter letter, SourceMark own, List<LastLane> namesakes) {
+        Fate fate = own.hasPassed(letter) ? own.ofRepeat(letter) : Fate.RETIRED;
+        if (fate != Fate.RETIRED && fate != Fate.REUSED) {
+            return fate;
+        }
+        boolean elsewhere = namesakes.size() > MOST_COMPARED
+                || namesakes.stream()
+                        .anyMatch(lane ->
+                                Namesakes.mayHaveHad(letter, own, lane.sender(), Objects.requireNonNull(lane.mark())));
+        return elsewhere ? Fate.REPORTED_ELSEWHERE : fate;
     }
 }

@@ -3,13 +3,16 @@ package dev.hopmail.core.home;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.Out;
+import dev.hopmail.core.depot.state.Namesakes;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.SpillDisk;
+import dev.hopmail.core.route.LastLane;
 import dev.hopmail.core.store.SpillFile;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +20,8 @@ import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +35,8 @@ final class Tombstones {
     /** A bucket's objects and their headers, twice, since a snapshot may hold its former self. */
     private static final int BUCKET_FOOTPRINT = 2 * 136;
 
+    private static final int PAGE_LANES = 32;
+
     /** Its items are those of the run, if it has one, and then those of the tail. Its arrays never change. */
     @SuppressWarnings("ArrayRecordComponent")
     private record Bucket(int run, byte[] tail, char[] fingerprints) {
@@ -38,28 +45,60 @@ final class Tombstones {
         long arrayBytes() {
             return tail.length + (long) Character.BYTES * fingerprints.length;
         }
+
+        boolean mayHave(long hash) {
+            for (char fingerprint : fingerprints) {
+                if (fingerprint == (char) hash) {
+                    return true;
+                }
+            }
+            return false;
+        }
     }
 
     private final SpillDisk disk;
     private final SpillFile file;
     /** By the lowest hash that each takes. */
     private final TreeMap<Long, Bucket> buckets = new TreeMap<>(Map.of(Long.MIN_VALUE, Bucket.EMPTY));
+    /** The lanes of each agent that had many, so that no call decodes them all. A page has its senders' fingerprints. */
+    private final Map<String, List<Bucket>> pages = new HashMap<>();
     /** What the latest snapshot has yet to read. Their runs are pinned. */
     private ArrayDeque<Bucket> unwritten = new ArrayDeque<>();
 
     private int snapshots;
     private long names;
     private long arrayBytes;
+    private long pageFootprint;
 
     Tombstones(SpillDisk disk) {
         this.disk = disk;
         this.file = new SpillFile(disk);
     }
 
+    /** It may lack its lanes. */
     HomeItem.@Nullable Name retired(String agent) {
         return (HomeItem.Name) find(
                 hash(agent, 0),
                 item -> item instanceof HomeItem.Name name && name.agent().equals(agent));
+    }
+
+    /** Those of one sender, or of one {@linkplain Namesakes#deviceOf device}. Pages are read as they are needed. */
+    Stream<LastLane> lastLanes(HomeItem.Name retired, String key) {
+        long hash = hash(key, 0);
+        return lanesOf(retired, page -> page.mayHave(hash))
+                .filter(lane -> keysOf(lane).contains(key));
+    }
+
+    private static List<String> keysOf(LastLane lane) {
+        return List.of(lane.sender(), Namesakes.deviceOf(lane.sender()));
+    }
+
+    private Stream<LastLane> lanesOf(HomeItem.Name retired, Predicate<Bucket> wanted) {
+        Stream<HomeItem.Name> paged = pages.getOrDefault(retired.agent(), List.of()).stream()
+                .filter(wanted)
+                .map(page -> (HomeItem.Name) decode(read(page)).getFirst());
+        return Stream.concat(Stream.of(retired), paged)
+                .flatMap(part -> Objects.requireNonNull(part.lastLanes()).stream());
     }
 
     boolean has(HomeItem.Denied creation) {
@@ -68,12 +107,9 @@ final class Tombstones {
 
     private @Nullable HomeItem find(long hash, Predicate<HomeItem> wanted) {
         Bucket bucket = bucketOf(hash).getValue();
-        for (char fingerprint : bucket.fingerprints()) {
-            if (fingerprint == (char) hash) {
-                return decode(read(bucket)).stream().filter(wanted).findFirst().orElse(null);
-            }
-        }
-        return null;
+        return bucket.mayHave(hash)
+                ? decode(read(bucket)).stream().filter(wanted).findFirst().orElse(null)
+                : null;
     }
 
     private Map.Entry<Long, Bucket> bucketOf(long hash) {
@@ -82,6 +118,33 @@ final class Tombstones {
 
     /** Takes a retired name or a refused creation that is not here yet. */
     void add(HomeItem item) {
+        if (item instanceof HomeItem.Name name
+                && name.lastLanes() != null
+                && name.lastLanes().size() > PAGE_LANES) {
+            List<Bucket> written = name.lastLanes().stream()
+                    .gather(Gatherers.windowFixed(PAGE_LANES))
+                    .map(lanes -> writePage(name, lanes))
+                    .toList();
+            pages.put(name.agent(), written);
+            written.forEach(page -> pageFootprint += BUCKET_FOOTPRINT + page.arrayBytes());
+            pageFootprint += Character.BYTES * (long) name.agent().length();
+            addToBucket(name.retiredWith(List.of()));
+        } else {
+            addToBucket(item);
+        }
+    }
+
+    private Bucket writePage(HomeItem.Name name, List<LastLane> lanes) {
+        List<String> keys =
+                lanes.stream().flatMap(lane -> keysOf(lane).stream()).toList();
+        char[] fingerprints = new char[keys.size()];
+        for (int i = 0; i < fingerprints.length; i++) {
+            fingerprints[i] = (char) hash(keys.get(i), 0);
+        }
+        return write(encode(List.of(name.retiredWith(lanes))), fingerprints);
+    }
+
+    private void addToBucket(HomeItem item) {
         long hash = hash(item);
         long from = bucketOf(hash).getKey();
         Bucket old = bucketOf(hash).getValue();
@@ -178,7 +241,10 @@ final class Tombstones {
                 if (!hasNext()) {
                     throw new NoSuchElementException();
                 }
-                return items.next();
+                HomeItem item = items.next();
+                return item instanceof HomeItem.Name name && pages.containsKey(name.agent())
+                        ? name.retiredWith(lanesOf(name, _ -> true).toList())
+                        : item;
             }
         };
     }
@@ -195,6 +261,8 @@ final class Tombstones {
         file.close();
         names = 0;
         arrayBytes = 0;
+        pages.clear();
+        pageFootprint = 0;
     }
 
     long names() {
@@ -202,7 +270,7 @@ final class Tombstones {
     }
 
     long footprint() {
-        return BUCKET_FOOTPRINT * (buckets.size() - 1L) + 2 * arrayBytes + file.footprint();
+        return BUCKET_FOOTPRINT * (buckets.size() - 1L) + 2 * arrayBytes + pageFootprint + file.footprint();
     }
 
     long spilledBytes() {

@@ -2,14 +2,18 @@ package dev.hopmail.core.home;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.node.SpillDamage;
 import dev.hopmail.core.node.SpillDisk;
+import dev.hopmail.core.route.LastLane;
 import dev.hopmail.core.store.MemorySpill;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -73,6 +77,41 @@ class NamesTest {
         retire(10_000, 15_000);
         expectRetired(15_000);
         assertThat(names.footprint()).isLessThan(15_000L * 12);
+    }
+
+    private HomeItem.Name retireCollector() {
+        HomeItem.Name collector = name(-1, false)
+                .retiredWith(IntStream.range(0, 4_096)
+                        .mapToObj(n -> new LastLane("meter-" + n, "incident--1", 1, n, null))
+                        .toList());
+        names.put(collector);
+        return collector;
+    }
+
+    @Test
+    void aCallToARetiredAgentDoesNotDecodeAllItsLanes() {
+        String agent = retireCollector().agent();
+        assertThat(names.isTaken(agent)).isTrue();
+
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        var _ = names.get(agent);
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(20_000);
+    }
+
+    @Test
+    void eachOfManyLanesCostsAboutOneReadAndASnapshotHasThemAll() {
+        HomeItem.Name collector = retireCollector();
+        retire(0, 5_000);
+        HomeItem.Name found = Objects.requireNonNull(names.get(collector.agent()));
+
+        long reads = spill.reads();
+        assertThat(collector.lastLanes())
+                .allSatisfy(lane ->
+                        assertThat(names.lastLanes(found, lane.sender())).containsExactly(lane));
+        assertThat(spill.reads() - reads).isLessThan(5_000);
+        assertThat(names.lastLanes(found, "stranger")).isEmpty();
+        assertThat(names.snapshot(List.of())).toIterable().contains(collector);
     }
 
     @Test

@@ -14,7 +14,7 @@ import java.util.Map;
  *
  * <p>One counter never brings a new event under a position that it has passed. Two sources that do are rivals.
  */
-final class Namesakes {
+public final class Namesakes {
     private final Map<String, SourceMark> marks = new LinkedHashMap<>(0);
     private final Resident agent;
     private final AgentRequest.Ingest ingest;
@@ -25,7 +25,7 @@ final class Namesakes {
         if (!ingest.byHost()) {
             return;
         }
-        String device = ingest.source().substring(Math.max(0, ingest.source().indexOf('/')));
+        String device = deviceOf(ingest.source());
         agent.sources.forEach((source, mark) -> {
             if (source.endsWith(device)
                     && source.indexOf('/') == source.length() - device.length()
@@ -35,13 +35,18 @@ final class Namesakes {
         });
     }
 
+    /** What namesakes have in common. It begins with a slash, as no sender's name does. */
+    public static String deviceOf(String source) {
+        return source.substring(Math.max(0, source.indexOf('/')));
+    }
+
     boolean mayHaveHad(SourceLetter letter, SourceMark own) {
         return !marks.isEmpty()
                 && marks.entrySet().stream().anyMatch(each -> mayHaveHad(letter, own, each.getKey(), each.getValue()));
     }
 
     /** A rival may be the same device after a restart. So an equal time counts, unless the two go step for step. */
-    private static boolean mayHaveHad(SourceLetter letter, SourceMark own, String name, SourceMark other) {
+    public static boolean mayHaveHad(SourceLetter letter, SourceMark own, String name, SourceMark other) {
         if (letter.micros() != SourceLetter.NO_TIME && other.keeps(letter.position(), letter.digest())) {
             return !(other.stepped(own.last(), letter.position()) && own.contradicts(other));
         }
