@@ -2,6 +2,7 @@ package dev.hopmail.core.lock;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
+import dev.hopmail.core.store.Footprint;
 
 /**
  * Enough of a command for a person to know it again.
@@ -40,6 +41,10 @@ public record CommandNote(
     /** The narrowest lock that covers it, if that host performs it. */
     public Target target(String host) {
         return shared ? Target.shared(connector) : Target.oneDevice(host, device);
+    }
+
+    long footprint() {
+        return Footprint.ITEM + Footprint.ofTexts(connector, device, agent, id, summary);
     }
 
     public CommandNote asLocal() {

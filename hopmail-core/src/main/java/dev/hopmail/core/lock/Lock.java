@@ -1,5 +1,6 @@
 package dev.hopmail.core.lock;
 
+import dev.hopmail.core.store.Footprint;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -26,6 +27,15 @@ public record Lock(
 
     public static Lock of(Target target, boolean lostKnown, long lostCount, List<CommandNote> lost) {
         return new Lock(target, lostKnown, lostCount, latest(lost, List.of()), 0, List.of(), List.of());
+    }
+
+    public long footprint() {
+        return Footprint.ENTRY
+                + Footprint.ofTexts(target.host(), target.device(), target.connector())
+                + Footprint.ofTexts(except.toArray(String[]::new))
+                + Stream.concat(lost.stream(), withheld.stream())
+                        .mapToLong(CommandNote::footprint)
+                        .sum();
     }
 
     /** For what may have been commanded after the backup, though nobody says so. */

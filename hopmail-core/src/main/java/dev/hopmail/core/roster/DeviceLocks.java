@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeviceLocks {
     private static final int MOST_WITHHELD_IDS = 4_096;
+    private static final int WITHHELD_ID_BYTES = 700;
     private static final int MOST_IDS_TOLD = 256;
     // Hosts name them, and a stolen one must not fill the roster.
     private static final int MOST_SHARED = 1_024;
@@ -44,6 +45,7 @@ final class DeviceLocks {
     private final Map<String, Proof> proofs = new TreeMap<>();
     private final Map<String, Long> sharedLockedIn = new TreeMap<>();
     private final SequencedSet<LockRecord.Withheld> withheld = new LinkedHashSet<>();
+    private long footprint;
 
     static LockRecord opening(long era) {
         return new LockRecord.SharedState(UNNAMED, era);
@@ -72,9 +74,10 @@ final class DeviceLocks {
             case LockRecord.Asked asked ->
                 asked.commands().forEach(command -> withhold(asked.host(), command, state.map()));
             case LockRecord.Unlocked(Target target) -> {
-                locks.remove(target);
-                if (!target.device().isEmpty()) {
-                    locks.computeIfPresent(Target.wholeHost(target.host()), (_, lock) -> lock.sparing(target.device()));
+                footprint -= footprintOf(locks.remove(target));
+                Lock ofHost = locks.get(Target.wholeHost(target.host()));
+                if (ofHost != null && !target.device().isEmpty()) {
+                    put(ofHost.sparing(target.device()));
                 }
             }
             case LockRecord.Gap gap -> {
@@ -88,7 +91,7 @@ final class DeviceLocks {
                 put(new HostState(
                         name, was.judgedIn(), was.addedIn(), state.map().era(), was.gap()));
             }
-            case LockRecord.Held(Lock lock) -> locks.put(lock.target(), lock);
+            case LockRecord.Held(Lock lock) -> put(lock);
             case HostState host -> put(host);
             case LockRecord.Proved(String name, Proof proof) -> proofs.put(name, proof);
             case LockRecord.SharedState(String connector, long era) -> {
@@ -125,7 +128,20 @@ final class DeviceLocks {
     }
 
     private void add(Lock lock) {
-        locks.merge(lock.target(), lock, Lock::and);
+        Lock before = locks.get(lock.target());
+        put(before == null ? lock : before.and(lock));
+    }
+
+    private void put(Lock lock) {
+        footprint += lock.footprint() - footprintOf(locks.put(lock.target(), lock));
+    }
+
+    private static long footprintOf(@Nullable Lock lock) {
+        return lock == null ? 0 : lock.footprint();
+    }
+
+    long footprint() {
+        return footprint + (long) WITHHELD_ID_BYTES * withheld.size();
     }
 
     private void put(HostState host) {
@@ -213,7 +229,7 @@ final class DeviceLocks {
     private void withhold(String host, CommandNote command, ClusterMap map) {
         List<Lock> covering = covering(host, command, map);
         if (!covering.isEmpty() && withheld.add(new LockRecord.Withheld(command.shared() ? "" : host, command.id()))) {
-            covering.forEach(lock -> locks.put(lock.target(), lock.withholding(command)));
+            covering.forEach(lock -> put(lock.withholding(command)));
             if (withheld.size() > MOST_WITHHELD_IDS) {
                 withheld.removeFirst();
             }

@@ -117,7 +117,7 @@ public final class Roster implements Service<RosterRecord> {
 
     @Override
     public long footprint() {
-        return state.footprint();
+        return state.footprint() + state.locks.footprint();
     }
 
     @Override

@@ -18,7 +18,6 @@ public final class Footprint {
     /** A depot's pointer, or an outside lane. */
     public static final int NAME = 240;
 
-    private static final int TEXT = 48;
     private static final int REGION = 2 << 20;
     private static final int ARRAY_HEADER = 16;
 
@@ -56,7 +55,7 @@ public final class Footprint {
     public static long ofTexts(String... texts) {
         long all = 0;
         for (String text : texts) {
-            all += TEXT + ofChars(text);
+            all += ITEM / 2 + ofChars(text);
         }
         return all;
     }

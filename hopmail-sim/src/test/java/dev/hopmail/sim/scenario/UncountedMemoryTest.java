@@ -6,7 +6,13 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.group.Service;
+import dev.hopmail.core.lock.CommandNote;
+import dev.hopmail.core.lock.Lock;
+import dev.hopmail.core.lock.Target;
 import dev.hopmail.core.node.Tuning;
+import dev.hopmail.core.roster.LockRecord;
+import dev.hopmail.core.roster.Roster;
+import dev.hopmail.core.roster.RosterRecord;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.sim.cluster.SimServer;
 import java.util.List;
@@ -25,6 +31,7 @@ class UncountedMemoryTest {
         REVOCATIONS,
         ASSIGNED_DEVICES,
         REPORTED_DEVICES,
+        LOCKS,
         AUDIT
     }
 
@@ -67,6 +74,15 @@ class UncountedMemoryTest {
                         .forEach(client -> desk.ask(new RosterRequest.Revoke(client)));
             case ASSIGNED_DEVICES -> desk.ask(new RosterRequest.AssignDevices("host-1", NAMES, false));
             case REPORTED_DEVICES -> describe(new HostProfile(List.of(), NAMES));
+            case LOCKS -> {
+                Roster roster = (Roster) serviceOf(ClusterMap.ROSTER);
+                for (String device : NAMES) {
+                    CommandNote note =
+                            new CommandNote(1, "breaker", false, device, "a" + device, "id" + device, "open", 1);
+                    Lock lock = Lock.of(Target.oneDevice("host-1", device), true, 1, List.of(note));
+                    roster.apply(new RosterRecord.Locking(new LockRecord.Held(lock)), 0);
+                }
+            }
             case AUDIT -> NAMES.forEach(name -> desk.ask(new RosterRequest.Note("note", name, name.repeat(10))));
         }
     }
