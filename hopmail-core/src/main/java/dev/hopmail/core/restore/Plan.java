@@ -119,6 +119,7 @@ public final class Plan {
         List<String> revoked = Stream.of(
                         contents.revoked(),
                         site.revoked(),
+                        site.succession(),
                         removed,
                         informed ? List.<String>of() : Admissions.holding(era, order.operator(), site.silent()))
                 .flatMap(List::stream)
@@ -128,7 +129,8 @@ public final class Plan {
             throw refusal(order.operator() + " is revoked in that data. Restore as another admin, with --credentials");
         }
         Admissions admissions = new Admissions(revoked);
-        List<ClusterMap.Host> hosts = markedHosts(contents, admissions.heldAfter(contents.era()), version);
+        boolean unmarked = admissions.heldAfter(contents.era()) || !site.descendsFrom(contents.era(), remains.cut());
+        List<ClusterMap.Host> hosts = markedHosts(contents, unmarked, version);
         // A trial's keys are all on the machine that it is restored on.
         List<String> entries = site.map().trial() && contents.trial()
                 ? Stream.concat(revoked.stream(), admissions.admittingMembers(contents).stream())
@@ -158,15 +160,15 @@ public final class Plan {
                 : order.switchedOff().stream().filter(name -> heirs.server(name) == null);
     }
 
-    /** If the register's later changes may be forgotten, any host that had a device may have lost it to another. */
-    private List<ClusterMap.Host> markedHosts(ClusterMap contents, boolean forgotten, long mark) {
+    /** If the register may have changed without a mark, as by a lost roster or another restore, any host that had a device may have lost it to another. */
+    private List<ClusterMap.Host> markedHosts(ClusterMap contents, boolean unmarked, long mark) {
         // Data of an earlier level proves nothing of any host.
         if (level() < ClusterMap.Host.REWIRED_LEVEL) {
             return contents.hosts();
         }
         return contents.hosts().stream()
                 .map(site::withRewiring)
-                .map(host -> forgotten && roster.hasDevices(host.name())
+                .map(host -> unmarked && roster.hasDevices(host.name())
                         ? host.rewiredAt(Math.max(host.rewired() + 1, mark))
                         : host)
                 .toList();

@@ -31,6 +31,7 @@ public final class Site {
             .thenComparingLong(ClusterMap::version);
 
     private final Connection connection;
+    private final ClusterMap filed;
     private final Set<ClusterMap.Server> asked = new HashSet<>();
     private final Map<ClusterMap.Server, RosterAnswer.Standing> answers = new HashMap<>();
     private final Set<String> revoked = new LinkedHashSet<>();
@@ -43,6 +44,7 @@ public final class Site {
     /** Asks the servers of that map, and those that they know of. */
     public Site(Connection connection, ClusterMap known) {
         this.connection = connection;
+        this.filed = known;
         this.map = known;
         revoked.addAll(known.revoked());
         ask();
@@ -112,10 +114,26 @@ public final class Site {
     /** Whether a roster serves that has come from that entry of that era's, and so knows every revocation since. */
     boolean rosterContinues(long era, Pedigree.Mark entry) {
         if (roster == null || map.era() != era) {
-            return roster != null && map.era() > era && map.statedEra().restored();
+            String wanted = succession(era) + (entry.known() ? entry.founding() + ":" : "");
+            return roster != null && map.revoked().stream().anyMatch(each -> each.startsWith(wanted));
         }
         return (!entry.known() || roster.founding() == entry.founding())
                 && !roster.pedigree().relationTo(entry).lacks();
+    }
+
+    /** The entry of {@link ClusterMap#revoked} that says that a map has every revocation of the roster that serves, if one does. */
+    List<String> succession() {
+        return roster == null ? List.of() : List.of(succession(map.era()) + roster.founding() + ":");
+    }
+
+    private static String succession(long era) {
+        return "after:" + era + ":";
+    }
+
+    /** Whether its era is that one, or has come from that cut of it or a later one. */
+    boolean descendsFrom(long era, long cut) {
+        return map.era() == era
+                || map.restores().stream().anyMatch(restore -> restore.fromEra() == era && restore.cut() >= cut);
     }
 
     /** Servers that have lost their disks know only their cluster files. If they are that map's, it says who else is. */
@@ -124,6 +142,19 @@ public final class Site {
             map = restored;
             ask();
         }
+        if (filedIsLater(restored)) {
+            map = filed;
+        }
+    }
+
+    /** A file's version says nothing. But servers leave only by revocation, so one that the maps have not heard of came after them. */
+    private boolean filedIsLater(ClusterMap restored) {
+        Set<String> gone = new HashSet<>(restored.revokedServers());
+        gone.addAll(map.revokedServers());
+        return filed.servers().containsAll(running())
+                && filed.servers().stream()
+                        .filter(answers::containsKey)
+                        .anyMatch(server -> !map.servers().contains(server) && !gone.contains(server.name()));
     }
 
     public ClusterMap map() {

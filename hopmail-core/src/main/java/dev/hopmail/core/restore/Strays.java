@@ -16,11 +16,20 @@ final class Strays {
     /** Those of the silent servers that make up a majority of one of the map's groups. */
     static List<String> among(Collection<String> silent, ClusterMap map) {
         return map.groups().stream()
-                .filter(group -> silent.stream().filter(group::runsOn).count()
-                        >= Quorums.majority(group.members().size()))
+                .filter(group -> mayBeMajority(silent, group))
                 .flatMap(group -> silent.stream().filter(group::runsOn))
                 .distinct()
                 .toList();
+    }
+
+    /** The map does not say which of those that join or leave have a vote just now, so at worst only the silent ones do. */
+    private static boolean mayBeMajority(Collection<String> silent, ClusterMap.Group group) {
+        long strays = silent.stream().filter(group::runsOn).count();
+        long reached = group.members().stream()
+                .filter(member -> !silent.contains(member) && !group.joining().contains(member))
+                .count();
+        int fewestVoters = Math.min(Quorums.LEAST_SIZE, group.members().size());
+        return strays >= Quorums.majority((int) Math.max(strays + reached, fewestVoters));
     }
 
     /** The data's servers, if new ones take over from them. New servers know only their cluster file, and no old one dials them. */

@@ -16,6 +16,17 @@ class StraysTest {
     }
 
     @Test
+    void aGroupThatIsGrowingMayStillGoByAMajorityOfItsOldMembers() {
+        var growing = new ClusterMap.Group(0, ClusterMap.Kind.ROSTER, List.of("a", "b", "c"))
+                .movingTo(List.of("a", "b", "c", "d", "e"));
+        var map = new ClusterMap("grid", 9, List.of(), List.of(growing), List.of(), List.of(), 0);
+
+        assertThat(Strays.among(List.of("a", "b"), map)).containsExactly("a", "b");
+        assertThat(List.of(List.of("a"), List.of("a", "d"), List.of("d", "e")))
+                .allMatch(silent -> Strays.among(silent, map).isEmpty());
+    }
+
+    @Test
     void newServersThatTakeOverLeaveAllTheOldOnesBehind() {
         assertThat(Strays.leftBehind(onServersFrom(0), onServersFrom(3)))
                 .containsExactly("server-0", "server-1", "server-2");

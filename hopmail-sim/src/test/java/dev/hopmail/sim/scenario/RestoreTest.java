@@ -46,6 +46,8 @@ import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore begins a new era that has just the backup's state, whatever the old one still does. */
 class RestoreTest {
@@ -355,6 +357,19 @@ class RestoreTest {
         Topology restored = new Topology(backup.restore().map());
 
         assertThat(restored.bars(stolen)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void clientsAreHeldThoughTheEmptiedClusterWasItselfRestoredFirst(boolean bySalvage) {
+        Backup backup = new Backup(rig.cluster);
+        order("client:leaked");
+        emptyEveryServer();
+        var _ = bySalvage ? Backup.salvage(rig.cluster) : new Backup(rig.cluster).restore();
+
+        backup.restore();
+
+        assertThat(serves("leaked")).isFalse();
     }
 
     @Test

@@ -89,6 +89,22 @@ class RewiredDevicesTest extends RestoredGrid {
     }
 
     @Test
+    void itIsLockedAtAHostThatAnEarlierRestoreTookItFrom() {
+        Backup first = new Backup(grid.cluster);
+        assignTo("host-2");
+        grid.runSeconds(3);
+        Backup second = new Backup(grid.cluster);
+        restore(first);
+        unlock(Target.ALL, true);
+        tripAgain();
+        assertThat(grid.operated).hasSize(1);
+
+        restore(second);
+        tripAt("host-2");
+        assertThat(grid.operated).hasSize(1);
+    }
+
+    @Test
     void aSecondRestoreCountsTheOtherHostsLossOnce() {
         Backup backup = new Backup(grid.cluster);
         lendAndTrip();
