@@ -58,6 +58,7 @@ abstract class OperatorCommand implements Callable<Integer> {
         ClusterFolder folder = connection.folder();
         return folder.exists()
                 && folder.map().cluster().equals(map.cluster())
+                && folder.mayFollow(map)
                 && folder.issuer()
                         .map(Credentials.load(connection.credentials())
                                 .authority()

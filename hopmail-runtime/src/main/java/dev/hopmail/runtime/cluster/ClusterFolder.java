@@ -111,7 +111,14 @@ public final class ClusterFolder {
 
     /** Brings the cluster file up to date with the roster. */
     public void refresh(ClusterMap current) throws IOException {
-        write(read().with(current));
+        if (mayFollow(current)) {
+            write(read().with(current));
+        }
+    }
+
+    /** A drill has the name and the authority of the cluster in use, but must never get its folder's callers. */
+    public boolean mayFollow(ClusterMap other) throws IOException {
+        return map().drill() == other.drill();
     }
 
     public Path credentials(String name) {

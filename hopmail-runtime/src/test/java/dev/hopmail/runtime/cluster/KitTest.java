@@ -51,6 +51,15 @@ class KitTest {
     }
 
     @Test
+    void aFolderDoesNotTakeADrillsServers() throws IOException {
+        ClusterMap before = office.map();
+
+        office.refresh(at(7500).asDrill(true));
+
+        assertThat(office.map()).isEqualTo(before);
+    }
+
+    @Test
     void itsHostsAreToldOfNewServers() throws IOException {
         office.refresh(at(7500));
 
