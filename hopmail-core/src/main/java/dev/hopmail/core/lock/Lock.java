@@ -109,6 +109,11 @@ public record Lock(
         return new Lock(target, lostKnown, lostCount, lost, withheldCount + 1, List.copyOf(shown), except);
     }
 
+    /** For a restore: nothing that was withheld before a backup is the repeat of what was lost after it. */
+    public Lock withOnlyRepeats() {
+        return new Lock(target, lostKnown, lostCount, lost, withheldCount, repeatsAmong(withheld), except);
+    }
+
     public Lock sparing(String device) {
         return new Lock(
                 target,

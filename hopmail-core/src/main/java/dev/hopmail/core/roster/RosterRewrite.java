@@ -45,6 +45,8 @@ public final class RosterRewrite {
         }
         state.apply(new RosterRecord.Resumed(map.restoreStamp()), 0);
         state.locks.apply(DeviceLocks.opening(map.era()), state);
+        List.copyOf(state.locks.all())
+                .forEach(lock -> state.locks.apply(new LockRecord.Held(lock.withOnlyRepeats()), state));
         LockDesk.bequests(state, map.revoked(), _ -> true).forEach(lock -> state.apply(lock, 0));
         state.apply(RosterRecord.Edited.ofRevoked(map.revoked()), 0);
         state.apply(new RosterRecord.Audited(audit), 0);
