@@ -31,3 +31,14 @@ The bench's five checks held in each. The median CPU is 19% higher, and the quie
 | p99.9, ms | 36.0; 40.4; 44.6 | 35.7; 29.0; 27.6 |
 
 The median CPU is 17% higher. Most of that is on the hosts, which also allocate 2.4 times as much for each message. That was not profiled.
+
+## A substation's host
+
+`5863cc6d` and `f2b45c27` ran `sparse.toml` in the same way, with `--warmup 20 --duration 20`. The figures are means over its 100 hosts.
+
+| Each run, in order | 0.5.0 | With the fixes |
+|---|---|---|
+| Cores of one host | 0.032; 0.034; 0.031 | 0.037; 0.039; 0.035 |
+| Memory of one host, MiB | 112; 112; 112 | 121; 121; 121 |
+| Cores of all servers | 3.02; 3.10; 2.86 | 3.09; 3.28; 2.92 |
+| p99, ms | 12.2; 12.7; 11.7 | 12.5; 13.0; 12.1 |
