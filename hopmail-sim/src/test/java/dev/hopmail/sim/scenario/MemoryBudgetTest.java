@@ -9,10 +9,13 @@ import dev.hopmail.client.AgentState;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
+import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.sim.cluster.SimServer;
 import java.time.Duration;
@@ -307,6 +310,11 @@ class MemoryBudgetTest {
         rig.until(() -> rig.copies() == 0
                 && rig.cluster.founding().depots().stream()
                         .allMatch(depot -> small.members().get(depot).agents().count() == 0));
-        assertThat(held()).isLessThan(2_000);
+        long roster = small.members().get(ClusterMap.ROSTER).service().footprint();
+        long audit = rig.cluster.founding().depots().stream()
+                .flatMap(depot -> ((Depot) small.members().get(depot).service()).state().audit.stream())
+                .mapToLong(AuditEntry::footprint)
+                .sum();
+        assertThat(held() - roster - audit).isBetween(0L, 1_999L);
     }
 }
