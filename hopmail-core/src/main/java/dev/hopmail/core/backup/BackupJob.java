@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Have each depot and home commit an entry. The highest of their cut numbers is {@code n}, so cut {@code n} has
  *       those snapshots, and all that has been acknowledged. It must be later than every cut in the store.
  *   <li>Have each commit an entry with {@code n + 1}, which ends its part of the cut.
- *   <li>Have the roster commit one last, since a group may rest on any map up to now. If the map then has a group that is
+ *   <li>Have the roster commit one last, since a group may rest on any map up to now. If the map then uses a group that is
  *       not being copied, start again. Likewise if a device has been moved or unlocked meanwhile, since that order may rest
  *       on commands which the depots' parts lack.
  *   <li>Copy the logs through those entries. If the map then has another era, start again. Otherwise write the manifest.
@@ -168,7 +168,7 @@ public final class BackupJob {
     private void copy(ClusterMap map) {
         if (topology != null
                 && (topology.map().era() != map.era()
-                        || copies.size() > map.groups().size())) {
+                        || copies.size() > map.usedGroups().size())) {
             dropCopies();
         }
         topology = new Topology(map);
@@ -176,7 +176,7 @@ public final class BackupJob {
             new Cut(map).propose(() -> copy(map));
             return;
         }
-        for (ClusterMap.Group group : map.groups()) {
+        for (ClusterMap.Group group : map.usedGroups()) {
             copies.computeIfAbsent(group.id(), id -> {
                 Source source = new Source(session, id, () -> membersOf(group));
                 return new GroupCopy(mode -> new LogCopy(
@@ -208,7 +208,7 @@ public final class BackupJob {
     }
 
     private static List<Integer> depotsAndHomes(ClusterMap map) {
-        return map.groups().stream()
+        return map.usedGroups().stream()
                 .map(ClusterMap.Group::id)
                 .filter(group -> group != ClusterMap.ROSTER)
                 .toList();
@@ -287,8 +287,9 @@ public final class BackupJob {
                     List.of(ClusterMap.ROSTER),
                     0,
                     answers -> readMap(later -> {
-                        boolean changed = later.groups().size() != map.groups().size()
-                                || !rewirings(later).equals(rewirings(map));
+                        boolean changed =
+                                later.usedGroups().size() != map.usedGroups().size()
+                                        || !rewirings(later).equals(rewirings(map));
                         if (later.era() != map.era() || (!mayHaveChanged && changed)) {
                             copy(later);
                             return;
@@ -353,7 +354,7 @@ public final class BackupJob {
             propose(() -> seal(depotsAndHomes(map), number + 1, () -> seal(List.of(ClusterMap.ROSTER), 0, then)));
         }
 
-        /** A group that is added after this check is in no part of the cut, the roster's included. */
+        /** A group that comes into use after this check is not in use in any part of the cut, the roster's included. */
         private void sealed() {
             readDigests(() -> admit(false, _ -> awaitLogs()));
         }

@@ -88,7 +88,7 @@ public final class Verifier {
 
     private void add(RosterView roster) {
         ClusterMap map = roster.map();
-        for (ClusterMap.Group group : map.groups()) {
+        for (ClusterMap.Group group : map.usedGroups()) {
             if (!labels.containsKey(group.id())) {
                 faults.add("it lacks " + group.label());
             }

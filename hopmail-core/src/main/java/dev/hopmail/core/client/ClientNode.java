@@ -336,9 +336,10 @@ public final class ClientNode implements Node, Client {
     /** Operators' latest actions, oldest first. */
     public CompletableFuture<List<AuditEntry>> audit() {
         return confirmedTopology()
-                .thenCompose(topology -> gather(Stream.concat(Stream.of(ClusterMap.ROSTER), topology.depots().stream())
-                        .map(group -> call(group, new ServerRequest.GetAudit())
-                                .thenApply(answer -> ((ServerAnswer.Audit) answer).entries()))))
+                .thenCompose(topology ->
+                        gather(Stream.concat(Stream.of(ClusterMap.ROSTER), topology.usedDepots().stream())
+                                .map(group -> call(group, new ServerRequest.GetAudit())
+                                        .thenApply(answer -> ((ServerAnswer.Audit) answer).entries()))))
                 .thenApply(all -> all.stream()
                         .sorted(Comparator.comparingLong(AuditEntry::micros))
                         .toList());

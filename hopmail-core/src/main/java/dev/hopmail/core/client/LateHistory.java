@@ -24,7 +24,7 @@ public final class LateHistory {
         Set<String> homes = FeedSizes.homes(topology, agent).stream()
                 .map(home -> "group-" + home)
                 .collect(Collectors.toSet());
-        Set<Integer> silent = new TreeSet<>(topology.depots());
+        Set<Integer> silent = new TreeSet<>(topology.usedDepots());
         for (MemberStatus account : accounts) {
             DepotStatus depot = account.depot();
             if (depot == null) {

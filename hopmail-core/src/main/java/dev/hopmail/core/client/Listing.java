@@ -121,15 +121,16 @@ final class Listing {
 
     private CompletableFuture<Void> begin(Topology topology) {
         moving.clear();
-        cursors = topology.depots().stream()
+        cursors = topology.usedDepots().stream()
                 .map(depot -> new Cursor(depot, listedThrough))
                 .toList();
-        List<Integer> groups = Stream.concat(topology.depots().stream(), topology.homes().stream())
+        List<Integer> groups = Stream.concat(topology.usedDepots().stream(), topology.homes().stream())
                 .toList();
         return Futures.forEach(groups, this::readParcels)
-                .thenCompose(_ -> topology.depots().containsAll(targets) && knowsRegion(topology) && knowsHost(topology)
-                        ? CompletableFuture.completedFuture(null)
-                        : client.confirmedTopology().thenCompose(current -> beginAgain(topology, current)));
+                .thenCompose(
+                        _ -> topology.usedDepots().containsAll(targets) && knowsRegion(topology) && knowsHost(topology)
+                                ? CompletableFuture.completedFuture(null)
+                                : client.confirmedTopology().thenCompose(current -> beginAgain(topology, current)));
     }
 
     /** The roster's map has every depot, host and region that exists, so one that is no newer lacks none. */

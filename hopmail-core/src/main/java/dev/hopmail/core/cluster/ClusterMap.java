@@ -315,6 +315,11 @@ public record ClusterMap(
         return names;
     }
 
+    /** The groups that may hold anything. */
+    public List<Group> usedGroups() {
+        return groups.stream().filter(group -> !group.unused()).toList();
+    }
+
     /** Where a newcomer can ask for the map. */
     public List<String> seeds() {
         return servers.stream().map(Server::address).toList();
@@ -344,6 +349,7 @@ public record ClusterMap(
      *     leader, so that joiners can never found a second log.
      * @param leaving former members, which keep running until the log has committed their removal
      * @param joining members that are not yet known to vote
+     * @param unused true only of a depot that has never been given a host. It holds nothing, so nobody need wait for it.
      */
     public record Group(
             int id,
@@ -351,7 +357,20 @@ public record ClusterMap(
             List<String> members,
             List<String> founders,
             List<String> leaving,
-            @Since(5) List<String> joining) {
+            @Since(5) List<String> joining,
+            @Since(UNUSED_LEVEL) boolean unused) {
+        public static final int UNUSED_LEVEL = 7;
+
+        public Group(
+                int id,
+                Kind kind,
+                List<String> members,
+                List<String> founders,
+                List<String> leaving,
+                List<String> joining) {
+            this(id, kind, members, founders, leaving, joining, false);
+        }
+
         public Group(int id, Kind kind, List<String> members, List<String> founders, List<String> leaving) {
             this(id, kind, members, founders, leaving, List.of());
         }
@@ -378,12 +397,16 @@ public record ClusterMap(
             List<String> come = next.stream()
                     .filter(server -> joining.contains(server) || !members.contains(server))
                     .toList();
-            return new Group(id, kind, next, founders, gone, come);
+            return new Group(id, kind, next, founders, gone, come, unused);
         }
 
         /** This group once its log's configuration is exactly its members. */
         public Group settled() {
-            return new Group(id, kind, members, founders, List.of());
+            return new Group(id, kind, members, founders, List.of(), List.of(), unused);
+        }
+
+        public Group withUnused(boolean nowUnused) {
+            return new Group(id, kind, members, founders, leaving, joining, nowUnused);
         }
 
         /** Its name for people, such as {@code depot 5}. */

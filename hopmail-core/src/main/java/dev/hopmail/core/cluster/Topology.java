@@ -120,6 +120,15 @@ public final class Topology {
         return groups.get(id);
     }
 
+    /** The depots that may have, or have had, an agent. */
+    public List<Integer> usedDepots() {
+        return map.usedGroups().stream()
+                .filter(group -> group.kind() == ClusterMap.Kind.DEPOT)
+                .map(ClusterMap.Group::id)
+                .sorted()
+                .toList();
+    }
+
     private List<Integer> ids(ClusterMap.Kind kind) {
         return map.groups().stream()
                 .filter(group -> group.kind() == kind)

@@ -82,6 +82,10 @@ final class Guest {
     /** How many may fire although they are held. */
     int timerPasses;
 
+    /** A timer that may fire out of turn, while the earliest waits for room. */
+    @Nullable
+    String overtaker;
+
     boolean timerPassedOver;
     TimerState timer = TimerState.ARMED;
     long firedMicros = Long.MIN_VALUE;
@@ -158,6 +162,11 @@ final class Guest {
         while (later != null && !later.isEmpty()) {
             file(later.remove());
         }
+    }
+
+    Action.@Nullable SetTimer dueOvertaker(long micros) {
+        Action.SetTimer set = overtaker == null || !timersHeld ? null : memory.timer(overtaker);
+        return set != null && set.dueMicros() <= micros ? set : null;
     }
 
     void findNextTimer() {

@@ -321,6 +321,13 @@ public final class Host implements Node {
                     scheduler.wake(guest);
                 }
             }
+            case DepotFrame.Overtake(long attachment, String timer) -> {
+                Guest guest = guestFor(attachment, frame);
+                if (guest != null) {
+                    guest.overtaker = timer;
+                    scheduler.wake(guest);
+                }
+            }
             case DepotFrame.PassTimers(long attachment, int timers) -> {
                 Guest guest = guestFor(attachment, frame);
                 if (guest != null) {

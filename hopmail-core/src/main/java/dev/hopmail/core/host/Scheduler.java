@@ -4,6 +4,7 @@ import dev.hopmail.api.HostFilter;
 import dev.hopmail.api.Limits;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.node.Tuning;
+import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
@@ -266,14 +267,18 @@ final class Scheduler implements Job.Listener {
             return false;
         }
         timerDue(guest);
-        return guest.timer == Guest.TimerState.ADMITTED && (guest.timerPasses > 0 || !guest.timersHeld);
+        return guest.timer == Guest.TimerState.ADMITTED
+                && (guest.timerPasses > 0 || !guest.timersHeld || guest.dueOvertaker(micros) != null);
     }
 
     private Step fire(Guest guest) {
         guest.timer = Guest.TimerState.ARMED;
         guest.timerPassedOver = false;
         guest.firedMicros = micros;
-        return Step.fire(guest.attachment, Objects.requireNonNull(guest.memory.nextTimer()));
+        Action.SetTimer overtaker = guest.dueOvertaker(micros);
+        guest.overtaker = null;
+        return Step.fire(
+                guest.attachment, overtaker != null ? overtaker : Objects.requireNonNull(guest.memory.nextTimer()));
     }
 
     private void start(Guest guest, Steps steps) {

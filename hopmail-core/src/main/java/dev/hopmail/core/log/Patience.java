@@ -10,7 +10,7 @@ final class Patience {
     private static final long OUTAGE_SILENCES = 8;
 
     private static final int MOST_DOUBLINGS = 5;
-    private static final int MOST_DOUBLINGS_FOR_A_TAKEOVER = 3;
+    private static final int MOST_DOUBLINGS_FOR_A_TAKEOVER = 4;
     private static final long TAKEOVER_MILLIS = 10_000;
 
     private final LogTuning tuning;

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /**
  * The last number saved from each recent sender. They travel with the mailbox, or a retry after a hop would act twice. A
@@ -178,12 +179,12 @@ public final class Lanes {
     }
 
     /** Numbers are drawn from clocks, so a lane's last number tells how long it has been idle. It must change no lane. */
-    public void forEachIdle(long sinceMicros, Consumer<Name> action) {
+    public void forEachIdle(LongPredicate idle, Consumer<Name> action) {
         Name sender = new Name();
         for (int lane = tables(agent).first(agent.lanes);
                 lane != ABSENT;
                 lane = tables(agent).next(agent.lanes, lane)) {
-            if (lastOf(agent, lane) < sinceMicros) {
+            if (idle.test(lastOf(agent, lane))) {
                 action.accept(tables(agent).name(agent.lanes, lane, sender));
             }
         }

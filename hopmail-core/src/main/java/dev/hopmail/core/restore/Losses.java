@@ -32,7 +32,7 @@ public record Losses(
         boolean salvage = remains.source() == Restore.Source.SALVAGE;
         return new Losses(
                 silent,
-                labels(map, group -> !remains.groups().contains(group.id())),
+                labels(map, group -> !group.unused() && !remains.groups().contains(group.id())),
                 labels(
                         map,
                         group -> salvage && remains.groups().contains(group.id()) && remains.log(group.id()) == null),

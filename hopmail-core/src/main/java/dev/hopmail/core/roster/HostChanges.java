@@ -182,9 +182,10 @@ final class HostChanges {
             return false;
         }
         Group depot = new Group(
-                nextId(map.groups()),
-                Kind.DEPOT,
-                new Spreader(map.groups(), map.hosts()).chooseLedBy(leader, pool, groupSize()));
+                        nextId(map.groups()),
+                        Kind.DEPOT,
+                        new Spreader(map.groups(), map.hosts()).chooseLedBy(leader, pool, groupSize()))
+                .withUnused(decision.state.releases.level >= Group.UNUSED_LEVEL);
         try {
             decision.edit(new RosterRecord.Edited(List.of(), List.of(depot), List.of(), List.of(), List.of()));
         } catch (IllegalArgumentException unsafe) {

@@ -76,7 +76,9 @@ final class Refounding {
         for (Server heir : heirs(depot, lost, up)) {
             try {
                 List<String> founders = servers.moved(depot, lost, heir).members();
-                decision.refound(new Group(depot.id(), depot.kind(), founders), servers.lostWith(lost, up));
+                decision.refound(
+                        new Group(depot.id(), depot.kind(), founders).withUnused(depot.unused()),
+                        servers.lostWith(lost, up));
                 decision.audit(ACTION, depot.label(), lost.name() + TO + heir.name());
                 return true;
             } catch (IllegalArgumentException unsafe) {

@@ -234,8 +234,23 @@ final class RosterState {
         List<String> retiring = union(map().retiring(), edit.retiring()).stream()
                 .filter(name -> !edit.revoked().contains(revocationOfServer(name)))
                 .toList();
-        return map().withLists(edit.servers(), edit.groups(), edit.hosts(), retiring, edit.revoked())
+        return map().withLists(edit.servers(), groupsChangedBy(edit), edit.hosts(), retiring, edit.revoked())
                 .numbered(version() + 1);
+    }
+
+    /** A depot is in use from the very map that first gives it a host. */
+    private List<ClusterMap.Group> groupsChangedBy(RosterRecord.Edited edit) {
+        Map<Integer, ClusterMap.Group> changed = new LinkedHashMap<>();
+        edit.groups().forEach(group -> changed.put(group.id(), group));
+        for (ClusterMap.Host host : edit.hosts()) {
+            ClusterMap.Group depot = changed.containsKey(host.depot())
+                    ? changed.get(host.depot())
+                    : topology().group(host.depot());
+            if (depot != null && depot.unused()) {
+                changed.put(depot.id(), depot.withUnused(false));
+            }
+        }
+        return List.copyOf(changed.values());
     }
 
     static String revocationOfServer(String name) {

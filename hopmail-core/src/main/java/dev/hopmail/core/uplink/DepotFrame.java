@@ -50,6 +50,18 @@ public sealed interface DepotFrame extends Frame {
         }
     }
 
+    /** That timer may fire if it is due, although the agent's timers are held and an earlier one waits. */
+    @Tag(106)
+    @Since(Overtake.LEVEL)
+    record Overtake(long attachment, String timer) implements DepotFrame {
+        public static final int LEVEL = 7;
+
+        @Override
+        public long orderKey() {
+            return attachment;
+        }
+    }
+
     /** That many of the agent's timers may fire, whatever mail of its waits. */
     @Tag(104)
     record PassTimers(long attachment, int timers) implements DepotFrame {

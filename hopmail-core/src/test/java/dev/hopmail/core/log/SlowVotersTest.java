@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -127,13 +126,9 @@ class SlowVotersTest {
         assertThat(termAfterSilentTakeovers(size, 3_000)).isLessThan(10);
     }
 
-    /** An expected failure. */
     @Test
     void andThoughItDoesSoForSix() {
-        assertThat(termAfterSilentTakeovers(5, 6_000))
-                .as("this known issue no longer shows: turn the test round, and update docs/known-issues.md")
-                .isGreaterThan(12);
-        Assumptions.abort("known issue: the group was still electing after twelve terms");
+        assertThat(termAfterSilentTakeovers(5, 6_000)).isLessThan(10);
     }
 
     private static long termAfterSilentTakeovers(int size, long silenceMillis) {

@@ -2,6 +2,8 @@ package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.client.AgentFilter;
+import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.roster.RosterFrame;
@@ -51,6 +53,7 @@ class LostFounderTest {
         added.machine().cutPower();
         rig.runSeconds(1);
         rig.await(rig.newClient().audit());
+        rig.await(rig.newClient().call(depot, new ServerRequest.GetAudit()));
 
         order(new RosterRequest.RemoveServer(ADDED, ""));
         rig.until(() -> rig.cluster.topology().server(ADDED) == null);
@@ -188,20 +191,61 @@ class LostFounderTest {
         passPolls.run();
 
         rig.await(rig.newClient().audit());
+        rig.await(rig.newClient().call(depot, new ServerRequest.GetAudit()));
         assertThat(group().members()).doesNotContain(heir);
     }
 
-    @KnownIssue
-    void twoFoundersThatAreLostTogetherHoldUpNoQuery() {
+    private void loseTwoFounders() {
         String second = group().members().getLast();
         added.machine().cutPower();
         rig.cluster.machines().stream()
                 .filter(machine -> machine.name().equals(second))
                 .forEach(SimMachine::cutPower);
         rig.runSeconds(20);
+    }
+
+    @Test
+    void twoFoundersThatAreLostTogetherHoldUpNoQuery() {
+        loseTwoFounders();
 
         var audit = rig.newClient().audit();
         rig.runSeconds(20);
-        ExpectedFailure.rightBehaviour(() -> assertThat(audit).isCompleted());
+        assertThat(audit).isCompleted();
+        assertThat(rig.await(rig.newClient().find(AgentFilter.all()))).containsExactly("a");
+    }
+
+    @Test
+    void norABackupWhichRestoresWithAWorkingDepot() {
+        loseTwoFounders();
+        Backup backup = new Backup(rig.cluster);
+        rig.cluster.machines().stream().filter(machine -> !machine.up()).forEach(rig.cluster::restart);
+        assertItServesHosts();
+
+        backup.restore();
+        rig.runSeconds(3);
+        assertThat(rig.diary("a")).isEmpty();
+        rig.until(() -> !rig.cluster.topology().district(depot).isEmpty()
+                && rig.cluster.topology().movingHosts().isEmpty());
+        assertThat(rig.move(
+                                "a",
+                                rig.cluster
+                                        .topology()
+                                        .district(depot)
+                                        .getFirst()
+                                        .name())
+                        .depot())
+                .isEqualTo(depot);
+    }
+
+    @Test
+    void aClientThatLastSawTheDepotUnusedListsItsAgentsAndABackupHasThem() {
+        var early = rig.newClient();
+        assertThat(rig.await(early.confirmedTopology()).usedDepots()).doesNotContain(depot);
+        assertItServesHosts();
+
+        assertThat(rig.await(early.find(AgentFilter.all()))).containsExactly("a");
+        new Backup(rig.cluster).restore();
+        rig.runSeconds(3);
+        assertThat(rig.diary("a")).containsExactly("hello");
     }
 }

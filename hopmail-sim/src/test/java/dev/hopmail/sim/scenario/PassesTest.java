@@ -74,6 +74,62 @@ class PassesTest {
         assertThat(rig.inspect("collector").mailbox()).isEqualTo(waiting + 2);
     }
 
+    /** Its samples do not fit beside what it has, and its flush is due last. */
+    private static Rig collectorOnTimers(Rig.Reaction flush, String... samples) {
+        Rig rig = new Rig();
+        WaitsEndTest.limitMemory(rig, 8 * MIB);
+        rig.create("collector", "host-1");
+        rig.on("begin", (turn, _) -> {
+            turn.set(StateKey.bytes("old"), new byte[3_500_000]);
+            List.of(samples).forEach(sample -> turn.setTimer(sample, Duration.ofSeconds(3)));
+            turn.setTimer("flush", Duration.ofSeconds(5));
+        });
+        Rig.Reaction grow = (turn, _) -> turn.set(StateKey.bytes("new"), new byte[3_500_000]);
+        List.of(samples).forEach(sample -> rig.on("timer " + sample, grow));
+        rig.on("grow", grow);
+        rig.on("timer flush", flush);
+        rig.await(rig.sender.ask("collector", "begin"));
+        return rig;
+    }
+
+    @Test
+    void aTimerThatWouldFreeMemoryFiresWhileAnotherWaitsForIt() {
+        Rig rig = collectorOnTimers((turn, _) -> turn.remove(StateKey.bytes("old")), "sample");
+        rig.runSeconds(30);
+
+        assertThat(rig.alerts()).doesNotContain("memory-held collector");
+        assertThat(rig.diary("collector")).containsExactly("begin", "timer flush", "timer sample");
+    }
+
+    @Test
+    void itDoesSoBehindSeveralTimersAndAMessage() {
+        Rig rig = collectorOnTimers((turn, _) -> turn.remove(StateKey.bytes("old")), "one", "two", "three");
+        rig.send("collector", "grow");
+        rig.runSeconds(60);
+
+        assertThat(rig.alerts()).doesNotContain("memory-held collector");
+        assertThat(rig.diary("collector"))
+                .containsExactlyInAnyOrder("begin", "timer flush", "timer one", "timer two", "timer three", "grow");
+    }
+
+    @Test
+    void aTimerThatIsCancelledWaitsForRoomNoLonger() {
+        Rig rig = collectorOnTimers((turn, _) -> turn.cancelTimer("sample"), "sample");
+        rig.runSeconds(30);
+
+        assertThat(rig.alerts()).doesNotContain("memory-held collector");
+        assertThat(rig.diary("collector")).containsExactly("begin", "timer flush");
+    }
+
+    @Test
+    void timersKeepTheirOrderThroughAShortWait() {
+        Rig rig = collectorOnTimers((_, _) -> {}, "sample");
+        rig.runSeconds(9);
+        WaitsEndTest.limitMemory(rig, 64 * MIB);
+
+        assertThat(rig.awaitDiary("collector", 3)).containsExactly("begin", "timer sample", "timer flush");
+    }
+
     @Test
     void aTimerThatWouldFreeTheDiskFiresWhileAMessageWaitsForIt() {
         Rig rig = Rig.forBacklogs();

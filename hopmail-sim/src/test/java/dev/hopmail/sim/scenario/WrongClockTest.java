@@ -495,7 +495,7 @@ class WrongClockTest {
         assertThat(grid.statuses()).containsExactly(CONFIRMED);
     }
 
-    @KnownIssue
+    @Test
     void lanesAreSweptAfterALeadersClockWasFarAhead() {
         Rig rig = Rig.brisk();
         rig.create("a", "host-1");
@@ -510,7 +510,12 @@ class WrongClockTest {
         rig.runSeconds(90);
 
         int lanes = rig.inspect("b").lanes();
-        ExpectedFailure.rightBehaviour(() -> assertThat(lanes).isZero());
+        assertThat(lanes).isZero();
+
+        rig.create("c", "host-1");
+        rig.send("c", "write");
+        rig.send("a", "write");
+        assertThat(rig.awaitDiary("b", 3)).hasSize(3);
     }
 
     @Test
@@ -518,13 +523,12 @@ class WrongClockTest {
         assertThat(hostsAfterARescue()).doesNotContain("host-1", "host-2");
     }
 
-    @KnownIssue
+    @Test
     void norIsAnybodyFromAnotherDistrict() {
         grid = new Substations(1, 1);
         List<String> hosts = hostsAfterARescue();
 
-        assertThat(hosts).doesNotContain("host-2");
-        ExpectedFailure.rightBehaviour(() -> assertThat(hosts).doesNotContain("host-1"));
+        assertThat(hosts).doesNotContain("host-1", "host-2");
     }
 
     private List<String> hostsAfterARescue() {

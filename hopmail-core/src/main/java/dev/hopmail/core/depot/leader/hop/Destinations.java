@@ -120,7 +120,7 @@ final class Destinations {
         return shunnedUntil.containsKey(host.name()) || departures.lacksCode(host) || lacksClock(host);
     }
 
-    private boolean lacksClock(ClusterMap.Host host) {
+    boolean lacksClock(ClusterMap.Host host) {
         Uplinks.Uplink uplink = host.depot() == context.group() ? hosts.session(host.name()).uplink : null;
         return uplink != null && uplink.uncheckedBeats > UNCHECKED_BEATS;
     }

@@ -107,7 +107,7 @@ public final class Rescue {
 
     /** Its host has its copy. */
     public void loaded(Resident agent) {
-        stragglers.forget(agent);
+        stragglers.answered(agent);
     }
 
     public void addAlerts(List<DepotStatus.Alert> alerts) {

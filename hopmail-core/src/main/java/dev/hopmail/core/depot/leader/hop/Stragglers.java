@@ -68,7 +68,14 @@ final class Stragglers {
         return hosts;
     }
 
-    /** Its host has answered for its copy, or it has left. */
+    /** Its host has its copy. Another district may have sent it to one that cannot check its clock, and so runs nothing. */
+    void answered(Resident agent) {
+        ClusterMap.Host host = context.topology().host(agent.host);
+        if (host == null || !destinations.lacksClock(host)) {
+            forget(agent);
+        }
+    }
+
     void forget(Resident agent) {
         waits.remove(agent);
     }

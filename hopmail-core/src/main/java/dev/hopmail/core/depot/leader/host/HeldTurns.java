@@ -20,6 +20,7 @@ import dev.hopmail.core.uplink.TurnLimits;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -107,14 +108,16 @@ public final class HeldTurns {
                     hold, turn.actions() > FEW_ACTIONS || outgrows(agent, hold.state() + UNCOMMITTED_BYTES));
             return true;
         }
-        keep(hold);
         stay.holds().heldAttachment = turn.attachment();
         if (!hold.timer()) {
             passes.held(agent, input.key());
         }
-        endReservation(agent, stay.holds());
-        stay.holds().awaitedBytes = hold.state();
-        stay.holds().waitEndNanos = pace.waitEndNanos();
+        if (!hold.timer() || timerHeld(agent, input.key()).isBehind(input.key())) {
+            keep(hold);
+            endReservation(agent, stay.holds());
+            stay.holds().awaitedBytes = hold.state();
+            stay.holds().waitEndNanos = pace.waitEndNanos();
+        }
         context.propose(
                 hold.timer()
                         ? new DepotRecord.Attach(agent.name, agent.incarnation, turn.attachment(), false)
@@ -126,6 +129,17 @@ public final class HeldTurns {
             }
         });
         return false;
+    }
+
+    private Overtaking timerHeld(Resident agent, String timer) {
+        Holds own = AgentSession.of(agent).holds();
+        Overtaking known = own.overtaking;
+        Overtaking overtaking = known != null && (known.isBehind(timer) || (own.hold != null && own.hold.timer()))
+                ? known
+                : new Overtaking(agent, timer, context.env());
+        own.overtaking = overtaking;
+        context.afterCommit(() -> overtaking.held(timer));
+        return overtaking;
     }
 
     /** As {@link #outgrows}, but the whole depot's count nearly always spares it a wait for the agent's own. */
@@ -332,6 +346,7 @@ public final class HeldTurns {
             Hold hold = holds.remove();
             if (current(hold) && !mayRun(hold) && !passes.begin(hold)) {
                 holds.add(hold);
+                overtakingOf(hold).ifPresent(Overtaking::advance);
             } else if (current(hold)) {
                 release(hold);
             }
@@ -343,10 +358,16 @@ public final class HeldTurns {
         return hold.agent().session instanceof AgentSession stay && stay.hold() == hold;
     }
 
+    private static Optional<Overtaking> overtakingOf(Hold hold) {
+        return Optional.ofNullable(hold.timer() ? AgentSession.of(hold.agent()).holds().overtaking : null);
+    }
+
     /** New code may do something smaller. */
     private boolean mayRun(Hold hold) {
         return hold.agent().attachment != hold.attachment()
-                && (hold.bundle() != bundleOf(hold.agent()) || fits(hold, true));
+                && (hold.bundle() != bundleOf(hold.agent())
+                        || overtakingOf(hold).filter(Overtaking::isOver).isPresent()
+                        || fits(hold, true));
     }
 
     /** A hop, a new session or an operator's resume has given it a copy, which may try for itself. */
@@ -361,6 +382,9 @@ public final class HeldTurns {
         Resident agent = hold.agent();
         AgentSession stay = AgentSession.of(agent);
         stay.holds().hold = null;
+        if (hold.timer()) {
+            stay.holds().overtaking = null;
+        }
         if (stay.holds().pass == null) {
             stay.holds().leastMailbox = Long.MAX_VALUE;
         }

@@ -12,6 +12,10 @@ final class Holds {
     /** The last attachment on which a turn was held, which fences the turns behind that. */
     long heldAttachment;
 
+    /** Not null while a timer of its waits for room. */
+    @Nullable
+    Overtaking overtaking;
+
     // These are for Passes.
     Passes.@Nullable Pass pass;
     long passAtNanos;

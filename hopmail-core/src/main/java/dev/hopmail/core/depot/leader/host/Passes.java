@@ -150,6 +150,12 @@ final class Passes {
             }
         }
         pass.loaded = true;
-        return pass.mail || (pass.timers && stay.hold() == null && hasTimerDue(agent, pass.dueMicros));
+        return pass.mail || (pass.timers && timersGoOn(pass, stay.holds()));
+    }
+
+    private static boolean timersGoOn(Pass pass, Holds own) {
+        return own.hold == null
+                ? hasTimerDue(pass.agent, pass.dueMicros)
+                : own.overtaking != null && own.overtaking.advance();
     }
 }

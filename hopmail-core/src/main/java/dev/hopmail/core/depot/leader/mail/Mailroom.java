@@ -128,7 +128,7 @@ public final class Mailroom {
         long last = agent.lanes().last(sender);
         // A lane that has been used since the question would raise the floor to the present, and put fresh mail in
         // doubt.
-        boolean idle = last < Sweeper.idleBefore(context) || agent.ended;
+        boolean idle = Sweeper.idle(context).test(last) || agent.ended;
         if (last == Lanes.NONE
                 || last > mark
                 || !idle

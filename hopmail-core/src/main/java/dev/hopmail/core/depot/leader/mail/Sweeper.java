@@ -13,12 +13,14 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** Keeps lanes from growing for ever: visits each agent in turn, and asks the senders of idle lanes for their marks. */
 public final class Sweeper {
     private static final int QUESTIONS_PER_TICK = 1_024;
     private static final int ENDINGS_PER_TICK = 256;
     private static final int VISITS_AFTER_ENDING = 6;
+    private static final long FAR_AHEAD_MICROS = 3_600_000_000L;
     /** An agent with more waits for its turn, so that its senders are not all asked again and again. */
     private static final int FEW_LANES = 16;
 
@@ -61,8 +63,11 @@ public final class Sweeper {
         this.nextRound = context.env().nanos();
     }
 
-    static long idleBefore(GroupContext<?> context) {
-        return context.env().micros() - context.tuning().laneIdleMillis() * 1000L;
+    /** Judges a lane by its last number. One from a clock that was far ahead tells nothing, and must not keep its lane until then. */
+    static LongPredicate idle(GroupContext<?> context) {
+        long now = context.env().micros();
+        long before = now - context.tuning().laneIdleMillis() * 1000L;
+        return last -> last < before || last > now + FAR_AHEAD_MICROS;
     }
 
     public void tick() {
@@ -77,7 +82,7 @@ public final class Sweeper {
             nanosPerVisit = roundNanos / Math.max(1, unvisited);
         }
         budget = QUESTIONS_PER_TICK;
-        long idleBefore = idleBefore(context);
+        LongPredicate idle = idle(context);
         while (budget > 0 && !questions.isEmpty()) {
             Question question = questions.remove();
             if (question.agent().session != null) {
@@ -88,7 +93,7 @@ public final class Sweeper {
             Resident agent = round.next();
             unvisited--;
             onVisit.accept(agent);
-            visit(agent, idleBefore);
+            visit(agent, idle);
         }
     }
 
@@ -103,7 +108,7 @@ public final class Sweeper {
             Ending ending = endings.remove();
             Resident agent = ending.agent();
             if (agent.ended && agent.session != null && agent.lanes().size() <= FEW_LANES) {
-                visit(agent, Long.MAX_VALUE);
+                visit(agent, _ -> true);
                 visitSoon(agent, ending.visitsLeft() - 1);
             }
         }
@@ -152,7 +157,7 @@ public final class Sweeper {
     public void landed(Resident agent) {
         boolean crowded = agent.lanes().size() > QUESTIONS_PER_TICK && questions.size() < QUESTIONS_PER_TICK;
         if (crowded || agent.incarnation % 16 == 0) {
-            visit(agent, idleBefore(context));
+            visit(agent, idle(context));
         }
     }
 
@@ -164,7 +169,7 @@ public final class Sweeper {
                         >= context.tuning().laneIdleMillis() * 1_500_000L;
     }
 
-    private void visit(Resident agent, long idleBefore) {
+    private void visit(Resident agent, LongPredicate idle) {
         if (agent.session == null) {
             return;
         }
@@ -173,6 +178,6 @@ public final class Sweeper {
         } else {
             closeHistory(agent);
         }
-        agent.lanes().forEachIdle(agent.ended ? Long.MAX_VALUE : idleBefore, sender -> ask(agent, sender));
+        agent.lanes().forEachIdle(agent.ended ? _ -> true : idle, sender -> ask(agent, sender));
     }
 }
