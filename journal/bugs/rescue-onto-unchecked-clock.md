@@ -10,4 +10,4 @@
 
 **Test.** `WrongClockTest.nobodyIsRescuedOntoAHostThatCannotCheckItsClock`.
 
-**Cost.** None. Another district's depot does not know, and may still send agents there. `clock-skew` names the host.
+**Cost.** None. Another district's depot does not know, and [may still send agents there](far-rescue-onto-unchecked-clock.md). `clock-skew` names the host.
