@@ -8,6 +8,7 @@
 |---|---|---|
 | `blocked-agents-starve-neighbours` | It gave one sender 3 s to fill a mailbox. When that took longer, the next senders' mail got in and did not wait. That was seen for the first of them; the run in CI kept no figures | It waits until the mailbox is full |
 | `moves-back-elect-on-old-disk` | After 45 s the roster may move hosts, which can empty the depot that the script needs. That is from reading | Balancing is off |
+| `trust-disk-asks-nothing-over-http` | By reading, its order went over a connection from before the server's restart, and got no answer | Its rig drops connections that a server has closed |
 
 No verdict, limit or workload changed.
 
