@@ -12,4 +12,6 @@ Leaving the link unread would have needed no new frames, but it would hold up vo
 
 **Test.** `LargeEntriesTest.norWhileOtherServersEntriesAreArrivingThere`, and the two after it.
 
-**Cost.** One more round trip for each entry over 4 MiB. Not measured. Until an upgrade is finalised, nobody asks.
+**Cost.** One more round trip for each entry over 4 MiB. Until an upgrade is finalised, nobody asks.
+On very crowded cores, `faults/memory/largest-turns-kill-servers` twice ran only 76 and 77 of its 90 turns in time, and no process ended. A build from before this fix passed once.
+Run side by side, with and without the question, both passed, in 137 and 146 s. So the cause of those two failures is not known.
