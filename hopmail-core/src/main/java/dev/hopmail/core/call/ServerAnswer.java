@@ -50,6 +50,11 @@ public sealed interface ServerAnswer extends Answer {
     @Tag(4)
     record YourDistrict(District district) implements ServerAnswer {}
 
+    /** Where a host should show its landmarks, and whether the server's map has that host. */
+    @Tag(175)
+    @Since(District.Former.LEVEL)
+    record Depots(List<District.Former> depots, boolean listed) implements ServerAnswer {}
+
     /**
      * One member's status.
      *

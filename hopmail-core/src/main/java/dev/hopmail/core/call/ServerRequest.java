@@ -2,6 +2,7 @@ package dev.hopmail.core.call;
 
 import dev.hopmail.client.AgentFilter;
 import dev.hopmail.client.AgentInfo;
+import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.cluster.MapStamp;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
@@ -37,6 +38,14 @@ public sealed interface ServerRequest extends Request {
     /** Of a supervisor, by a host. */
     @Tag(2)
     record FindDistrict() implements ServerRequest {}
+
+    /**
+     * Of a supervisor, by a host that has landmarks of those depots. Answered with {@link ServerAnswer.Depots}. A host that the map
+     * lacks is given the first depot instead, which counts such hosts.
+     */
+    @Tag(175)
+    @Since(District.Former.LEVEL)
+    record FindDepots(List<Integer> depots) implements ServerRequest {}
 
     /** Of any member. */
     @Tag(3)

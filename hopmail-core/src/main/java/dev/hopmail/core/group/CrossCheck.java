@@ -161,10 +161,7 @@ final class CrossCheck {
                 leaders.ask(depot, 1, new GroupFrame.Check(log.landmark().boot()));
             }
         }
-        if (now - ledSince > OVERDUE_NANOS && unchecked.equals(Set.of(ClusterMap.ROSTER))) {
-            // Every depot has answered, and none knows of another.
-            pass(ClusterMap.ROSTER);
-        } else if (now - recordAt >= 0 && passed.size() > log.checks().passed().size()) {
+        if (now - recordAt >= 0 && passed.size() > log.checks().passed().size()) {
             recordAt = now + RECORD_NANOS;
             log.record(new Checks(true, List.copyOf(passed), log.checks().met()));
         }

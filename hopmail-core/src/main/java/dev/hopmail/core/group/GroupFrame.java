@@ -24,6 +24,7 @@ public sealed interface GroupFrame extends Frame {
      * @param hearsYou whether it has lately heard from the leader of the group that this goes to
      * @param boot as in its {@code Landmark}
      * @param strangers how many hosts show it a landmark of another log
+     * @param admitted how many other hosts it hears
      */
     @Tag(40)
     record Leading(
@@ -37,7 +38,8 @@ public sealed interface GroupFrame extends Frame {
             long boot,
             Landmark seen,
             long taken,
-            @Since(7) int strangers)
+            @Since(7) int strangers,
+            @Since(7) int admitted)
             implements GroupFrame, Control, Testimony {}
 
     /**

@@ -52,6 +52,7 @@ final class Leaders {
         long hasOwnDownStamp;
         Grant grant = Grant.NONE;
         int strangers;
+        int admitted;
 
         Leader(Peers.Peer peer, long now) {
             this.peer = peer;
@@ -73,6 +74,8 @@ final class Leaders {
     private int hostsReportedDown;
     private int ownStrangers;
     private int othersStrangers;
+    private int ownAdmitted;
+    private int othersAdmitted;
 
     Leaders(GroupContext<?> context, Service<?> service, Seen seen, Peers peers, CutNumber cut) {
         this.cut = cut;
@@ -186,13 +189,19 @@ final class Leaders {
         return leader == null ? ownGrant : leader.grant;
     }
 
-    void hearsStrangers(int hosts) {
+    void hearsStrangers(int hosts, int admitted) {
         ownStrangers = hosts;
+        ownAdmitted = admitted;
     }
 
-    /** Whether most of the cluster's hosts are {@link Strangers}. */
+    /** Whether most of the hosts that depots hear are {@link Strangers}. */
     boolean begunAnew() {
-        return ownStrangers + othersStrangers > context.topology().map().hosts().size() / 2;
+        return ownStrangers + othersStrangers > ownAdmitted + othersAdmitted;
+    }
+
+    /** Whether it has led for so short a time that some depots' counts may be missing. */
+    boolean stillCounting() {
+        return context.env().nanos() - ledSince < STALE_NANOS;
     }
 
     int reportedDown() {
@@ -233,6 +242,8 @@ final class Leaders {
         }
         othersStrangers += leading.strangers() - leader.strangers;
         leader.strangers = leading.strangers();
+        othersAdmitted += leading.admitted() - leader.admitted;
+        leader.admitted = leading.admitted();
         leader.grant = leading.grant();
         leader.gatherNanos = leading.gatherNanos();
         if (news && context.leading()) {
@@ -307,7 +318,8 @@ final class Leaders {
                 context.landmark().boot(),
                 seen.of(to),
                 service.takenFrom(to),
-                ownStrangers);
+                ownStrangers,
+                ownAdmitted);
     }
 
     GroupFrame.Scouting scouting(int to) {

@@ -184,7 +184,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         service.tick();
         tenure.tick();
         if (leading) {
-            leaders.hearsStrangers(strangers.count(topology, group));
+            leaders.hearsStrangers(strangers.count(topology, group), strangers.admitted());
             leaders.tick(service.hostsDown(), service.grant(usualGrant()));
             crossCheck.tick();
         } else if (!haltNoted && !log.halted().isEmpty()) {
@@ -238,7 +238,7 @@ public final class Member<R> implements Node, GroupContext<R> {
 
     private void dispatch(Link link, Frame frame) {
         Identity.Role role = link.peer().role();
-        if (frame instanceof Testimony testimony && strangers.turnsAway(link, testimony)) {
+        if (frame instanceof Testimony testimony && strangers.turnsAway(link, testimony, topology, group)) {
             return;
         }
         if (frame instanceof Testimony testimony && !witnesses.hear(link, testimony)) {
@@ -392,7 +392,10 @@ public final class Member<R> implements Node, GroupContext<R> {
             link.send(new CallFrame.NotLeader(id, "", log.term()));
         } else if ((request instanceof AgentRequest || request instanceof ServerRequest.ListResidents)
                 && leaders.begunAnew()) {
-            link.send(CallFrame.Return.of(id, Strangers.REFUSAL));
+            link.send(
+                    leaders.stillCounting()
+                            ? new CallFrame.NotLeader(id, "", log.term())
+                            : CallFrame.Return.of(id, Strangers.REFUSAL));
         } else if (request instanceof ServerRequest.CommitRevocations) {
             batches.afterCommit(() -> link.send(CallFrame.Return.of(id, new ServerAnswer.Done())));
         } else {

@@ -3,12 +3,15 @@ package dev.hopmail.core.group;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.log.ReplicatedLog;
 import dev.hopmail.core.log.Testimony;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,7 +19,7 @@ import java.util.TreeMap;
 /**
  * The hosts that remember another log of this depot, or a later era, as when every server's disk has been emptied. Such a host is
  * not heard, so it runs nothing and keeps its landmark. It halts nobody else, since a stolen one could say the same.
- * But while most of the cluster's hosts say so, clients are refused.
+ * But while most of the hosts that are heard say so, clients are refused.
  */
 final class Strangers {
     /** Earlier releases show the landmarks of past eras too. */
@@ -26,11 +29,14 @@ final class Strangers {
 
     static final ServerAnswer.Refused REFUSAL = new ServerAnswer.Refused(
             Problem.HALTED,
-            "the cluster serves nothing until a restore, since most hosts remember data that its servers have lost");
+            "the cluster serves nothing until a restore, since most hosts that it hears remember data that its servers have lost");
 
     private final Env env;
     private final ReplicatedLog log;
     private final Map<String, Long> heardAt = new TreeMap<>();
+    /** Oldest first. */
+    private final Map<String, Long> admittedAt = new LinkedHashMap<>(16, 0.75f, true);
+
     private long laterDials;
 
     Strangers(Env env, ReplicatedLog log) {
@@ -39,25 +45,44 @@ final class Strangers {
         this.laterDials = env.eras().laterDials();
     }
 
-    boolean turnsAway(Link link, Testimony testimony) {
+    boolean turnsAway(Link link, Testimony testimony, Topology topology, int depot) {
         boolean stranger = link.peer().role() == Identity.Role.HOST
                 && link.peerRelease().newest() >= LEVEL_OF_HOSTS_THAT_TELL_ERAS
                 && !log.owns(testimony.seen());
         // A member that is being refilled knows no host's landmark.
-        if (stranger && log.elected()) {
+        if (stranger && log.elected() && answersFor(topology, depot, link.peer().name())) {
             heardAt.put(link.peer().name(), env.nanos());
+        } else if (!stranger && link.peer().role() == Identity.Role.HOST) {
+            admittedAt.put(link.peer().name(), env.nanos());
         }
         return stranger;
     }
 
-    /** Only that depot's own hosts count, so that one stolen key counts once. */
+    /** One depot for each host, so that a stolen key counts once. Emptied servers have forgotten the hosts that were added. */
+    private static boolean answersFor(Topology topology, int depot, String name) {
+        ClusterMap.Host host = topology.host(name);
+        return host != null
+                ? host.depot() == depot
+                : !topology.removedHost(name) && topology.depots().indexOf(depot) == 0;
+    }
+
+    /** How many other hosts it has lately heard. */
+    int admitted() {
+        long now = env.nanos();
+        for (Iterator<Long> oldest = admittedAt.values().iterator();
+                oldest.hasNext() && now - oldest.next() > MEMORY_NANOS; ) {
+            oldest.remove();
+        }
+        return env.levels().current() < LEVEL_OF_HOSTS_THAT_TELL_ERAS ? 0 : admittedAt.size();
+    }
+
     int count(Topology topology, int depot) {
         review();
         if (heardAt.isEmpty() || env.levels().current() < LEVEL_OF_HOSTS_THAT_TELL_ERAS) {
             return 0;
         }
-        return (int) topology.district(depot).stream()
-                .filter(host -> heardAt.containsKey(host.name()))
+        return (int) heardAt.keySet().stream()
+                .filter(host -> answersFor(topology, depot, host))
                 .count();
     }
 

@@ -1,5 +1,7 @@
 package dev.hopmail.core.host;
 
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
@@ -69,7 +71,7 @@ final class DepotLinks {
     private final Consumer<Link> onLost;
     private final Runnable onCodeReady;
     private final DepotClock clock;
-    private final Map<Integer, District> formerDistricts = new TreeMap<>();
+    private final Map<Integer, District.Former> formerDistricts = new TreeMap<>();
     private final List<Line> lines = new ArrayList<>();
     private Consumer<District> onDistrict = _ -> {};
     private @Nullable District district;
@@ -86,6 +88,7 @@ final class DepotLinks {
     private int lonelyBeats;
     private int leaderlessBeats;
     private int unservedBeats;
+    private int unlistedRestBeats;
     private boolean borrowsClocks;
     private long codeRequests;
     private boolean codePending;
@@ -140,17 +143,18 @@ final class DepotLinks {
     /** Takes any frame that concerns the links themselves. */
     void heard(Link link, Frame frame) {
         if (frame instanceof CallFrame.Return answer && link.equals(seed)) {
-            link.close();
-            seed = null;
-            if (answer.answer() instanceof ServerAnswer.YourDistrict yours) {
+            if (answer.answer() instanceof ServerAnswer.Depots found) {
+                testifyTo(found);
+            } else if (answer.answer() instanceof ServerAnswer.YourDistrict yours) {
                 adopt(yours.district());
                 if (district != null && district.depot() != yours.district().depot()) {
-                    formerDistricts.put(yours.district().depot(), yours.district());
+                    noteFormer(yours.district());
                 }
             } else if (answer.answer() instanceof ServerAnswer.Refused refused && !complaint.equals(refused.detail())) {
                 complaint = refused.detail();
                 LOG.warn("The cluster does not take this host yet: {}", complaint);
             }
+            askAfterOtherDepotsOrClose(link, answer.answer());
             return;
         }
         // A depot answers a witness even as it turns the host away.
@@ -170,6 +174,45 @@ final class DepotLinks {
             clock.heard(link.peer().name(), time);
         } else if (frame instanceof GroupFrame.Remember later) {
             seen.replace(era(), link.peerGroup(), later.judgedSeal(), later.landmark());
+        }
+    }
+
+    private void noteFormer(District former) {
+        formerDistricts.put(former.depot(), new District.Former(former.depot(), former.members()));
+    }
+
+    private List<Integer> depotsSeenBut(int own) {
+        return seen.groups(era()).stream().filter(depot -> depot != own).toList();
+    }
+
+    private void askAfterOtherDepotsOrClose(Link link, Answer answer) {
+        List<Integer> depots = List.of();
+        if (answer instanceof ServerAnswer.YourDistrict && district != null) {
+            depots = depotsSeenBut(district.depot()).stream()
+                    .filter(depot -> !formerDistricts.containsKey(depot))
+                    .toList();
+        } else if (answer instanceof ServerAnswer.Refused refused && refused.problem() == Problem.UNKNOWN_HOST) {
+            depots = seen.groups(era());
+        }
+        if (depots.isEmpty() || link.level() < District.Former.LEVEL) {
+            link.close();
+            seed = null;
+        } else {
+            link.send(new CallFrame.Call(2, new ServerRequest.FindDepots(depots), null));
+        }
+    }
+
+    private void testifyTo(ServerAnswer.Depots found) {
+        for (District.Former depot : found.depots()) {
+            if (found.listed()) {
+                formerDistricts.put(depot.depot(), depot);
+                FormerDepot.testify(env, depot, seen.of(era(), depot.depot()));
+            } else if (unlistedRestBeats == 0) {
+                unlistedRestBeats = SILENT_BEATS;
+                seen.groups(era()).stream()
+                        .limit(1)
+                        .forEach(any -> FormerDepot.testify(env, depot, seen.of(era(), any)));
+            }
         }
     }
 
@@ -254,7 +297,7 @@ final class DepotLinks {
         district = newer;
         onDistrict.accept(newer);
         if (older != null && older.depot() != newer.depot()) {
-            formerDistricts.put(older.depot(), older);
+            noteFormer(older);
             formerDistricts.remove(newer.depot());
             clock.carryOver();
         }
@@ -409,6 +452,7 @@ final class DepotLinks {
     /** Called at each {@link HostFrame.Beat#INTERVAL_NANOS}. On a {@code busy} uplink the beat waits to share a turn's packet. */
     void beat(long timersHeldMicros, boolean busy) {
         lastHeldMicros = timersHeldMicros;
+        unlistedRestBeats = Math.max(0, unlistedRestBeats - 1);
         turnBackIfUnserved();
         borrowClocksIfUnchecked();
         boolean wantsTime = clock.wantsTime();
@@ -435,7 +479,7 @@ final class DepotLinks {
             // Its depot may have halted, and a FormerDepot gone back with it.
             leaderlessBeats = 0;
             formerDistricts.forEach((depot, former) -> FormerDepot.testify(env, former, seen.of(era(), depot)));
-            lost |= seen.hasAnyBut(era(), district.depot());
+            lost |= !depotsSeenBut(district.depot()).isEmpty();
         }
         if (lost && (seed == null || ++seedBeats > SILENT_BEATS || district != null)) {
             askSeed();

@@ -8,15 +8,15 @@ import dev.hopmail.core.node.Link;
 import java.util.List;
 
 /**
- * Bears witness to a depot that the host has left, while its present one has no leader. Every server may
- * have gone back to before the move, and then nobody else remembers that depot's later commits.
+ * Bears witness to a depot that does not serve the host. Every server may have gone back to before it moved or was
+ * added, and then nobody else remembers what was committed since.
  */
 final class FormerDepot {
     private static final long LINGER_NANOS = 3_000_000_000L;
 
     private FormerDepot() {}
 
-    static void testify(Env env, District former, Landmark seen) {
+    static void testify(Env env, District.Former former, Landmark seen) {
         if (seen.equals(Landmark.NONE)) {
             return;
         }

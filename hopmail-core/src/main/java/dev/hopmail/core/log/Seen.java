@@ -1,6 +1,7 @@
 package dev.hopmail.core.log;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 
@@ -42,9 +43,12 @@ public final class Seen {
         return kept != null && kept.era() == inEra ? kept.landmark() : Landmark.NONE;
     }
 
-    public synchronized boolean hasAnyBut(long inEra, int group) {
-        return byGroup.entrySet().stream()
-                .anyMatch(each -> each.getKey() != group && each.getValue().era() == inEra);
+    /** Those of which it has a landmark. */
+    public synchronized List<Integer> groups(long inEra) {
+        return byGroup.keySet().stream()
+                .filter(group -> !of(inEra, group).equals(Landmark.NONE))
+                .sorted()
+                .toList();
     }
 
     public synchronized void replace(int group, long judgedSeal, Landmark newer) {

@@ -264,6 +264,7 @@ public final class ServerSupervisor implements Node {
             when !isHost -> reply.accept(new RosterAnswer.Version(topology.map().version()));
             case ServerRequest.AskMembers ask when !isHost -> MemberPoll.take(env, members, running, ask, reply);
             case ServerRequest.FindDistrict _ when isHost -> reply.accept(districtOf(caller.name()));
+            case ServerRequest.FindDepots find when isHost -> reply.accept(depots(find.depots(), host != null));
             case SupervisorRequest.FetchPiece fetch
             when host != null || caller.may(Identity.Role.ADMIN) ->
                 relays.fetch(caller, fetch, piece -> {
@@ -302,6 +303,21 @@ public final class ServerSupervisor implements Node {
             env.schedule(RosterLink.BEAT_NANOS, exit);
         }
         return new ServerAnswer.Done();
+    }
+
+    private Answer depots(List<Integer> wanted, boolean listed) {
+        Set<Integer> given =
+                Set.copyOf(listed ? wanted : topology.depots().stream().limit(1).toList());
+        return new ServerAnswer.Depots(
+                topology.depots().stream()
+                        .filter(given::contains)
+                        .map(depot -> new District.Former(
+                                depot,
+                                topology.map().servers().stream()
+                                        .filter(each -> topology.members(depot).contains(each.name()))
+                                        .toList()))
+                        .toList(),
+                listed);
     }
 
     private Answer districtOf(String host) {

@@ -118,6 +118,7 @@ class LostCreationTest {
                             word.boot(),
                             word.seen(),
                             0,
+                            0,
                             0)
                     : frame;
         });

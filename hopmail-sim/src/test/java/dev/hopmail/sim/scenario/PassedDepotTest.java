@@ -48,13 +48,12 @@ class PassedDepotTest {
         assertThat(Images.halt(rig.cluster, passed)).startsWith("host-1");
     }
 
-    @KnownIssue
+    @Test
     void andDoesSoAfterItsOwnRestart() {
         rig.machine("host-1").kill();
         rig.cluster.restart(rig.machine("host-1"));
         rig.runSeconds(30);
 
-        ExpectedFailure.rightBehaviour(
-                () -> assertThat(Images.halt(rig.cluster, passed)).isNotEmpty());
+        assertThat(Images.halt(rig.cluster, passed)).startsWith("host-1");
     }
 }

@@ -126,15 +126,18 @@ class SilentDepotTest {
 
     @KnownIssue
     void norDoesOneWhoseRosterWentBackAsFar() {
-        expectNoSecondCreationAfterAllGoBackBut(List.of());
+        Throwable refusal = createAgainAfterAllGoBackBut(List.of());
+        ExpectedFailure.rightBehaviour(() -> assertThat(refusal).isNotNull());
     }
 
-    @KnownIssue
+    @Test
     void norOneWhoseRosterIsSilentWhileNoRunningServerKnowsOfTheDepot() {
-        expectNoSecondCreationAfterAllGoBackBut(cluster.founding().members(ClusterMap.ROSTER));
+        assertThat(createAgainAfterAllGoBackBut(cluster.founding().members(ClusterMap.ROSTER)))
+                .isNotNull();
+        assertThat(awaited()).containsExactly(ClusterMap.ROSTER);
     }
 
-    private void expectNoSecondCreationAfterAllGoBackBut(List<String> off) {
+    private Throwable createAgainAfterAllGoBackBut(List<String> off) {
         start(others);
         Map<SimServer, Folder> images = new LinkedHashMap<>();
         cluster.servers().stream()
@@ -147,7 +150,6 @@ class SilentDepotTest {
         images.forEach(SimServer::swapFolder);
         start(images.keySet().stream().map(SimServer::machine).toList());
 
-        Throwable refusal = catchThrowable(() -> create("twice", "host-1"));
-        ExpectedFailure.rightBehaviour(() -> assertThat(refusal).isNotNull());
+        return catchThrowable(() -> create("twice", "host-1"));
     }
 }

@@ -484,7 +484,7 @@ class WitnessTest {
         assertThat(halt(depot)).isNotEmpty();
     }
 
-    @KnownIssue
+    @Test
     void serversThatWereAllEmptiedCreateNoNameAgainBeforeMostHostsAreHeard() {
         saveFirstMail();
         rig.runSeconds(2);
@@ -493,6 +493,6 @@ class WitnessTest {
         rig.runSeconds(10);
 
         Throwable refusal = catchThrowable(() -> rig.await(rig.newClient().create("a", Rig.TYPE, "host-1", null)));
-        ExpectedFailure.rightBehaviour(() -> assertThat(refusal).isNotNull());
+        assertThat(refusal).hasFieldOrPropertyWithValue("problem", Problem.HALTED);
     }
 }
