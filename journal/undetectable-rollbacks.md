@@ -19,6 +19,15 @@ take back, which a guest does not have, and it would stall a group whenever one 
 hypervisor's generation id could tell the runs apart, but Linux gives processes no portable way to read it. So this stays
 an assumption: restore such a machine without its memory, or count it as a bad disk and keep the other members up.
 
+A second reading found the argument sound, for groups of three and five and while no witness is heard. It shows only that the loss cannot be prevented.
+Noticing it afterwards is another matter, and is possible but for the next case.
+
+## A short fork, long ago
+
+Suppose that a log kept a summary which told, for any shorter log of the same leader, whether that is its own beginning. Trying every candidate for the first entry,
+then for the second, and so on, would read the whole log back out of the summary. So no summary of bounded size judges every fork, and a resumed leader need not
+notice anything by which to mark the place. A snapshot's [trail](bugs/snapshot-hides-a-fork.md) therefore thins with age.
+
 ## An earlier folder on another machine, after `trust-disk`
 
 The same two runs, with "snapshot" read as "its folder is copied to another machine and trusted there". The first

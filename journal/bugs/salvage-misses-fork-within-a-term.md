@@ -16,4 +16,4 @@ A running member is asked for its digest there, and a cut stores its own. Where 
 It also refuses a fork of which one side never committed, since a disk cannot tell.
 
 **What is left.** A copy that keeps no entry from where the other ends cannot be compared with it, and refusing that would refuse every laggard. Nor can a log that ends before a cut does.
-A backup does not ask for the digest before it adds a cut. `LostFutureTest` has expected failures for the first and the last.
+A backup does not ask for the digest before it adds a cut. [Later](snapshot-hides-a-fork.md) [fixes](backup-goes-on-across-a-fork.md) took up all three.

@@ -12,13 +12,15 @@ import java.util.stream.Stream;
  * @param key seals the group's landmarks
  * @param earlier the latest terms before that one which have entries in the log, oldest first
  * @param digest the log's, just before that term
+ * @param trustedTerm the latest whose leader was elected on an operator's word, and so may have lacked commits, or 0
  */
 public record History(
         long boot,
         String key,
         List<Reign> earlier,
-        @Since(7) long digest) {
-    static final History NONE = new History(0, "", List.of(), Digests.UNKNOWN);
+        @Since(7) long digest,
+        @Since(7) long trustedTerm) {
+    static final History NONE = new History(0, "", List.of(), Digests.UNKNOWN, 0);
 
     /** Each roll repeats them, at about 15 bytes each. */
     static final int MOST_REIGNS = 128;
@@ -50,7 +52,11 @@ public record History(
         List<Reign> reigns = Stream.concat(earlier.stream(), Stream.of(new Reign(end, boot)))
                 .skip(nextForgotten().size())
                 .toList();
-        return new History(leaderBoot, key.isEmpty() ? newKey.get() : key, reigns, endDigest);
+        return new History(leaderBoot, key.isEmpty() ? newKey.get() : key, reigns, endDigest, trustedTerm);
+    }
+
+    History trustedIn(long term) {
+        return new History(boot, key, earlier, digest, term);
     }
 
     /** What the next term's history has no room for. */
@@ -60,7 +66,7 @@ public record History(
 
     History remembering(List<Reign> forgotten) {
         return new History(
-                boot, key, Stream.concat(forgotten.stream(), earlier.stream()).toList(), digest);
+                boot, key, Stream.concat(forgotten.stream(), earlier.stream()).toList(), digest, trustedTerm);
     }
 
     /** The same for all logs of one key, and gives nothing of it away. */

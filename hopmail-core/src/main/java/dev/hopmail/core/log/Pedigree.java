@@ -45,7 +45,7 @@ public record Pedigree(Mark last, Mark committed, History history, boolean halte
         return new Pedigree(
                 Mark.of(end, history, Digests.UNKNOWN),
                 Mark.of(commit, rollAtCommit.history(), digestAtCommit),
-                new History(history.boot(), "", history.earlier(), Digests.UNKNOWN),
+                new History(history.boot(), "", history.earlier(), Digests.UNKNOWN, history.trustedTerm()),
                 !roll.halt().isEmpty());
     }
 

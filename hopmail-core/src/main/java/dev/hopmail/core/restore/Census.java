@@ -31,11 +31,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where every agent is, found by replaying one group at a time. It keeps names and parcels, and no resident or long backlog. In one cut
- * each living name has exactly one copy. Among logs of different moments the highest incarnation counts.
+ * each living name has exactly one copy. Among logs of different moments the latest {@link Stay} counts.
  */
 final class Census {
     /** An agent's newest copy. {@code parcel} is null if it is resident, and {@code ended} says that it has retired. */
-    record Whereabouts(Location location, @Nullable Shipment parcel, boolean ended) {}
+    record Whereabouts(Location location, @Nullable Shipment parcel, boolean ended, long era) {
+        private Stay stay() {
+            return new Stay(era, location.incarnation());
+        }
+    }
+
+    /** A restore may have undone any hop or retirement of an earlier era, so incarnations are compared only within one. */
+    private record Stay(long era, long incarnation) {
+        boolean after(Stay other) {
+            return era != other.era ? era > other.era : incarnation > other.incarnation;
+        }
+
+        Stay orLater(Stay other) {
+            return other.after(this) ? other : this;
+        }
+    }
 
     /** Unless it is {@code whole}, its backlog has been left in its source. */
     record Shipment(int source, Parcel parcel, boolean whole) {}
@@ -55,8 +70,8 @@ final class Census {
     private final Map<String, Whereabouts> agents = new HashMap<>();
     private final Map<Integer, List<Inbound.Landed>> landed = new TreeMap<>();
     private final List<Shipment> shipments = new ArrayList<>();
-    /** The latest incarnation that a pointer names. */
-    private final Map<String, Long> pointedAt = new HashMap<>();
+    /** The latest that a pointer names. */
+    private final Map<String, Stay> pointedAt = new HashMap<>();
 
     private final Map<String, Long> lastSaved = new HashMap<>();
 
@@ -84,11 +99,17 @@ final class Census {
 
     private void countDepot(int depot, DepotState state) {
         for (Resident agent : state.agents()) {
-            found(agent.name, new Whereabouts(new Location(agent.host, depot, agent.incarnation), null, agent.ended));
+            found(
+                    agent.name,
+                    new Whereabouts(
+                            new Location(agent.host, depot, agent.incarnation),
+                            null,
+                            agent.ended,
+                            remains.eraOf(depot)));
             countLanes(() -> agent.lanes().image(false));
         }
-        state.pointers.forEach(
-                (agent, pointer) -> pointedAt.merge(agent, pointer.next().incarnation(), Math::max));
+        state.pointers.forEach((agent, pointer) -> pointedAt.merge(
+                agent, new Stay(remains.eraOf(depot), pointer.next().incarnation()), Stay::orLater));
         for (Parcel parcel : state.outbound.parcels()) {
             Backlog backlog = state.outbound.backlog(parcel.id());
             boolean whole = backlog == null || backlog.footprint() <= KEPT_BACKLOG_BYTES;
@@ -106,7 +127,7 @@ final class Census {
     private void countParcels() {
         for (Shipment shipment : shipments) {
             Parcel.Id id = shipment.parcel().id();
-            boolean arrived = remains.ofOneEra(shipment.source(), id.group())
+            boolean arrived = remains.eraOf(shipment.source()) == remains.eraOf(id.group())
                     && landed.getOrDefault(id.group(), List.of()).stream()
                             .anyMatch(channel -> channel.source() == shipment.source() && channel.has(id.number()));
             if (!arrived && landed.containsKey(id.group())) {
@@ -114,7 +135,7 @@ final class Census {
                 Location location = cargo instanceof AgentImage image
                         ? new Location(image.host(), id.group(), image.incarnation())
                         : new Location(((Newborn) cargo).host(), id.group(), 1);
-                found(cargo.name(), new Whereabouts(location, shipment, false));
+                found(cargo.name(), new Whereabouts(location, shipment, false, remains.eraOf(shipment.source())));
                 if (cargo instanceof AgentImage image) {
                     countLanes(image::lanes);
                 }
@@ -138,7 +159,7 @@ final class Census {
     private void found(String agent, Whereabouts copy) {
         agents.merge(agent, copy, (first, second) -> {
             doubled.add(agent);
-            return second.location().incarnation() > first.location().incarnation() ? second : first;
+            return second.stay().after(first.stay()) ? second : first;
         });
     }
 
@@ -158,27 +179,28 @@ final class Census {
         evenness.sent(home, issued, parcels);
         parcels.forEach(parcel -> shipments.add(new Shipment(home, parcel, true)));
         countParcels();
-        names.forEach(this::countName);
+        names.forEach(name -> countName(name, remains.eraOf(home)));
     }
 
-    private void countName(HomeItem.Name name) {
+    private void countName(HomeItem.Name name, long era) {
         if (!name.retired()) {
-            expect(name.agent(), name.location().incarnation());
+            expect(name.agent(), new Stay(era, name.location().incarnation()));
             return;
         }
-        pointedAt.remove(name.agent());
+        pointedAt.computeIfPresent(name.agent(), (_, stay) -> stay.era() > era ? stay : null);
         Whereabouts copy = agents.get(name.agent());
-        if (copy != null && !copy.ended()) {
+        if (copy != null && !copy.ended() && copy.era() <= era) {
             agents.remove(name.agent());
             doubled.add(name.agent());
         }
     }
 
-    private void expect(String agent, long incarnation) {
+    private void expect(String agent, Stay stay) {
         Whereabouts copy = agents.get(agent);
         if (copy == null) {
             lost.add(agent);
-        } else if (copy.location().incarnation() < incarnation) {
+        } else if (stay.era() >= copy.era()
+                && stay.incarnation() > copy.location().incarnation()) {
             outdated.add(agent);
         }
     }

@@ -50,6 +50,7 @@ final class Evenness {
         ends.used().stream()
                 .filter(channel -> !inMap(channel.target()))
                 .forEach(channel -> later(channel.source(), channel.target()));
+        remains.undone().forEach(found::add);
         return found.stream().sorted().toList();
     }
 

@@ -139,13 +139,14 @@ final class LogChoice {
     }
 
     /**
-     * Whether that copy lacks a commit of the other. In a sound group, tails that differ never committed. A halt or a second
-     * founding shows that the group was not sound, and a member forgets in a restart how much had committed.
+     * Whether that copy lacks a commit of the other. In a sound group, tails that differ never committed. A halt, a trusted disk or a
+     * second founding shows that the group may not have been sound, and a member forgets in a restart how much had committed.
      */
     private boolean misses(LogCopy copy, LogCopy other) {
         Pedigree own = copy.pedigree();
         Pedigree theirs = other.pedigree();
         boolean sound = own.halted() == theirs.halted()
+                && own.history().trustedTerm() == theirs.history().trustedTerm()
                 && !own.foundedApartFrom(theirs.last().founding());
         return rivals.are(copy, other)
                 || own.relationTo(sound ? theirs.committed() : theirs.last()).lacks();

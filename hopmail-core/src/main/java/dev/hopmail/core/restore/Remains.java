@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a restore starts from: for each group, its newest log or its part of a backup. */
@@ -141,12 +142,26 @@ public final class Remains {
         return dropped;
     }
 
-    /** Whether what is left of those two groups is of one era. Each era numbers its parcels anew. */
-    boolean ofOneEra(int group, int other) {
-        return backup == null
-                || seen == null
-                || backup.manifest().era() == seen.era()
-                || parts.containsKey(group) == parts.containsKey(other);
+    /** That of what is left of the group. Each era numbers its parcels anew, and may use incarnations again. */
+    long eraOf(int group) {
+        if (backup != null && (seen == null || parts.containsKey(group))) {
+            return backup.manifest().era();
+        }
+        return seen == null ? 0 : seen.era();
+    }
+
+    /** A clause, if some group comes from a cut that a restore has since undone. */
+    Stream<String> undone() {
+        if (backup == null || seen == null || parts.isEmpty()) {
+            return Stream.empty();
+        }
+        Manifest cut = backup.manifest();
+        return seen.restores().stream()
+                .filter(restore -> restore.source() == Restore.Source.BACKUP
+                        && restore.fromEra() == cut.era()
+                        && restore.cut() < cut.cut())
+                .map(restore -> "cut " + cut.cut() + " brings back what the restore of cut " + restore.cut()
+                        + " undid (see --cut)");
     }
 
     /** Null unless the group comes from a log. */

@@ -117,6 +117,9 @@ final class Rewrite {
             Census.Whereabouts copy = census.agents().get(agent);
             if (!known.retired()) {
                 names.put(agent, copy == null ? known.retiredWith(List.of()) : known.at(copy.location()));
+            } else if (copy != null && !copy.ended()) {
+                // A restore undid that retirement.
+                names.put(agent, new HomeItem.Name(agent, copy.location(), known.creator(), known.token()));
             }
         }
         items.addAll(names.values());

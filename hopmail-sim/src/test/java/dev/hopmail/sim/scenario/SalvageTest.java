@@ -207,6 +207,44 @@ class SalvageTest {
         assertThat(rig.diary("later")).containsSubsequence("first", "hop", "new");
     }
 
+    /** Gives a cut that has that mistake, which a restore has then undone. */
+    private Backup undo(Runnable mistake) {
+        Backup before = new Backup(rig.cluster);
+        mistake.run();
+        Backup undone = new Backup(rig.cluster);
+        before.restore();
+        rig.runSeconds(10);
+        rig.await(rig.newClient().sender("ops/since").ask("a", "since"));
+        return undone;
+    }
+
+    @Test
+    void aRetirementThatARestoreUndidEndsNoAgent() {
+        Backup undone = undo(() -> {
+            rig.send("a", "retire");
+            rig.until(() -> rig.copies() == 1);
+        });
+        lose(rig.home());
+
+        assertThat(undone.salvage().losses().doubled()).isEmpty();
+
+        ask("a", "new");
+        assertThat(rig.diary("a")).containsSubsequence("first", "since", "new");
+    }
+
+    @Test
+    void norDoesAHopThatItUndidOutrankThePresentCopy() {
+        Backup undone = undo(() -> rig.move("a", "host-3"));
+        lose(rig.depotOf("host-3"));
+
+        Losses losses = undone.salvage().losses();
+
+        ask("a", "new");
+        assertThat(rig.diary("a")).containsSubsequence("first", "since", "new");
+        assertThat(losses.outdated()).isEmpty();
+        assertThat(losses.conflicts()).anyMatch(clause -> clause.contains("brings back what the restore"));
+    }
+
     @Test
     void anAgentThatWentBackNumbersItsMailAboveWhatAFastClockLeftInLanes() {
         Backup backup = new Backup(rig.cluster);
@@ -314,6 +352,32 @@ class SalvageTest {
 
         assertThatThrownBy(() -> Remains.salvaged(disks().toList(), null, null))
                 .hasMessageContaining("another on server-3");
+    }
+
+    @Test
+    void andThoseOfASideThatHeldNoElectionWhileTheOtherWasTrusted() {
+        int depot = rig.depotOf("host-1");
+        SimServer keeper = rig.leaderOf(depot);
+        List<SimServer> others =
+                servers.stream().filter(server -> !server.equals(keeper)).toList();
+        others.getFirst().machine().kill();
+        rig.send("a", "acknowledged");
+        rig.awaitDiary("a", 2);
+        rig.cluster.hosts().forEach(host -> host.machine().kill());
+        keeper.machine().kill();
+        others.getLast().machine().kill();
+        others.getLast().swapFolder(others.getLast().folder().empty());
+        others.forEach(server -> rig.cluster.restart(server.machine()));
+        rig.runSeconds(5);
+        others.forEach(server -> rig.trustDisk(server.machine().name(), depot, true));
+        rig.runSeconds(5);
+        assertThat(rig.cluster.leader(depot)).isPresent();
+
+        List<DiskCopy> disks = servers.stream()
+                .flatMap(server -> DiskCopy.of(server).stream())
+                .filter(disk -> disk.group() == depot)
+                .toList();
+        assertThatThrownBy(() -> Remains.salvaged(disks, null, null)).hasMessageContaining("--prefer");
     }
 
     @Test

@@ -495,4 +495,15 @@ class WitnessTest {
         Throwable refusal = catchThrowable(() -> rig.await(rig.newClient().create("a", Rig.TYPE, "host-1", null)));
         assertThat(refusal).hasFieldOrPropertyWithValue("problem", Problem.HALTED);
     }
+
+    @KnownIssue
+    void norBeforeAnyIs() {
+        saveFirstMail();
+        rig.cluster.hosts().forEach(host -> host.machine().kill());
+        rebootOn(servers.stream().map(server -> server.folder().empty()).toList());
+        rig.runSeconds(10);
+
+        Problem problem = Calling.problem(rig, rig.newClient().inspect("a"));
+        ExpectedFailure.rightBehaviour(() -> assertThat(problem).isNotEqualTo(Problem.UNKNOWN_AGENT));
+    }
 }
