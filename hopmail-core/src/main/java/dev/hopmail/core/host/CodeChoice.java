@@ -1,6 +1,7 @@
 package dev.hopmail.core.host;
 
 import dev.hopmail.core.cluster.Canary;
+import dev.hopmail.core.cluster.Names;
 import org.jspecify.annotations.Nullable;
 
 /** Which bundle each agent runs. Until a canary's jar is here its share runs the active one, so nobody waits for a candidate. */
@@ -51,8 +52,7 @@ final class CodeChoice {
     /** The same for a rejection, which counts only if the share has either end. From any thread. */
     long blamed(String receiver, String sender) {
         Canary canary = told;
-        return canary != null && (canary.includes(receiver) || (!sender.startsWith("@") && canary.includes(sender)))
-                ? canary.id()
-                : 0;
+        boolean deployed = !sender.startsWith("@") && !sender.startsWith(Names.BROADCASTS);
+        return canary != null && (canary.includes(receiver) || (deployed && canary.includes(sender))) ? canary.id() : 0;
     }
 }

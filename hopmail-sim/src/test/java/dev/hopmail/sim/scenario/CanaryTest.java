@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.Message;
 import dev.hopmail.api.Turn;
+import dev.hopmail.client.AgentFilter;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.CanaryPlan;
 import dev.hopmail.client.CanaryStatus.State;
@@ -137,6 +138,21 @@ class CanaryTest {
         rig.send(FIRST, "reject");
 
         assertWithdrawnFor("3 messages", "not understood");
+    }
+
+    @Test
+    void anOutsidersRejectionOfABroadcastIsNoHarm() {
+        rig.on("odd", (turn, _) -> turn.reject("as usual"));
+        start(BRIEF);
+        for (String id : Rig.numbered("storm", 20)) {
+            assertThat(rig.await(rig.client.broadcast(
+                                    id, AgentFilter.all().onHost("host-3").ofType(Rig.TYPE), "odd"))
+                            .receivers())
+                    .isOne();
+        }
+        rig.runSeconds(3);
+
+        assertThat(canaries.latest().running()).isTrue();
     }
 
     @Test
