@@ -215,14 +215,21 @@ public final class Mailbox {
      * @param thorough whether to read the other runs too, unless the mailbox is far over its cap
      */
     public @Nullable StoredEntry oldestNotFrom(Set<String> senders, Predicate<String> mayPass, boolean thorough) {
-        long theirs = thorough && footprint() <= 2L * Limits.QUEUE_BYTES
-                ? 0
-                : senders.stream()
-                        .mapToLong(sender -> StoredEntry.markOf(Name.of(sender)))
-                        .reduce(0, (one, other) -> one | other);
+        long theirs = thorough && footprint() <= 2L * Limits.QUEUE_BYTES ? 0 : marksOf(senders);
         int address = find(agent, ~theirs, entry -> !senders.contains(entry.peer()) && mayPass.test(entry.peer()));
         // A run that was not read may have an older one of that sender.
         return address == NONE ? null : oldestFrom(at(agent, address).peer());
+    }
+
+    public @Nullable StoredEntry oldestFromAny(Set<String> senders) {
+        int address = find(agent, marksOf(senders), entry -> senders.contains(entry.peer()));
+        return address == NONE ? null : at(agent, address);
+    }
+
+    private static long marksOf(Set<String> senders) {
+        return senders.stream()
+                .mapToLong(sender -> StoredEntry.markOf(Name.of(sender)))
+                .reduce(0, (one, other) -> one | other);
     }
 
     public @Nullable StoredEntry entry(Name sender, long seq) {
