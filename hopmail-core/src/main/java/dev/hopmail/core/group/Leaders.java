@@ -5,9 +5,6 @@ import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
-import dev.hopmail.core.route.Body;
-import dev.hopmail.core.route.Envelope;
-import dev.hopmail.core.route.RouteFrame;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -128,7 +125,7 @@ final class Leaders {
 
     void send(int group, Frame frame) {
         Leader leader = leaders.get(group);
-        if (leader != null && !(isRepeatedByOutsider(frame) && peers.backlogBytes(leader.peer) > MOST_BACKLOG_BYTES)) {
+        if (leader != null && !(frame.expendable() && peers.backlogBytes(leader.peer) > MOST_BACKLOG_BYTES)) {
             transmit(
                     leader.peer,
                     frame,
@@ -137,14 +134,6 @@ final class Leaders {
                 leader.kept.keep(frame, context.env().nanos());
             }
         }
-    }
-
-    /** No window paces these, so they could gather without end for a group that takes nothing. */
-    private static boolean isRepeatedByOutsider(Frame frame) {
-        return frame instanceof RouteFrame.HostAnswer
-                || frame instanceof RouteFrame.Relay
-                || (frame instanceof Envelope envelope
-                        && (envelope.body() instanceof Body.Query || envelope.body() instanceof Body.Crashed));
     }
 
     private void transmit(Peers.Peer peer, Frame frame, long waitNanos) {

@@ -48,6 +48,11 @@ public interface Frame {
         return true;
     }
 
+    /** Whether no window paces it and a host or client asks again, so that it is dropped on its way to a group that takes nothing. */
+    default boolean expendable() {
+        return false;
+    }
+
     /** Frames with one key keep their order, whatever their sizes. Two things that share a key lose only time. */
     default long orderKey() {
         return 0;

@@ -36,6 +36,11 @@ public record Envelope(String to, long seek, Via via, int legs, int forwards, bo
     }
 
     @Override
+    public boolean expendable() {
+        return body instanceof Body.Query || body instanceof Body.Crashed;
+    }
+
+    @Override
     public boolean patient() {
         return switch (body) {
             case Body.Response response -> response.verdict() == Body.Verdict.SAVED;

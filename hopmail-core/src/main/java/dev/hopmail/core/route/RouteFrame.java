@@ -49,6 +49,11 @@ public sealed interface RouteFrame extends Frame
     @Tag(43)
     record Relay(long session, CallFrame.Return answer) implements RouteFrame {
         @Override
+        public boolean expendable() {
+            return true;
+        }
+
+        @Override
         public long orderKey() {
             return answer.orderKey();
         }
@@ -64,7 +69,12 @@ public sealed interface RouteFrame extends Frame
     record AskHost(String host, DepotFrame.AskAttempts question) implements RouteFrame {}
 
     @Tag(143)
-    record HostAnswer(String host, HostFrame.AttemptsEnded answer) implements RouteFrame {}
+    record HostAnswer(String host, HostFrame.AttemptsEnded answer) implements RouteFrame {
+        @Override
+        public boolean expendable() {
+            return true;
+        }
+    }
 
     /** Tells a home where an agent is. */
     @Tag(44)
