@@ -3,6 +3,7 @@ package dev.hopmail.core.restore;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.cluster.ClusterMap;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** How a restore reaches servers, whatever their eras. It runs on its caller's thread, and blocks that. */
@@ -16,5 +17,10 @@ public interface Connection {
     /** Whether a call has found that server running, but did not speak to it, since it is revoked. */
     default boolean hasHungUpOn(String server) {
         return false;
+    }
+
+    /** The servers that its credentials refuse. After {@code hopmail init --like} those are all that the old folder had. */
+    default List<String> shunned() {
+        return List.of();
     }
 }

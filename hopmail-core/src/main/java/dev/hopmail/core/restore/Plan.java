@@ -73,7 +73,9 @@ public final class Plan {
         leftBehind = contents.servers().stream()
                 .filter(server -> old.contains(server.name()))
                 .toList();
-        strays = Stream.concat(old.stream(), Strays.among(site.silent(), site.map()).stream())
+        strays = Stream.of(old, unlistedServers(contents, site.shunned()), Strays.among(site.silent(), site.map()))
+                .flatMap(List::stream)
+                .distinct()
                 .toList();
         owed = site.silent().stream()
                 .filter(server -> wanted.groups().stream()
@@ -112,7 +114,8 @@ public final class Plan {
         List<String> running =
                 site.running().stream().map(ClusterMap.Server::name).toList();
         // Their groups are placed anew, which is all that their removal waited for.
-        List<String> removed = Stream.concat(site.map().retiring().stream(), unlistedServers(contents))
+        List<String> removed = Stream.concat(
+                        site.map().retiring().stream(), unlistedServers(contents, order.switchedOff()).stream())
                 .map(server -> ClusterMap.revocationOf(new Identity(Identity.Role.SERVER, server)))
                 .toList();
         boolean informed = remains.continuedAt(site, contents.era());
@@ -152,12 +155,15 @@ public final class Plan {
         }
     }
 
-    /** The old servers that a take-over knows of only from its operator, since they were added after the backup. */
-    private Stream<String> unlistedServers(ClusterMap contents) {
+    /** Those of the names that a take-over has yet to revoke. They may have been added after the backup. */
+    private List<String> unlistedServers(ClusterMap contents, List<String> names) {
         Topology heirs = new Topology(site.map());
         return Strays.leftBehind(contents, site.map()).isEmpty()
-                ? Stream.of()
-                : order.switchedOff().stream().filter(name -> heirs.server(name) == null);
+                ? List.of()
+                : names.stream()
+                        .filter(name -> heirs.server(name) == null
+                                && !contents.revokedServers().contains(name))
+                        .toList();
     }
 
     /** If the register may have changed without a mark, as by a lost roster or another restore, any host that had a device may have lost it to another. */

@@ -106,6 +106,10 @@ public final class Site {
         return List.copyOf(revoked);
     }
 
+    List<String> shunned() {
+        return connection.shunned();
+    }
+
     /** That host, with the last loss of a device that any server knows of. */
     ClusterMap.Host withRewiring(ClusterMap.Host host) {
         return host.rewiredAt(rewired.getOrDefault(host.name(), 0L));

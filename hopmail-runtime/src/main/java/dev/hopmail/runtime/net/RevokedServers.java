@@ -64,6 +64,10 @@ public final class RevokedServers {
         return new Noted(noted, listed);
     }
 
+    public List<String> names() {
+        return List.copyOf(names);
+    }
+
     boolean contains(String server) {
         if (names.contains(server)) {
             followFile();

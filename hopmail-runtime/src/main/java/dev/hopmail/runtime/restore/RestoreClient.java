@@ -17,6 +17,7 @@ import dev.hopmail.core.roster.StagingRequest;
 import dev.hopmail.runtime.Hopmail;
 import dev.hopmail.runtime.disk.SpillFolder;
 import dev.hopmail.runtime.net.Network;
+import dev.hopmail.runtime.net.RevokedServers;
 import dev.hopmail.runtime.operate.Operator;
 import dev.hopmail.runtime.tls.Credentials;
 import java.security.SecureRandom;
@@ -82,6 +83,11 @@ public final class RestoreClient implements Connection, AutoCloseable {
     @Override
     public boolean hasHungUpOn(String server) {
         return aside.hasHungUpOn(new Identity(Identity.Role.SERVER, server));
+    }
+
+    @Override
+    public List<String> shunned() {
+        return new RevokedServers(credentials.folder()).names();
     }
 
     /** Waits until every group of the new era has a leader, and all its members have loaded their snapshots. */

@@ -105,6 +105,21 @@ class RewiredDevicesTest extends RestoredGrid {
     }
 
     @Test
+    void aWithheldCommandIsResolvedAsNotActedOnlyOnceTheLostOnesPathIsClear() {
+        restore(loseATrip());
+        tripAgain();
+
+        String id = grid.inspect().effects().getFirst().id();
+        assertThatThrownBy(() -> grid.await(grid.client.resolve(Substations.CREW, id, false)))
+                .hasMessageContaining("--path-is-clear");
+        grid.await(grid.client.resolveWithPathClear(Substations.CREW, id, false));
+        grid.runSeconds(3);
+
+        assertThat(grid.inspect().effects()).isEmpty();
+        assertThat(grid.operated).hasSize(1);
+    }
+
+    @Test
     void aSecondRestoreCountsTheOtherHostsLossOnce() {
         Backup backup = new Backup(grid.cluster);
         lendAndTrip();
