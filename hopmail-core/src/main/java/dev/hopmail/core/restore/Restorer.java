@@ -11,6 +11,7 @@ import dev.hopmail.core.roster.StagingRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -91,7 +92,9 @@ public final class Restorer {
     private void requireNoNews() {
         List<Call> surveys = call(plan.site().running(), new StagingRequest.Survey());
         await(surveys);
-        Set<String> known = Set.copyOf(plan.site().revoked());
+        Set<String> known = new HashSet<>(plan.site().revoked());
+        // A removal that was under way may have ended, and the plan revokes that server anyway.
+        known.addAll(plan.map().revoked());
         for (Call survey : surveys) {
             if (!known.containsAll(
                     ((RosterAnswer.Standing) survey.answer().join()).map().revoked())) {

@@ -15,6 +15,7 @@ import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -132,6 +133,27 @@ class StrayServersTest {
         silent.clear();
 
         assertThatThrownBy(restore.restorer(plan)::stage).hasMessageContaining("is not switched off");
+    }
+
+    @Test
+    void aRemovalThatEndsDuringTheRestoreDoesNotStopIt() {
+        Identity leaver = new Identity(Identity.Role.SERVER, "server-9");
+        rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.RemoveServer(leaver.name(), "")));
+        rig.cluster
+                .world()
+                .runUntil(
+                        () -> rig.cluster.servers().stream()
+                                .anyMatch(server -> !server.map().retiring().isEmpty()),
+                        10 * World.SECOND);
+        Runnable goOn = rig.network.hold(frame -> !(frame instanceof CallFrame));
+        rig.cluster.servers().getLast().machine().kill();
+        SimRestore restore = new SimRestore(rig.cluster);
+        assertThat(restore.site().map().retiring()).containsExactly(leaver.name());
+        Plan plan = restore.plan(backup.remains());
+        goOn.run();
+        rig.until(() -> new Topology(rig.cluster.servers().getFirst().map()).revokes(leaver));
+
+        assertThat(restore.run(plan).map().revokedServers()).containsExactly(leaver.name());
     }
 
     @Test
