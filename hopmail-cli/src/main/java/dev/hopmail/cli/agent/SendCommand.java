@@ -8,6 +8,7 @@ import dev.hopmail.client.Lane;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.Names;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.UUID;
@@ -51,7 +52,7 @@ public final class SendCommand extends AgentCommand {
 
     private static final class Numbering {
         @Option(names = "--lane", required = true, paramLabel = "NAME", description = "A name for this stream of mail.")
-        String lane = "cli-" + UUID.randomUUID().toString().substring(0, 13);
+        String lane = Names.ONE_RUNS_LANE + UUID.randomUUID().toString().substring(0, 13);
 
         @Option(names = "--number", required = true, paramLabel = "N", description = "Its place in the lane, from 1.")
         long number = 1;

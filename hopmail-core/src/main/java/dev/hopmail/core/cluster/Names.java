@@ -10,6 +10,8 @@ import java.util.stream.IntStream;
 public final class Names {
     /** What the names of broadcasts' own agents begin with. */
     public static final String BROADCASTS = "broadcast/";
+    /** Begins the name of the lane that one run of the command line makes for itself. */
+    public static final String ONE_RUNS_LANE = "cli-";
 
     // These become file names and certificates' subjects.
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");

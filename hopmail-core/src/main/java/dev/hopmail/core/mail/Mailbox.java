@@ -215,10 +215,20 @@ public final class Mailbox {
      * @param thorough whether to read the other runs too, unless the mailbox is far over its cap
      */
     public @Nullable StoredEntry oldestNotFrom(Set<String> senders, Predicate<String> mayPass, boolean thorough) {
-        long theirs = thorough && footprint() <= 2L * Limits.QUEUE_BYTES ? 0 : marksOf(senders);
+        long theirs = thorough && canBeReadThrough() ? 0 : marksOf(senders);
         int address = find(agent, ~theirs, entry -> !senders.contains(entry.peer()) && mayPass.test(entry.peer()));
         // A run that was not read may have an older one of that sender.
         return address == NONE ? null : oldestFrom(at(agent, address).peer());
+    }
+
+    public boolean canBeReadThrough() {
+        return footprint() <= 2L * Limits.QUEUE_BYTES;
+    }
+
+    /** It reads every run ahead of that entry. */
+    public @Nullable StoredEntry oldestWhose(Predicate<String> sender) {
+        int address = find(agent, ~0L, entry -> sender.test(entry.peer()));
+        return address == NONE ? null : at(agent, address);
     }
 
     public @Nullable StoredEntry oldestFromAny(Set<String> senders) {

@@ -4,6 +4,7 @@ import static dev.hopmail.sim.scenario.WaitsEndTest.padded;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.StateKey;
+import dev.hopmail.client.AgentFilter;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,24 @@ class PassesTest {
                         .acknowledged())
                 .isTrue();
         rig.send("collector", "note");
+        rig.runSeconds(40);
+
+        assertThat(rig.inspect("collector").mailbox()).isEqualTo(waiting + 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void broadcastsKeepTheirOrderAndSoDoSendsFromACommandLine(boolean broadcasts) {
+        Rig rig = fillCollector(1);
+        int waiting = rig.inspect("collector").mailbox();
+        for (String text : List.of("passes", "sample", "clear")) {
+            if (broadcasts) {
+                rig.await(rig.client.broadcast(text, AgentFilter.all().ofType(Rig.TYPE), text));
+                rig.until(() -> rig.await(rig.client.broadcastStatus(text)).done());
+            } else {
+                rig.await(rig.client.sender("ops/cli-" + text).send("collector", text));
+            }
+        }
         rig.runSeconds(40);
 
         assertThat(rig.inspect("collector").mailbox()).isEqualTo(waiting + 2);

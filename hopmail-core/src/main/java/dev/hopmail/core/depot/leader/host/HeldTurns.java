@@ -346,7 +346,9 @@ public final class HeldTurns {
             Hold hold = holds.remove();
             if (current(hold) && !mayRun(hold) && !passes.begin(hold)) {
                 holds.add(hold);
-                overtakingOf(hold).ifPresent(Overtaking::advance);
+                if (hold.timer()) {
+                    var _ = Passes.overtake(hold.agent());
+                }
             } else if (current(hold)) {
                 release(hold);
             }

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** Lets an agent's other timers fire, one at a time, while its earliest waits for room. One of them may be what frees it. */
 final class Overtaking {
@@ -60,17 +61,17 @@ final class Overtaking {
     }
 
     /** Lets the next one fire if its time has come. Says whether any is left to try. */
-    boolean advance() {
-        if (env.levels().current() < DepotFrame.Overtake.LEVEL || AgentSession.of(agent).timersHeld) {
+    boolean advance(boolean loaded, Consumer<DepotFrame> host) {
+        if (env.levels().current() < DepotFrame.Overtake.LEVEL) {
             return false;
         }
-        if (env.nanos() - nextNanos >= 0 && AgentSession.of(agent).loaded) {
+        if (env.nanos() - nextNanos >= 0 && loaded) {
             nextNanos = env.nanos() + GAP_NANOS;
             Optional<Action.SetTimer> next = agent.memory().timers().stream()
                     .filter(timer -> timer.dueMicros() <= env.micros() && mayTry(timer.name()))
                     .min(Comparator.comparing((Action.SetTimer timer) -> tried.containsKey(timer.name()))
                             .thenComparingLong(Action.SetTimer::dueMicros));
-            next.ifPresent(timer -> HostSessions.tell(agent, new DepotFrame.Overtake(agent.attachment, timer.name())));
+            next.ifPresent(timer -> host.accept(new DepotFrame.Overtake(agent.attachment, timer.name())));
             underWay = next.isPresent();
         }
         return underWay;

@@ -7,9 +7,7 @@ import dev.hopmail.core.node.Env;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.DepotFrame;
 import java.util.ArrayDeque;
-import java.util.HashSet;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,24 +104,10 @@ final class Passes {
     }
 
     private @Nullable StoredEntry nextToPass(Resident agent, Holds own, boolean thorough) {
-        // A device goes on under another source's name once its records are saved, and relies on the mailbox's order.
-        boolean sourceWaits = own.waitingSenders.stream().anyMatch(sender -> isSource(agent, sender));
-        StoredEntry next = env.levels().current() >= FirstMessage.LEVEL && !FirstMessage.mayBeUnhandled(agent)
-                ? agent.mailbox()
-                        .oldestNotFrom(own.waitingSenders, sender -> !sourceWaits || !isSource(agent, sender), thorough)
-                : null;
-        // A run that was not read may have an older record of another source.
-        return next != null && isSource(agent, next.peer()) ? oldestRecord(agent) : next;
-    }
-
-    private static @Nullable StoredEntry oldestRecord(Resident agent) {
-        Set<String> sources = new HashSet<>();
-        agent.sources.forEach((source, _) -> sources.add("@" + source));
-        return agent.mailbox().oldestFromAny(sources);
-    }
-
-    private static boolean isSource(Resident agent, String sender) {
-        return sender.startsWith("@") && agent.sources.containsKey(sender.substring(1));
+        if (env.levels().current() < FirstMessage.LEVEL || FirstMessage.mayBeUnhandled(agent)) {
+            return null;
+        }
+        return new SenderKin(agent).oldestBeside(own.waitingSenders, thorough);
     }
 
     void tick() {
@@ -164,8 +148,15 @@ final class Passes {
     }
 
     private static boolean timersGoOn(Pass pass, Holds own) {
-        return own.hold == null
-                ? hasTimerDue(pass.agent, pass.dueMicros)
-                : own.overtaking != null && own.overtaking.advance();
+        return own.hold == null ? hasTimerDue(pass.agent, pass.dueMicros) : overtake(pass.agent);
+    }
+
+    /** As {@link Overtaking#advance}. */
+    static boolean overtake(Resident agent) {
+        AgentSession stay = AgentSession.of(agent);
+        Overtaking overtaking = stay.holds().overtaking;
+        return overtaking != null
+                && !stay.timersHeld
+                && overtaking.advance(stay.loaded, frame -> HostSessions.tell(agent, frame));
     }
 }
