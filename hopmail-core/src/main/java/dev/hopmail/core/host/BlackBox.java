@@ -154,7 +154,7 @@ public final class BlackBox {
                                     boot,
                                     begun.getValue(),
                                     at == null ? null : input(saved, at),
-                                    at != null && lastBegun.size() == 1,
+                                    handlers.size() > (at == null ? 0 : 1),
                                     at != null && saved.get(at + SINGLED_OUT) == 1,
                                     attempt,
                                     othersAttempt,

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param boot that process's
  * @param micros when that work began, or 0 if that was below {@link #LEVEL}, where the loss itself was counted
  * @param input what its handler was running on, if one was
- * @param onlyHandler nothing ran for another agent
+ * @param othersHandler another agent's was running
  * @param singledOut its handler ran under {@link Caution#ALONE}
  * @param attempt a connector had one of its commands or reads
  * @param othersAttempt a connector had another agent's
@@ -18,12 +18,17 @@ public record Crash(
         long boot,
         long micros,
         @Nullable Input input,
-        boolean onlyHandler,
+        boolean othersHandler,
         boolean singledOut,
         boolean attempt,
         boolean othersAttempt,
         long canary) {
     public static final int LEVEL = 7;
+
+    /** Whether its handler was running, and nothing for another agent. */
+    public boolean onlyHandler() {
+        return input != null && !othersHandler && !othersAttempt;
+    }
 
     /** The {@link #micros} of work that begins at that time and level. */
     public static long dated(long micros, int level) {

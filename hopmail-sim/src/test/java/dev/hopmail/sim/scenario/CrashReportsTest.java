@@ -173,4 +173,54 @@ class CrashReportsTest {
         assertThat(killers).allMatch(killer -> rig.inspect(killer).phase() == AgentInfo.Phase.PAUSED);
         assertThat(crashed).hasSizeLessThanOrEqualTo(3 + 2 * killers.size());
     }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20})
+    void aBusyNeighbourIsNotPausedForOneKillerAfterAnother(int restartSeconds) {
+        Rig rig = new Rig(8, 8, Tuning.DEFAULT);
+        rig.allowBlocking();
+        rig.on("arrival", (turn, _) -> turn.stay());
+        List<String> killers = Rig.numbered("bad", 2);
+        killers.forEach(killer -> rig.create(killer, "host-1"));
+        rig.create("busy", "host-1");
+        rig.on("work", (_, _) -> Fiber.sleep(World.SECOND));
+        rig.on("poison", (_, host) -> {
+            Fiber.sleep(300 * World.MILLI);
+            host.crash();
+            rig.world.after(restartSeconds * World.SECOND, () -> rig.cluster.restart(host.machine()));
+        });
+        for (int sent = 0; sent < 200; sent++) {
+            rig.send("busy", "work");
+        }
+        for (String killer : killers) {
+            rig.send(killer, "poison");
+            rig.runSeconds(30 + 5 * restartSeconds);
+        }
+
+        assertThat(rig.alerts()).doesNotContain("paused busy");
+        assertThat(killers).allMatch(killer -> rig.inspect(killer).phase() == AgentInfo.Phase.PAUSED);
+    }
+
+    @Test
+    void aKillerIsPausedThoughAnotherNeighbourIsAtWorkInEachCrash() {
+        Rig rig = new Rig(8, 8, Tuning.DEFAULT);
+        rig.allowBlocking();
+        rig.on("arrival", (turn, _) -> turn.stay());
+        List<String> neighbours = Rig.numbered("good", 8);
+        neighbours.forEach(neighbour -> rig.create(neighbour, "host-1"));
+        rig.create("bad", "host-1");
+        rig.on("work", (_, _) -> Fiber.sleep(World.SECOND));
+        rig.on("poison", (_, host) -> {
+            rig.world.after(2 * World.SECOND, () -> {
+                var _ = rig.sender.send(neighbours.get(crashed.size()), "work");
+            });
+            Fiber.sleep(2_500 * World.MILLI);
+            crashAndRestart(rig.world, host, () -> rig.cluster.restart(host.machine()));
+        });
+        rig.send("bad", "poison");
+        rig.runSeconds(120);
+
+        assertThat(rig.alerts()).filteredOn(alert -> alert.startsWith("paused")).containsExactly("paused bad");
+        assertThat(crashed).hasSize(6);
+    }
 }

@@ -55,13 +55,12 @@ final class BlameRules {
                 || agent.health.deaths().outdates(crash, rules.micros)) {
             return;
         }
-        Deaths deaths = agent.health.deaths().after(crash, rules.micros);
+        Input input = crash.input() == null ? null : asSaved(agent, crash.input());
+        boolean struck = input != null && crash.singledOut() && agent.has(input);
+        Deaths deaths = agent.health.deaths().keeping(agent::has).after(crash, struck ? input : null, rules.micros);
         agent.health = agent.health.with(deaths);
-        if (crash.input() != null && !agent.health.isPaused()) {
-            Input input = asSaved(agent, crash.input());
-            // A deadly attempt is stopped after MOST_HOSTS, so only a further crash points past it.
-            boolean singledOut = crash.singledOut() && (!crash.othersAttempt() || deaths.losses() > Deaths.MOST_HOSTS);
-            if ((singledOut && agent.has(input)) || (crash.onlyHandler() && deaths.handlersEndHosts())) {
+        if (input != null && !agent.health.isPaused()) {
+            if ((struck && deaths.inputsEndHosts(crash)) || (crash.onlyHandler() && deaths.handlersEndHosts())) {
                 agent.health = agent.health
                         .afterEndingHost(input, "its host died again and again, of a halt, a crash or a full heap")
                         .blaming(crash.canary());
@@ -153,7 +152,10 @@ final class BlameRules {
             }
             Suspicion before = agent.health.suspicion();
             Suspicion left = before == null ? null : before.afterTurn(agent, input, rules.micros);
-            Deaths deaths = agent.health.deaths().at(rules.micros);
+            Deaths deaths = agent.health
+                    .deaths()
+                    .at(rules.micros)
+                    .keeping(struck -> !struck.equals(input) && agent.has(struck));
             agent.health = agent.health.suspecting(left).afterTurn(input, left == null && suspects.isEmpty());
             deaths = input.kind() == Input.Kind.ENTRY ? deaths.afterMail() : deaths;
             deaths = left == null ? deaths.afterHeadway() : deaths;

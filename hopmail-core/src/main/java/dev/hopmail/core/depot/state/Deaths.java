@@ -2,8 +2,11 @@ package dev.hopmail.core.depot.state;
 
 import dev.hopmail.core.uplink.Caution;
 import dev.hopmail.core.uplink.Crash;
+import dev.hopmail.core.uplink.Input;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What hosts' deaths say of an agent. A loss may be a power cut, so it only makes the agent wait. A crash, in which a
@@ -33,8 +36,23 @@ public record Deaths(int losses, boolean resting, boolean implicated, boolean ha
 
     private static final long NO_BOOT = 0;
 
-    /** A {@link Crash}, with when it was heard of. With {@link #NO_BOOT}, all before then that are yet to be heard of. */
-    public record Witnessed(long boot, long micros, boolean onlyHandler, boolean attempt) {}
+    /**
+     * A {@link Crash}, with when it was heard of. With {@link #NO_BOOT}, all before then that are yet to be heard of.
+     *
+     * @param struck what its handler was running on, if it was singled out, until that has passed or is gone
+     */
+    public record Witnessed(
+            long boot,
+            long micros,
+            boolean onlyHandler,
+            boolean attempt,
+            @Nullable Input struck) {
+        private Witnessed keeping(Predicate<Input> waiting) {
+            return struck == null || waiting.test(struck)
+                    ? this
+                    : new Witnessed(boot, micros, onlyHandler, attempt, null);
+        }
+    }
 
     /** How long work waits after that many hosts were lost under it. */
     public static long restMicros(int losses) {
@@ -61,6 +79,25 @@ public record Deaths(int losses, boolean resting, boolean implicated, boolean ha
                         .anyMatch(all -> all.boot() == NO_BOOT && crash.micros() < all.micros() - CLOCK_DOUBT_MICROS);
     }
 
+    /**
+     * Whether enough crashes, of which that is the last, have struck inputs that have yet to pass. Whatever else was at work
+     * may be a killer that is not yet suspected, so it takes more than such a one could share with this agent.
+     */
+    boolean inputsEndHosts(Crash last) {
+        int byChance = last.othersHandler() ? 2 : last.othersAttempt() ? 1 : 0;
+        return crashes.stream().filter(crash -> crash.struck() != null).count() > byChance;
+    }
+
+    /** Inputs that are no longer {@code waiting} are cleared. */
+    Deaths keeping(Predicate<Input> waiting) {
+        return new Deaths(
+                losses,
+                resting,
+                implicated,
+                handledMail,
+                crashes.stream().map(crash -> crash.keeping(waiting)).toList());
+    }
+
     boolean handlersEndHosts() {
         return crashes.stream().filter(Witnessed::onlyHandler).count() >= MOST_HOSTS;
     }
@@ -74,15 +111,17 @@ public record Deaths(int losses, boolean resting, boolean implicated, boolean ha
         return new Deaths(losses + 1, restMicros(losses + 1) > 0, implicated, false, crashes);
     }
 
-    Deaths after(Crash crash, long micros) {
-        return with(new Witnessed(crash.boot(), micros, crash.onlyHandler(), crash.attempt()), crash.input() != null);
+    Deaths after(Crash crash, @Nullable Input struck, long micros) {
+        return with(
+                new Witnessed(crash.boot(), micros, crash.onlyHandler(), crash.attempt(), struck),
+                crash.input() != null);
     }
 
     /** An operator lets it run again. With no crash known and so few losses, late reports could not pause it. */
     Deaths closedAt(long micros) {
         return crashes.isEmpty() && losses < MOST_HOSTS - 1
                 ? this
-                : with(new Witnessed(NO_BOOT, micros, false, false), false);
+                : with(new Witnessed(NO_BOOT, micros, false, false, null), false);
     }
 
     private Deaths with(Witnessed latest, boolean inHandler) {
@@ -123,7 +162,7 @@ public record Deaths(int losses, boolean resting, boolean implicated, boolean ha
                 implicated,
                 handledMail,
                 crashes.stream()
-                        .map(old -> new Witnessed(old.boot(), old.micros(), false, old.attempt()))
+                        .map(old -> new Witnessed(old.boot(), old.micros(), false, old.attempt(), null))
                         .toList());
     }
 }
