@@ -6,7 +6,9 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.world.Fiber;
+import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.List;
@@ -70,9 +72,8 @@ class BackpressureTest {
         rig.until(() -> rig.alerts().isEmpty());
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void mailForAnAbsentAgentGathersInItsMailboxAndSlowsNobodyEvenWhileItDrains(boolean parked) {
+    /** Gives what brings it back. */
+    private Runnable sendTheSinkAway(boolean parked) {
         rig.on("stay", (turn, _) -> {
             turn.stay();
             turn.set(Rig.COUNT, 0);
@@ -80,9 +81,16 @@ class BackpressureTest {
         rig.await(rig.sender.ask("sink", "stay"));
         if (parked) {
             rig.machine("host-3").kill();
-        } else {
-            rig.await(rig.client.pause("sink"));
+            return () -> rig.cluster.restart(rig.machine("host-3"));
         }
+        rig.await(rig.client.pause("sink"));
+        return () -> rig.await(rig.client.resume("sink"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void mailForAnAbsentAgentGathersInItsMailboxAndSlowsNobodyEvenWhileItDrains(boolean parked) {
+        Runnable bringBack = sendTheSinkAway(parked);
         pump("sink", "reading");
         assertThat(ticksIn(20)).isGreaterThan(380);
         assertThat(rig.inspect("pump").outbox()).isLessThan(5 * BURST);
@@ -90,11 +98,7 @@ class BackpressureTest {
         assertThat(rig.alerts()).contains("backlog sink");
 
         handlerMillis = 25;
-        if (parked) {
-            rig.cluster.restart(rig.machine("host-3"));
-        } else {
-            rig.await(rig.client.resume("sink"));
-        }
+        bringBack.run();
         assertThat(ticksIn(8)).isGreaterThan(150);
         assertThat(rig.inspect("sink").mailbox()).isGreaterThan(CAP);
         rig.send("sink", "from outside");
@@ -219,6 +223,84 @@ class BackpressureTest {
         handlerMillis = 0;
         rig.runSeconds(10);
         assertThat(ticksIn(2)).isGreaterThan(35);
+        expectAllHandled();
+    }
+
+    /** The hosts take a second to resume their sessions with the new leader. The old one then returns, and leads again. */
+    private void replaceTheLeaderOfTheSink() {
+        int depot = rig.depotOf("host-3");
+        Runnable resume = rig.network.hold(HostFrame.Offer.class::isInstance);
+        SimMachine old = rig.leaderOf(depot).machine();
+        old.kill();
+        var _ = rig.leaderOf(depot);
+        rig.runSeconds(1);
+        resume.run();
+        rig.cluster.restart(old);
+        rig.until(() -> rig.cluster
+                .leadingServer(depot)
+                .filter(server -> server.machine().equals(old))
+                .isPresent());
+        rig.runSeconds(8);
+    }
+
+    private Runnable fillTheSink() {
+        Runnable unblock = rig.block("sink");
+        pump("sink", "reading");
+        rig.runSeconds(10);
+        assertThat(rig.inspect("sink").mailbox()).isBetween(CAP, CAP + 4 * BURST);
+        return unblock;
+    }
+
+    @Test
+    void anElectionGivesAStuckAgentNoMoreRoom() {
+        Runnable unblock = fillTheSink();
+        replaceTheLeaderOfTheSink();
+        replaceTheLeaderOfTheSink();
+        assertThat(rig.inspect("sink").mailbox()).isBetween(CAP, CAP + 4 * BURST);
+        unblock.run();
+        expectAllHandled();
+    }
+
+    @Test
+    void anAbsenceExcusesOnlyWhatGatheredDuringIt() {
+        Runnable unblock = rig.block("sink");
+        rig.on("fill", (turn, _) -> Rig.numbered("", CAP).forEach(_ -> turn.send("sink", "reading")));
+        rig.send("pump", "fill");
+        rig.until(() -> rig.inspect("sink").mailbox() >= CAP);
+        rig.await(rig.client.pause("sink"));
+        rig.send("sink", "from outside");
+        rig.await(rig.client.resume("sink"));
+        assertThat(rig.await(rig.sender.send("sink", "from outside")).problem()).isEqualTo(Problem.OVERLOADED);
+        unblock.run();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anElectionDuringAnAbsenceSlowsNobody(boolean parked) {
+        Runnable bringBack = sendTheSinkAway(parked);
+        pump("sink", "reading");
+        rig.runSeconds(8);
+        replaceTheLeaderOfTheSink();
+        handlerMillis = 1_000;
+        bringBack.run();
+        assertThat(ticksIn(5)).isGreaterThan(90);
+        assertThat(rig.count(Counter.MESSAGES_REFUSED)).isZero();
+        expectAllHandled();
+    }
+
+    @Test
+    void norDoesOneWhileItsBacklogDrains() {
+        Runnable bringBack = sendTheSinkAway(false);
+        pump("sink", "reading");
+        rig.runSeconds(25);
+        handlerMillis = 25;
+        bringBack.run();
+        rig.runSeconds(1);
+        rig.leaderOf(rig.depotOf("host-3")).machine().kill();
+        rig.runSeconds(2);
+        assertThat(ticksIn(5)).isGreaterThan(90);
+        assertThat(rig.inspect("sink").mailbox()).isGreaterThan(CAP);
+        rig.send("sink", "from outside");
         expectAllHandled();
     }
 }

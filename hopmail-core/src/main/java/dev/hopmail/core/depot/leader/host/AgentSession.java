@@ -40,6 +40,8 @@ public final class AgentSession implements Resident.LeaderData {
     /** Whether its host has its current attachment, in the current session. */
     public boolean loaded;
 
+    boolean everLoaded;
+
     /** Its parking for a drain has been proposed or committed, so none of its effects starts. */
     public boolean parked;
 

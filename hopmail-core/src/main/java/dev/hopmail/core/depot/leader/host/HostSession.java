@@ -110,6 +110,11 @@ public final class HostSession {
         return ready && uplink != null && uplink.open;
     }
 
+    /** Whether it is here and about to be in session, as after an election. */
+    boolean resuming() {
+        return welcomed && uplink != null && uplink.open;
+    }
+
     // A host's turns keep to within a second of its depot, though the first beats of a new process do not show it yet.
     private static final long MOST_AHEAD_MICROS = 2_000_000;
 

@@ -223,6 +223,7 @@ public final class HostSessions {
         AgentSession stay = AgentSession.of(agent);
         Invariant.check(agent.attachment != 0, "only an attachment is loaded");
         stay.loaded = true;
+        stay.everLoaded = true;
 
         // Word of held timers goes first, or the host would fire them with the mail.
         onLoaded.accept(agent);
@@ -245,6 +246,7 @@ public final class HostSessions {
 
     public void saved(Resident agent, StoredEntry entry) {
         AgentSession stay = AgentSession.of(agent);
+        MailboxRoom.saved(agent, stay, entry);
         if (!stay.loaded || stay.host == null) {
             return;
         }

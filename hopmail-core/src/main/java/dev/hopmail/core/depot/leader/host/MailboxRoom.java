@@ -56,20 +56,42 @@ public final class MailboxRoom {
     public static long free(Resident agent) {
         AgentSession stay = AgentSession.of(agent);
         long fill = fill(agent.mailbox().size(), agent.mailbox().bytes());
+        measure(agent, stay, fill);
         if (isAbsent(agent, stay)) {
-            stay.excusedFill = fill;
             return CAP;
-        } else if (stay.excusedFill == UNMEASURED) {
-            // No more than this, or a slow agent would gain a cap with each hop.
-            stay.excusedFill = Math.max(0, fill - CAP);
-        } else {
-            stay.excusedFill = Math.min(stay.excusedFill, fill);
         }
         return stay.laden ? CAP_WHILE_LADEN - fill : CAP - fill + stay.excusedFill;
     }
 
+    /** Call it once the entry is in the mailbox. */
+    static void saved(Resident agent, AgentSession stay, StoredEntry entry) {
+        if (isAbsent(agent, stay)) {
+            long messages = agent.mailbox().size();
+            long bytes = agent.mailbox().bytes();
+            long before = fill(messages - 1, bytes - entry.bytes());
+            measure(agent, stay, before);
+            stay.excusedFill += fill(messages, bytes) - before;
+        }
+    }
+
+    /** A leader cannot tell how the mail that it found has gathered. It goes by whether the agent turns out to be away. */
+    private static void measure(Resident agent, AgentSession stay, long fill) {
+        if (!stay.everLoaded && isKnownAbsent(agent, stay)) {
+            stay.excusedFill = fill;
+        } else if (stay.excusedFill == UNMEASURED) {
+            // No more than this, or a slow agent would gain a cap with each hop and each election.
+            stay.excusedFill = Math.max(0, fill - CAP);
+        } else {
+            stay.excusedFill = Math.min(stay.excusedFill, fill);
+        }
+    }
+
     static boolean isAbsent(Resident agent, AgentSession stay) {
-        return !agent.health.mayRun() || stay.parked || stay.host == null || !stay.host.inSession();
+        return isKnownAbsent(agent, stay) || (stay.host != null && !stay.host.inSession() && !stay.host.resuming());
+    }
+
+    private static boolean isKnownAbsent(Resident agent, AgentSession stay) {
+        return !agent.health.mayRun() || stay.parked || stay.host == null || stay.host.shunned();
     }
 
     /** New mail may take three quarters of the room that handling frees, so a backlog drains even under overload. */
