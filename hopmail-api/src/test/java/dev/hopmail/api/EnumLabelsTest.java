@@ -18,6 +18,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.KeyDeserializer;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.util.StdConverter;
 
 /** An enum's labels may differ between its writer and its reader, by a deploy or a locale. */
 class EnumLabelsTest {
@@ -225,5 +231,78 @@ class EnumLabelsTest {
         assertThat(Payload.forDevice(new Payload("Frame", " ".repeat(128).getBytes(UTF_8)))
                         .bytes())
                 .hasSize(128);
+    }
+
+    @JsonDeserialize(using = LenientReader.class)
+    enum Lenient {
+        OPEN,
+        CLOSED;
+
+        @Override
+        public String toString() {
+            return Position.valueOf(name()).toString();
+        }
+    }
+
+    private static Position parse(String text) {
+        return Position.valueOf(Parsed.of(text).name());
+    }
+
+    static final class LenientReader extends ValueDeserializer<Lenient> {
+        @Override
+        public Lenient deserialize(JsonParser in, DeserializationContext context) {
+            return Lenient.valueOf(parse(in.getString()).name());
+        }
+    }
+
+    static final class PositionReader extends ValueDeserializer<Position> {
+        @Override
+        public Position deserialize(JsonParser in, DeserializationContext context) {
+            return parse(in.getString());
+        }
+    }
+
+    static final class KeyReader extends KeyDeserializer {
+        @Override
+        public Position deserializeKey(String key, DeserializationContext context) {
+            return parse(key);
+        }
+    }
+
+    static final class FromText extends StdConverter<String, Position> {
+        @Override
+        public Position convert(String text) {
+            return parse(text);
+        }
+    }
+
+    record WithReaders(
+            Lenient lenient,
+            @JsonDeserialize(using = PositionReader.class) Position field,
+
+            @JsonDeserialize(keyUsing = KeyReader.class) Map<Position, Integer> keys,
+ @JsonDeserialize(contentUsing = PositionReader.class) Map<String, Position> map,
+
+            @JsonDeserialize(converter = FromText.class) Position converted,
+
+            @JsonDeserialize(contentConverter = FromText.class)
+            List<Position> list) {
+        static final WithReaders OPEN = new WithReaders(
+                Lenient.OPEN,
+                Position.OPEN,
+                Map.of(Position.OPEN, 1), Map.of("a", Position.OPEN),
+                Position.OPEN,
+                List.of(Position.OPEN));
+    }
+
+    @Test
+    void aReaderOfItsOwnGetsOnlyTextFromElsewhere() {
+        Payload written = Payload.of(WithReaders.OPEN);
+        relabel("Off", "On");
+        assertThat(written.as(WithReaders.class)).isEqualTo(WithReaders.OPEN);
+
+        String json = "{'lenient':'OFF','field':'OFF','keys':{'Off':1},'map':{'a':'OFF'},'converted':'OFF','list':['OFF']}";
+        assertThat(new Payload("WithReaders", json.replace('\'', '"').getBytes(UTF_8)).as(WithReaders.class))
+                .isEqualTo(WithReaders.OPEN);
     }
 }

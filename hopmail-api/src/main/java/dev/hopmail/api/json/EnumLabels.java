@@ -40,8 +40,8 @@ final class EnumLabels {
     /** Its annotations say what a text without a mark means, unless it is the name of a constant that has a label now. */
     private final boolean customised;
 
-    private EnumLabels(Class<?> type) {
-        customised = Mapping.isCustomised(type);
+    private EnumLabels(Class<?> type, boolean hasOwnReader) {
+        customised = hasOwnReader || Mapping.isCustomised(type);
         for (Enum<?> constant : (Enum<?>[]) type.getEnumConstants()) {
             byName.put(constant.name(), constant);
             byLabel.put(constant.toString(), constant);
@@ -74,11 +74,11 @@ final class EnumLabels {
     }
 
     /** Gives null for any other type, and for an enum whose annotations choose its form. */
-    private static @Nullable EnumLabels of(JavaType declared) {
+    static @Nullable EnumLabels of(JavaType declared, boolean hasOwnReader) {
         Class<?> raw = declared.getRawClass();
         // A constant with a body has a class of its own.
         Class<?> type = raw.isAnonymousClass() ? raw.getSuperclass() : raw;
-        return type.isEnum() && !Kinds.inJdk(type) && !choosesItsForm(type) ? new EnumLabels(type) : null;
+        return type.isEnum() && !Kinds.inJdk(type) && !choosesItsForm(type) ? new EnumLabels(type, hasOwnReader) : null;
     }
 
     private static boolean choosesItsForm(Class<?> type) {
@@ -95,8 +95,14 @@ final class EnumLabels {
                 .toList();
     }
 
+    @Nullable
+    Enum<?> read(JsonParser in, DeserializationContext context) {
+        return in.hasToken(JsonToken.VALUE_STRING) ? read(in.getString(), context) : null;
+    }
+
     /** Gives null if the text is no constant's. */
-    private @Nullable Enum<?> read(String text, DeserializationContext context) {
+    @Nullable
+    Enum<?> read(String text, DeserializationContext context) {
         Enum<?> labelled = byLabel.get(text);
         if (context.getAttribute(SpareValues.class) instanceof SpareValues reading
                 && !reading.enums().isEmpty()) {
@@ -154,7 +160,7 @@ final class EnumLabels {
         @Override
         public ValueSerializer<?> modifyEnumSerializer(
                 SerializationConfig config, JavaType type, BeanDescription.Supplier bean, ValueSerializer<?> plain) {
-            EnumLabels labels = of(type);
+            EnumLabels labels = of(type, false);
             if (labels == null || labels.marks.isEmpty()) {
                 return plain;
             }
@@ -215,25 +221,26 @@ final class EnumLabels {
                 JavaType type,
                 BeanDescription.Supplier bean,
                 ValueDeserializer<?> plain) {
-            EnumLabels labels = of(type);
+            EnumLabels labels = of(type, false);
             return labels == null ? plain : labels.new Resolving(plain);
         }
 
         @Override
         public KeyDeserializer modifyKeyDeserializer(
                 DeserializationConfig config, JavaType type, KeyDeserializer plain) {
-            EnumLabels labels = of(type);
-            if (labels == null) {
-                return plain;
-            }
-            return new KeyDeserializer() {
-                @Override
-                public Object deserializeKey(String key, DeserializationContext context) {
-                    Enum<?> constant = labels.read(key, context);
-                    return constant == null ? plain.deserializeKey(key, context) : constant;
-                }
-            };
+            EnumLabels labels = of(type, false);
+            return labels == null ? plain : labels.before(plain);
         }
+    }
+
+    KeyDeserializer before(KeyDeserializer plain) {
+        return new KeyDeserializer() {
+            @Override
+            public Object deserializeKey(String key, DeserializationContext context) {
+                Enum<?> constant = read(key, context);
+                return constant == null ? plain.deserializeKey(key, context) : constant;
+            }
+        };
     }
 
     private final class Resolving extends DelegatingDeserializer {
@@ -248,7 +255,7 @@ final class EnumLabels {
 
         @Override
         public Object deserialize(JsonParser in, DeserializationContext context) {
-            Enum<?> constant = in.hasToken(JsonToken.VALUE_STRING) ? read(in.getString(), context) : null;
+            Enum<?> constant = read(in, context);
             return constant == null ? super.deserialize(in, context) : constant;
         }
     }
