@@ -6,7 +6,7 @@
 
 **Cause.** Nothing recorded what had been synced.
 
-**Fix.** A file's name has its count of synced lines, and each line has a digest. Missing lines are a `gap`, and a bad one stops the bridge until it is mended or removed. A file that is missing altogether is still not noticed.
+**Fix.** A file's name has its count of synced lines, and each line has a digest. Missing lines are a `gap`, and a bad one stops the bridge until it is mended or removed. A file that is missing altogether [came later](missing-waiting-file-is-no-gap.md).
 
 **Test.** `SidingsTest`, from `aFileThatHasLostRecords…` on.
 

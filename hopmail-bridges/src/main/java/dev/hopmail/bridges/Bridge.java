@@ -138,7 +138,7 @@ public final class Bridge implements Executor, AutoCloseable {
         notebook = new Notebook(stateFolder(), warnings);
     }
 
-    private Path stateFolder() {
+    Path stateFolder() {
         return Path.of(settings.deadLetters() + ".state");
     }
 
@@ -159,11 +159,16 @@ public final class Bridge implements Executor, AutoCloseable {
             }
             warnings.add("sidings", "Cannot use " + stateFolder() + ", so one agent may hold up the others: " + e);
         }
+        deadLetters.catchUp();
     }
 
     private static void endToReadAgain(String file, String loss) {
         throw new UncheckedIOException(
                 new IOException(file + ": " + loss + "; start the bridge again, and it reads them from the broker"));
+    }
+
+    boolean mayKeepOnlyCopies() {
+        return internals.level().getAsInt() >= SIDINGS_LEVEL;
     }
 
     long era() {
@@ -213,7 +218,7 @@ public final class Bridge implements Executor, AutoCloseable {
         SourceRecord record =
                 new SourceRecord(agent.fill(inbound), place.position(), place.time(), payload, inbound.traceparent());
         Sent sent = new Sent(++serials, inbound, place, source, record, era, hold, onSettled);
-        if (place.past() == Place.Past.MAYBE_REPLAYED
+        if ((place.past() == Place.Past.MAYBE_REPLAYED || place.past() == Place.Past.REPLAYED)
                 && !place.unnumbered()
                 && deadLetters.hasSkipped(source, record.agent(), record.position())) {
             keep(
@@ -258,7 +263,7 @@ public final class Bridge implements Executor, AutoCloseable {
                 sent.inbound().origin(),
                 record.traceparent(),
                 sent.inbound().bytes());
-        settled.addAll(Objects.requireNonNull(sidings).add(line, sent.hold(), sent.onSettled()));
+        Objects.requireNonNull(sidings).add(line, sent.hold(), sent.onSettled());
     }
 
     private void sendFromDisk(Siding.Line line, Runnable onSettled) {
@@ -327,7 +332,7 @@ public final class Bridge implements Executor, AutoCloseable {
         if (!records.refused(onDisk ? 0 : sidings.agents()) || !(onDisk ? sidings.crowded() : jammed)) {
             return;
         }
-        if (!onDisk && sidingsHaveOnlyCopy && internals.level().getAsInt() < SIDINGS_LEVEL) {
+        if (!onDisk && sidingsHaveOnlyCopy && !mayKeepOnlyCopies()) {
             warnings.add(
                     "aside",
                     "Records for " + name + " may hold up others. They can wait in " + stateFolder()

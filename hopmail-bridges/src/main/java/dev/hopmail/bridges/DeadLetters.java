@@ -46,21 +46,31 @@ final class DeadLetters implements AutoCloseable {
     /** The highest position that the file lists for lack of its agent. */
     private final Positions skipped = new Positions();
 
+    private long readBytes;
     private boolean unsynced;
 
     DeadLetters(Path path, Warnings warnings) throws IOException {
         this.path = path;
         this.file = new FileOutputStream(path.toFile(), true);
         this.warnings = warnings;
-        if (Files.size(path) > 0) {
+        catchUp();
+    }
+
+    /** For when this bridge takes over from another, which may have written to the same file. */
+    void catchUp() throws IOException {
+        // It is 0 if an operator has moved the file away.
+        long size = path.toFile().length();
+        if (size > 0 && size != readBytes) {
             endTornLine();
-            readSkips();
+            readSkips(size > readBytes ? readBytes : 0);
+            readBytes = size;
         }
     }
 
-    private void readSkips() throws IOException {
-        try (BufferedReader lines =
-                new BufferedReader(new InputStreamReader(Files.newInputStream(path), StandardCharsets.UTF_8))) {
+    private void readSkips(long fromByte) throws IOException {
+        try (InputStream in = Files.newInputStream(path)) {
+            in.skipNBytes(fromByte);
+            BufferedReader lines = new BufferedReader(new InputStreamReader(in, StandardCharsets.UTF_8));
             lines.lines().filter(line -> line.contains(UNKNOWN_AGENT)).forEach(line -> {
                 try {
                     noteSkip(JsonMapper.shared().readValue(line, Line.class));

@@ -236,10 +236,11 @@ final class KafkaSession implements ConsumerRebalanceListener {
         unstarted.removeAll(partitions);
     }
 
-    private void startNewPartitions() throws InterruptedException {
+    private void startNewPartitions() throws InterruptedException, IOException {
         if (unstarted.isEmpty()) {
             return;
         }
+        bridge.deadLetters.catchUp();
         Map<TopicPartition, OffsetAndMetadata> stored = consumer.committed(Set.copyOf(unstarted));
         Map<TopicPartition, OffsetAndMetadata> furthest = reach.past(stored, unstarted, admin);
         for (TopicPartition partition : List.copyOf(unstarted)) {

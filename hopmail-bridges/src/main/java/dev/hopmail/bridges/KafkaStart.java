@@ -120,9 +120,10 @@ final class KafkaStart {
         OffsetAndTimestamp found = rewindTo == 0
                 ? null
                 : consumer.offsetsForTimes(Map.of(partition, rewindTo)).get(partition);
-        return found != null && found.offset() > oldest(consumer, partition)
-                ? found.offset()
-                : fromOldest("which the restored cluster may lack");
+        // Timestamps need not rise, so those that are left say nothing of the deleted ones.
+        long oldest = fromOldest("which the restored cluster may lack"
+                + (rewindTo == 0 ? "" : " unless all had been delivered by " + Instant.ofEpochMilli(rewindTo)));
+        return found == null ? oldest : Math.max(oldest, found.offset());
     }
 
     private long fromOldest(String risk) {

@@ -135,6 +135,17 @@ public final class MqttBridge {
         bridge.notebook.put(key, era);
     }
 
+    private void noteSession(boolean resumed) {
+        String key = "mqtt session " + broker.clientId();
+        if (resumed && bridge.mayKeepOnlyCopies() && bridge.notebook.get(key).isEmpty()) {
+            bridge.deadLetters.gap(
+                    broker.toString(),
+                    "this session is older than " + bridge.stateFolder()
+                            + ", so any messages that waited on an earlier bridge's disk are missing");
+        }
+        bridge.notebook.put(key, "met");
+    }
+
     private void doubtSession(String detail) {
         if (!gapTold && !bridge.notebook.get(topicsKey).isEmpty()) {
             bridge.deadLetters.gap(broker.toString(), detail);
@@ -212,6 +223,7 @@ public final class MqttBridge {
                         "session",
                         "The broker had no session for this client id, so it has kept nothing from before now");
             }
+            noteSession(answer.isSessionPresent());
         }
 
         private void subscribe() throws IOException, InterruptedException {

@@ -1,8 +1,8 @@
 package dev.hopmail.bridges;
 
 import java.io.ByteArrayOutputStream;
-import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
@@ -50,7 +51,11 @@ final class Siding {
         }
     }
 
-    private record Stored(@Nullable UUID digest, @Nullable Line line) {}
+    private record Stored(@Nullable UUID digest, @Nullable Line line) {
+        static Stored of(Line line) {
+            return new Stored(UUID.nameUUIDFromBytes(JsonMapper.shared().writeValueAsBytes(line)), line);
+        }
+    }
 
     final long number;
     /** By their places in the file. A later turn leaves them out. */
@@ -61,8 +66,10 @@ final class Siding {
     private final Set<Object> keepers = new HashSet<>(0);
     private final List<Runnable> onDelivered = new ArrayList<>(0);
     private final List<Runnable> onRoom = new ArrayList<>(0);
+    private final List<Runnable> onKept = new ArrayList<>(0);
     private final Path folder;
     private int syncedLines;
+    private long syncedBytes;
     private int unwrittenLines;
     private ByteArrayOutputStream unwritten = new ByteArrayOutputStream(0);
     private long weight;
@@ -80,17 +87,25 @@ final class Siding {
         }
         Siding siding = new Siding(folder, Long.parseLong(name.group(1)));
         siding.syncedLines = Integer.parseInt(name.group(2));
+        siding.syncedBytes = Files.size(file);
         return siding;
     }
 
     Path path() {
-        return folder.resolve(String.format(Locale.ROOT, "%019d-%d.jsonl", number, syncedLines));
+        return pathWith(syncedLines);
+    }
+
+    private Path pathWith(int lines) {
+        return folder.resolve(String.format(Locale.ROOT, "%019d-%d.jsonl", number, lines));
     }
 
     private void noteSynced(int lines) throws IOException {
-        Path before = path();
+        Files.move(path(), pathWith(lines), StandardCopyOption.ATOMIC_MOVE);
         syncedLines = lines;
-        Files.move(before, path(), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    long syncedBytes() {
+        return syncedBytes;
     }
 
     boolean hasRoom() {
@@ -102,7 +117,7 @@ final class Siding {
     }
 
     void add(Line line) {
-        unwritten.writeBytes(JsonMapper.shared().writeValueAsBytes(new Stored(line.digest(), line)));
+        unwritten.writeBytes(JsonMapper.shared().writeValueAsBytes(Stored.of(line)));
         unwrittenLines++;
         unwritten.write('\n');
         weight += weightOf(line);
@@ -121,36 +136,54 @@ final class Siding {
         onDelivered.add(step);
     }
 
+    /** Once all that it has now would outlast a crash, or is delivered. */
+    void whenKept(Runnable step) {
+        onKept.add(step);
+    }
+
+    void kept() {
+        onKept.forEach(Runnable::run);
+        onKept.clear();
+    }
+
     /** At the latest when it is delivered. */
     void whenThereIsRoom(Runnable step) {
         onRoom.add(step);
     }
 
+    /** Those who waited for it now wait only until it is {@link #kept}. */
     void roomCame() {
-        onRoom.forEach(Runnable::run);
+        onKept.addAll(onRoom);
         onRoom.clear();
     }
 
-    /** Gives the bytes that it wrote. */
+    /** Gives the bytes that it wrote. After a failure it can be tried again. */
     int sync() throws IOException {
         int bytes = unwritten.size();
-        try (FileOutputStream file = new FileOutputStream(path().toFile(), true)) {
-            unwritten.writeTo(file);
+        if (bytes == 0) {
+            return 0;
+        }
+        try (RandomAccessFile file = new RandomAccessFile(path().toFile(), "rw")) {
+            file.setLength(Math.min(file.length(), syncedBytes));
+            file.seek(file.length());
+            file.write(unwritten.toByteArray());
             file.getFD().sync();
         }
         noteSynced(syncedLines + unwrittenLines);
+        syncedBytes += bytes;
         unwrittenLines = 0;
         unwritten = new ByteArrayOutputStream(0);
         return bytes;
     }
 
-    /** What was not synced was never acknowledged, and comes again. {@code gaps} gets the origin and the detail of a loss. */
+    /** {@code gaps} gets the origin and the detail of a loss. */
     List<Line> read(BiConsumer<String, String> gaps) throws IOException {
         seal();
+        List<String> texts = new ArrayList<>(readSynced(gaps));
+        texts.addAll(unwritten.toString(StandardCharsets.UTF_8).lines().toList());
         List<Line> lines = new ArrayList<>();
         Map<String, Long> highest = new HashMap<>();
-        String text = new String(Files.readAllBytes(path()), StandardCharsets.UTF_8);
-        for (String json : text.lines().limit(syncedLines).toList()) {
+        for (String json : texts) {
             Line line = parse(json, lines.size() + 1);
             Place place = line.place();
             // One that does not rise is its publisher's repeat, whoever has sent it.
@@ -158,11 +191,24 @@ final class Siding {
             highest.merge(place.source(), place.position(), Math::max);
             lines.add(perhapsSent && rises ? line.perhapsSent() : line);
         }
+        return lines;
+    }
+
+    /** What an earlier run did not sync was never acknowledged, and comes again. */
+    private List<String> readSynced(BiConsumer<String, String> gaps) throws IOException {
+        boolean none = syncedLines == 0 || Files.notExists(path());
+        String text = none ? "" : new String(Files.readAllBytes(path()), StandardCharsets.UTF_8);
+        List<String> lines = text.lines().limit(syncedLines).toList();
         if (lines.size() < syncedLines) {
             gaps.accept(
                     path().toString(),
                     "the file has lost " + (syncedLines - lines.size()) + " of its " + syncedLines
                             + " waiting records");
+            settled.clear(lines.size(), Integer.MAX_VALUE);
+            if (none) {
+                // Or the next run would tell of it again.
+                Files.createFile(path());
+            }
             noteSynced(lines.size());
         }
         return lines;
@@ -172,7 +218,7 @@ final class Siding {
         JacksonException cause = null;
         try {
             Stored stored = JsonMapper.shared().readValue(json, Stored.class);
-            if (stored.line() != null && stored.line().digest().equals(stored.digest())) {
+            if (stored.line() != null && Objects.equals(Stored.of(stored.line()).digest(), stored.digest())) {
                 return stored.line();
             }
         } catch (JacksonException e) {
@@ -181,12 +227,9 @@ final class Siding {
         throw new IOException(path() + " is damaged; mend or remove its line " + lineNumber, cause);
     }
 
-    /** Gives the bytes that it freed. */
-    long delivered() throws IOException {
-        long bytes = Files.size(path());
-        Files.delete(path());
+    void delivered() {
         roomCame();
+        kept();
         onDelivered.forEach(Runnable::run);
-        return bytes;
     }
 }

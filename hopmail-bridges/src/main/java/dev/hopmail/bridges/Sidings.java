@@ -35,6 +35,9 @@ final class Sidings implements AutoCloseable {
     long mostBytes = 1L << 30;
 
     private final Path folder;
+    private final boolean resumes;
+    private final Warnings warnings;
+    private final SidingCount count;
     private final BiConsumer<String, String> gaps;
     private final FileChannel lock;
     private final BiConsumer<Siding.Line, Runnable> send;
@@ -55,7 +58,15 @@ final class Sidings implements AutoCloseable {
     private boolean full;
 
     private Sidings(
-            Path folder, FileChannel lock, BiConsumer<String, String> gaps, BiConsumer<Siding.Line, Runnable> send) {
+            Path folder,
+            FileChannel lock,
+            boolean resumes,
+            Warnings warnings,
+            BiConsumer<String, String> gaps,
+            BiConsumer<Siding.Line, Runnable> send) {
+        this.resumes = resumes;
+        this.warnings = warnings;
+        this.count = new SidingCount(folder, warnings);
         this.folder = folder;
         this.lock = lock;
         this.gaps = gaps;
@@ -88,9 +99,9 @@ final class Sidings implements AutoCloseable {
                 locked = tryLock(lock);
             }
             if (locked) {
-                Sidings sidings = new Sidings(folder, lock, gaps, send);
+                Sidings sidings = new Sidings(folder, lock, resumes, warnings, gaps, send);
                 Notebook.syncNames(folder.resolve(".."));
-                sidings.takeOver(resumes);
+                sidings.takeOver();
                 return sidings;
             }
             lock.close();
@@ -105,24 +116,31 @@ final class Sidings implements AutoCloseable {
         }
     }
 
-    private void takeOver(boolean resumes) throws IOException {
+    private void takeOver() throws IOException {
+        List<Siding> found = new ArrayList<>();
         try (Stream<Path> files = Files.list(folder)) {
             for (Path path : files.filter(file -> file.toString().endsWith(SUFFIX))
                     .sorted()
                     .toList()) {
-                Siding siding = Siding.found(folder, path);
-                lastNumber = siding.number;
-                List<Siding.Line> lines = resumes ? siding.read(gaps) : List.of();
-                if (lines.isEmpty()) {
-                    Files.delete(siding.path());
-                } else {
-                    bytes += Files.size(siding.path());
-                    siding.perhapsSent = !has(lines.getFirst().agent());
-                    of(lines.getFirst().agent()).add(siding);
-                    lines.forEach(index::add);
-                }
+                found.add(Siding.found(folder, path));
             }
         }
+        count.check(found, gaps);
+        List<Siding> spent = new ArrayList<>();
+        for (Siding siding : found) {
+            lastNumber = siding.number;
+            List<Siding.Line> lines = resumes ? siding.read(gaps) : List.of();
+            if (lines.isEmpty()) {
+                spent.add(siding);
+            } else {
+                bytes += siding.syncedBytes();
+                siding.perhapsSent = !has(lines.getFirst().agent());
+                of(lines.getFirst().agent()).add(siding);
+                lines.forEach(index::add);
+            }
+        }
+        count.add(found);
+        countWithout(spent);
     }
 
     private Deque<Siding> of(String agent) {
@@ -141,28 +159,27 @@ final class Sidings implements AutoCloseable {
     }
 
     /**
-     * Gives what to run after the next {@link #sync}. That leaves out {@code onSettled} until there is room for more, and the
-     * release of each keeper's first hold in a file until that is delivered.
+     * Runs {@code onSettled} once the line is synced and there is room for more. Each keeper's first hold in a file lasts until
+     * that is delivered.
      */
-    List<Runnable> add(Siding.Line line, @Nullable Hold hold, Runnable onSettled) {
+    void add(Siding.Line line, @Nullable Hold hold, Runnable onSettled) {
         Deque<Siding> queue = of(line.agent());
         if (queue.isEmpty() || !index.has(line)) {
             append(queue, line);
         }
         Siding last = queue.getLast();
-        List<Runnable> onSynced = new ArrayList<>(2);
+        unsynced.add(last);
         if (hold != null && last.meets(hold.keeper())) {
             last.whenDelivered(hold.release());
         } else if (hold != null) {
-            onSynced.add(hold.release());
+            last.whenKept(hold.release());
         }
         if (full) {
             last.whenThereIsRoom(onSettled);
             awaitingRoom.add(last);
         } else {
-            onSynced.add(onSettled);
+            last.whenKept(onSettled);
         }
-        return onSynced;
     }
 
     private void append(Deque<Siding> queue, Siding.Line line) {
@@ -173,7 +190,6 @@ final class Sidings implements AutoCloseable {
         Siding last = queue.getLast();
         last.add(line);
         index.add(line);
-        unsynced.add(last);
         if (queue.size() == 1) {
             // The first is sent again and again while the agent refuses it.
             last.seal();
@@ -213,14 +229,15 @@ final class Sidings implements AutoCloseable {
     }
 
     void sendNext() {
-        sync();
         if (full) {
             measure();
         }
         if (!full) {
             awaitingRoom.forEach(Siding::roomCame);
+            unsynced.addAll(awaitingRoom);
             awaitingRoom.clear();
         }
+        sync();
         try {
             while (!due.isEmpty() && !crowded()) {
                 sendFirst(due.remove());
@@ -247,38 +264,93 @@ final class Sidings implements AutoCloseable {
     }
 
     private void write() throws IOException {
-        for (Siding siding : unsynced) {
-            bytes += siding.sync();
-        }
-        unsynced.clear();
+        boolean written = writeAdded();
+        List<Siding> spent = new ArrayList<>();
         for (String agent = delivered.poll(); agent != null; agent = delivered.poll()) {
-            Deque<Siding> queue = Objects.requireNonNull(byAgent.get(agent));
-            unload(agent);
-            bytes -= queue.remove().delivered();
-            if (queue.isEmpty()) {
-                byAgent.remove(agent);
-            } else {
-                // An agent that takes mail keeps its turn.
-                due.addFirst(agent);
-            }
+            spent.add(removeFirst(agent));
         }
-        Notebook.syncNames(folder);
+        countWithout(spent);
+        if (written) {
+            unsynced.forEach(Siding::kept);
+            unsynced.clear();
+        }
+        spent.forEach(Siding::delivered);
+    }
+
+    /** It stops at the first failure, so that no file passes an earlier one. The rest stays in memory, and with its broker. */
+    private boolean writeAdded() {
+        if (unsynced.isEmpty()) {
+            return true;
+        }
+        try {
+            for (Siding siding : unsynced) {
+                bytes += siding.sync();
+            }
+            Notebook.syncNames(folder);
+        } catch (IOException e) {
+            warn(e);
+            return false;
+        }
+        count.add(unsynced);
+        return true;
+    }
+
+    private void warn(IOException cause) {
+        warnings.add("sidings", "Cannot write to " + folder + ", so one agent may hold up the others: " + cause);
+    }
+
+    private Siding removeFirst(String agent) {
+        Deque<Siding> queue = Objects.requireNonNull(byAgent.get(agent));
+        Siding first = queue.remove();
+        unload(agent);
+        unsynced.remove(first);
+        awaitingRoom.remove(first);
+        bytes -= first.syncedBytes();
+        if (queue.isEmpty()) {
+            byAgent.remove(agent);
+        } else {
+            // An agent that takes mail keeps its turn.
+            due.addFirst(agent);
+        }
+        return first;
+    }
+
+    /** Notes which files the next run must find, and then deletes the others. */
+    private void countWithout(List<Siding> spent) throws IOException {
+        if (resumes) {
+            count.note(spent);
+        }
+        try {
+            boolean deleted = false;
+            for (Siding siding : spent) {
+                deleted |= Files.deleteIfExists(siding.path());
+            }
+            if (deleted) {
+                Notebook.syncNames(folder);
+            }
+        } catch (IOException e) {
+            if (resumes) {
+                // The next run sends again all that is left.
+                throw e;
+            }
+            warn(e);
+        }
     }
 
     private void sendFirst(String agent) throws IOException {
         Siding first = of(agent).element();
         List<Siding.Line> lines = first.read(gaps);
-        int count = lines.size();
-        if (first.settled.nextClearBit(0) >= count) {
+        int size = lines.size();
+        if (first.settled.nextClearBit(0) >= size) {
             delivered.add(agent);
         }
         long weight = 0;
-        for (int i = first.settled.nextClearBit(0); i < count; i = first.settled.nextClearBit(i + 1)) {
+        for (int i = first.settled.nextClearBit(0); i < size; i = first.settled.nextClearBit(i + 1)) {
             int index = i;
             weight += Siding.weightOf(lines.get(index));
             send.accept(lines.get(index), () -> {
                 first.settled.set(index);
-                if (first.settled.nextClearBit(0) >= count) {
+                if (first.settled.nextClearBit(0) >= size) {
                     delivered.add(agent);
                 }
             });

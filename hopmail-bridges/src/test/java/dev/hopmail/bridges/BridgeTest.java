@@ -11,6 +11,7 @@ import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Source;
 import dev.hopmail.client.SourceRecord;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -404,5 +405,41 @@ class BridgeTest {
             assertThat(sent).containsExactly("a", "a", "b", "c");
             assertThat(released).containsExactly("c", "a", "b");
         }
+    }
+
+    /** As another bridge with the same file does. */
+    static void skip(Path deadLetters, long position) {
+        try (DeadLetters other = new DeadLetters(deadLetters, new Warnings())) {
+            other.add(
+                    DeadLetters.UNKNOWN_AGENT,
+                    true,
+                    new Inbound(() -> "test", new byte[0], _ -> null),
+                    new DeadLetters.Mail("scada/plain", "f-12", position, null),
+                    "there is no f-12");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Test
+    void aStandbySkipsWhatWasSkippedWhileItWaited(@TempDir Path home) throws Exception {
+        try (Bridge standby = bridge(home.resolve("dead"))) {
+            skip(home.resolve("dead"), 1);
+            standby.openSidings("test", true);
+            deliver(standby, "skipped", 1);
+            deliver(standby, "new", 2);
+        }
+        assertThat(sent).containsExactly("new");
+    }
+
+    @Test
+    void aSkippedRecordStaysSkippedThoughItsBrokerVouchesForTheReplay(@TempDir Path home) throws Exception {
+        skip(home.resolve("dead"), 1);
+        try (Bridge bridge = bridge(home.resolve("dead"))) {
+            for (Place.Past past : Place.Past.values()) {
+                deliver(bridge, past.name(), new Place("topic", "plain", 1, null, past));
+            }
+        }
+        assertThat(sent).containsExactlyInAnyOrder("NEW", "MAYBE_REUSED");
     }
 }

@@ -55,11 +55,15 @@ class KafkaClientsTest {
     }
 
     private Throwable run(Uuid topicId) throws IOException {
-        var settings = new KafkaBridge.Settings("played", List.of("alarms"), "hopmail", Map.of(), null, true);
         try (Bridge bridge = new BridgeTest().bridge(deadLetters)) {
-            return catchThrowable(
-                    () -> new KafkaBridge(bridge, settings, _ -> admin(topicId), _ -> consumer).run(() -> {}));
+            return run(bridge, topicId);
         }
+    }
+
+    private Throwable run(Bridge bridge, Uuid topicId) {
+        var settings = new KafkaBridge.Settings("played", List.of("alarms"), "hopmail", Map.of(), null, true);
+        return catchThrowable(
+                () -> new KafkaBridge(bridge, settings, _ -> admin(topicId), _ -> consumer).run(() -> {}));
     }
 
     private static Runnable throwing(RuntimeException failure) {
@@ -92,5 +96,18 @@ class KafkaClientsTest {
         });
         consumer.schedulePollTask(throwing(end));
         assertThat(run(Uuid.ONE_UUID)).isSameAs(end);
+    }
+
+    @Test
+    void aPartitionComesWithWhatItsLastBridgeSkipped() throws IOException {
+        BridgeTest.skip(deadLetters, 1);
+        consumer.updateBeginningOffsets(Map.of(PARTITION, 0L));
+        consumer.schedulePollTask(() -> BridgeTest.skip(deadLetters, 2));
+        consumer.schedulePollTask(() -> consumer.rebalance(List.of(PARTITION)));
+        consumer.schedulePollTask(throwing(end));
+        try (Bridge bridge = new BridgeTest().bridge(deadLetters)) {
+            assertThat(run(bridge, Uuid.ONE_UUID)).isSameAs(end);
+            assertThat(bridge.deadLetters.hasSkipped("scada/plain", "f-12", 2)).isTrue();
+        }
     }
 }

@@ -27,18 +27,19 @@ class KafkaStartTest {
     private @Nullable OffsetAndMetadata fork;
     private OffsetAndMetadata furthest = new OffsetAndMetadata(0);
     private long unchangedBelow;
+    /** Empty if its records have no timestamps. */
+    private Map<TopicPartition, OffsetAndTimestamp> firstAtTheTime = Map.of();
 
     KafkaStartTest(@TempDir Path home) {
         deadLetters = home.resolve("dead");
     }
 
-    /** Of a partition whose records have no timestamps. */
     private KafkaBookmark start(long oldest, @Nullable String note, @Nullable Instant rewindTo) throws IOException {
         MockConsumer<byte[], byte[]> consumer = new MockConsumer<>("none") {
             @Override
             public synchronized Map<TopicPartition, OffsetAndTimestamp> offsetsForTimes(
                     Map<TopicPartition, Long> times) {
-                return Map.of();
+                return firstAtTheTime;
             }
 
             @Override
@@ -126,5 +127,15 @@ class KafkaStartTest {
         fork = new OffsetAndMetadata(50);
         assertThat(start(0, "hopmail id 0 3", Instant.EPOCH)).matches(mark -> mark.isReused(50) && !mark.isReused(49));
         assertThat(deadLetters).content().contains("from offset 100 to 60", "from offset 100 to 50");
+    }
+
+    @Test
+    void anEarlyTimestampDoesNotVouchForTheDeletedRecordsBeforeIt() throws IOException {
+        firstAtTheTime = Map.of(PARTITION, new OffsetAndTimestamp(21, 5_000));
+        start(0, "hopmail id 0", Instant.ofEpochSecond(5));
+        assertThat(deadLetters).isEmptyFile();
+        assertThat(start(20, "hopmail id 0", Instant.ofEpochSecond(5)).place().offset())
+                .isEqualTo(21);
+        assertThat(deadLetters).content().contains("gap", "before offset 20");
     }
 }

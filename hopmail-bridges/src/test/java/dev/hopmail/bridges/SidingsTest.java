@@ -9,13 +9,14 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SidingsTest {
     private final List<Place> sent = new ArrayList<>();
@@ -49,8 +50,7 @@ class SidingsTest {
 
     private void add(Past past, long... positions) {
         for (long position : positions) {
-            sidings.add(line(past, position, "trip"), null, () -> settled.add(position))
-                    .forEach(Runnable::run);
+            sidings.add(line(past, position, "trip"), null, () -> settled.add(position));
             sidings.sync();
         }
     }
@@ -64,12 +64,21 @@ class SidingsTest {
 
     private void restartWithLastFile(UnaryOperator<String> change) throws Exception {
         close();
+        Path last = files().getLast();
+        Files.writeString(last, change.apply(Files.readString(last)));
+        sidings = open();
+    }
+
+    private List<Path> files() throws IOException {
         try (Stream<Path> files = Files.list(home.resolve("waiting-0"))) {
-            Path last = files.filter(file -> file.toString().endsWith(".jsonl"))
-                    .max(Comparator.naturalOrder())
-                    .orElseThrow();
-            Files.writeString(last, change.apply(Files.readString(last)));
+            return files.filter(file -> file.toString().endsWith(".jsonl"))
+                    .sorted()
+                    .toList();
         }
+    }
+
+    private void restart() throws Exception {
+        close();
         sidings = open();
     }
 
@@ -105,8 +114,7 @@ class SidingsTest {
     void butItHoldsItsOffsetBack() {
         add(Past.MAYBE_REPLAYED, 0, 1);
         List<String> released = new ArrayList<>();
-        sidings.add(line(Past.REPLAYED, 0, "trip"), new Hold("a partition", () -> released.add("first")), () -> {})
-                .forEach(Runnable::run);
+        sidings.add(line(Past.REPLAYED, 0, "trip"), new Hold("a partition", () -> released.add("first")), () -> {});
         add(Past.REPLAYED, 1, 2);
         assertThat(released).isEmpty();
         assertThat(deliverAll()).containsExactly(0L, 1L, 2L);
@@ -146,5 +154,75 @@ class SidingsTest {
         add(Past.NEW, 0, 1);
         assertThatThrownBy(() -> restartWithLastFile(text -> text.replace("\"position\":1", "\"position\":9")))
                 .hasMessageContaining("damaged");
+    }
+
+    @Test
+    void noFlippedBitChangesALine() throws IOException {
+        add(Past.NEW, 0);
+        Path file = files().getFirst();
+        byte[] sound = Files.readAllBytes(file);
+        for (int bit = 0; bit < 8 * sound.length; bit++) {
+            byte[] damaged = sound.clone();
+            damaged[bit / 8] ^= (byte) (1 << (bit % 8));
+            Files.write(file, damaged);
+            try {
+                assertThat(Siding.found(home.resolve("waiting-0"), file).read((_, detail) -> gaps.add(detail)))
+                        .usingRecursiveComparison()
+                        .isEqualTo(List.of(line(Past.NEW, 0, "trip")));
+            } catch (IOException e) {
+                assertThat(e).hasMessageContaining("damaged");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aFileThatIsMissingIsOneGap(int which) throws Exception {
+        add(Past.NEW, 0, 1);
+        Files.delete(files().get(which));
+        restart();
+        restart();
+        assertThat(deliverAll()).containsExactly(1L - which);
+        restart();
+        assertThat(gaps).singleElement().asString().contains("1 of its 2 files");
+    }
+
+    @Test
+    void soIsOneThatGoesWhileTheBridgeRuns() throws Exception {
+        add(Past.NEW, 0, 1);
+        Files.delete(files().getFirst());
+        assertThat(deliverAll()).containsExactly(1L);
+        restart();
+        assertThat(gaps).hasSize(1);
+    }
+
+    @Test
+    void aDeliveredFileThatOutlivesACrashHidesNoLoss() throws Exception {
+        add(Past.NEW, 0, 1);
+        List<Path> both = files();
+        byte[] first = Files.readAllBytes(both.getFirst());
+        sidings.sendNext();
+        sidings.sync();
+        Files.write(both.getFirst(), first);
+        Files.delete(both.getLast());
+        restart();
+        assertThat(gaps).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordsThatCannotBeWrittenWaitInMemory(boolean mended) throws Exception {
+        Path second = Files.createDirectory(new Siding(home.resolve("waiting-0"), 2).path());
+        add(Past.NEW, 0, 1, 2);
+        assertThat(settled).containsExactly(0L);
+        if (mended) {
+            Files.delete(second);
+            Files.writeString(second, "half a wri");
+            sidings.sync();
+            restart();
+        }
+        assertThat(deliverAll()).containsExactly(0L, 1L, 2L).isEqualTo(settled);
+        restart();
+        assertThat(gaps).isEmpty();
     }
 }

@@ -11,6 +11,7 @@ import dev.hopmail.runtime.Hopmail;
 import dev.hopmail.runtime.cluster.Ports;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -220,6 +221,15 @@ class MqttBridgeTest {
         cleaner.disconnect();
         Process bridge = bridge("lost", "--position {seq}");
         yard.awaitText("lost.dead", "has lost this session");
+        Yard.kill(bridge);
+    }
+
+    @Test
+    void soIsAFolderThatWasLost() throws Exception {
+        Yard.kill(subscribed("moved", "--position {seq}"));
+        Files.move(yard.home.resolve("moved.dead.state"), yard.home.resolve("left behind"));
+        Process bridge = bridge("moved", "--position {seq}");
+        yard.awaitText("moved.dead", "is older than");
         Yard.kill(bridge);
     }
 

@@ -12,6 +12,8 @@ import dev.hopmail.client.SourcePosition;
 import dev.hopmail.core.backup.Backup;
 import dev.hopmail.core.backup.BackupJob;
 import dev.hopmail.core.backup.MemoryStore;
+import dev.hopmail.core.call.AgentRequest;
+import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
@@ -237,5 +239,22 @@ class SourceTest {
         // The call that succeeded may have gone to another leader.
         rig.runSeconds(16);
         assertThat(alertsOfLeaders(rig)).isEmpty();
+    }
+
+    @KnownIssue
+    void soDoRecordsThatReachNoLeader() {
+        rig.create("a", "host-1");
+        List<Problem> heard = new ArrayList<>();
+        Source source = source(rig.client).retrying((_, failure) -> heard.add(failure.problem()));
+        Runnable mend = rig.drop(frame -> frame instanceof CallFrame.Call call
+                && call.request() instanceof AgentRequest.ToAgent to
+                && to.op() instanceof AgentRequest.Ingest);
+        CompletableFuture<Receipt> sent = source.send("a", 1, "trip");
+        rig.runSeconds(70);
+        assertThat(heard).containsOnly(Problem.TIMEOUT);
+        List<String> alerts = alertsOfLeaders(rig);
+        mend.run();
+        assertThat(rig.await(sent).acknowledged()).isTrue();
+        ExpectedFailure.rightBehaviour(() -> assertThat(alerts).contains("source-waits a"));
     }
 }
