@@ -223,4 +223,34 @@ class CrashReportsTest {
         assertThat(rig.alerts()).filteredOn(alert -> alert.startsWith("paused")).containsExactly("paused bad");
         assertThat(crashed).hasSize(6);
     }
+
+    @Test
+    void crashesThatBelongToNoHandlerPauseNeitherOfTwoBusyAgents() {
+        Rig rig = new Rig();
+
+        crashWhileBusy(rig, List.of("one", "two"), 12);
+
+        assertThat(rig.alerts()).doesNotContain("paused one", "paused two");
+    }
+
+    /** As a driver's leak would, while those sound agents get on with their work. */
+    static void crashWhileBusy(Rig rig, List<String> agents, int crashes) {
+        rig.allowBlocking();
+        rig.on("arrival", (turn, _) -> {
+            turn.stay();
+            turn.setTimer("work", Duration.ZERO);
+        });
+        rig.on("timer work", (turn, _) -> {
+            Fiber.sleep(1_300 * World.MILLI);
+            turn.setTimer("work", Duration.ZERO);
+        });
+        agents.forEach(agent -> rig.create(agent, "host-1"));
+        for (int crash = 0; crash < crashes; crash++) {
+            rig.runSeconds(10);
+            rig.cluster.host("host-1").crash();
+            rig.runSeconds(1);
+            rig.cluster.restart(rig.machine("host-1"));
+        }
+        rig.runSeconds(10);
+    }
 }

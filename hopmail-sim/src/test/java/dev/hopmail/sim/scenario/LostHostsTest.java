@@ -18,8 +18,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A lost host costs an agent only time. A host that is seen to crash under it counts against it. */
+/** A lost host costs an agent only time. Hosts that crash under it, or die only when it runs, count against it. */
 class LostHostsTest {
     private Rig rig = new Rig();
 
@@ -198,6 +200,65 @@ class LostHostsTest {
         rig.runSeconds(120);
 
         assertThat(killed).hasValue(6);
+    }
+
+    @Test
+    void aKillerThatLeavesNoTraceIsPausedOnceHostsHaveOutlivedFiveWaits() {
+        AtomicInteger killed = killWithoutTrace();
+        rig.runSeconds(600);
+        assertThat(rig.alerts()).contains("paused bad");
+        assertThat(killed).hasValue(8);
+
+        rig.await(rig.client.skip(
+                "bad", rig.await(rig.client.diagnose("bad")).failure().id()));
+
+        assertThat(rig.awaitDiary("bad", 1)).containsExactly("next");
+    }
+
+    private void createSlowStayer() {
+        rig.allowBlocking();
+        rig.on("arrival", (turn, _) -> turn.stay());
+        rig.create("slow", "host-1");
+        rig.on("work", (_, _) -> Fiber.sleep(5 * World.SECOND));
+    }
+
+    private void killAndRestart(SimHost host) {
+        host.machine().kill();
+        rig.world.after(World.SECOND, () -> rig.cluster.restart(host.machine()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1_000})
+    void aKillerThatLeavesNoTraceIsPausedWithoutItsSlowNeighbour(int killsAfterMillis) {
+        createSlowStayer();
+        rig.create("bad", "host-1");
+        rig.on("poison", (_, host) -> {
+            Fiber.sleep(killsAfterMillis * World.MILLI);
+            killAndRestart(host);
+        });
+        rig.send("slow", "work");
+        rig.send("bad", "poison");
+        rig.runSeconds(700);
+
+        assertThat(rig.alerts()).contains("paused bad").doesNotContain("paused slow");
+        assertThat(rig.diary("slow")).containsExactly("work");
+    }
+
+    @Test
+    void aHostThatIsAlsoLostDuringTheWaitsPausesNoAgent() {
+        createSlowStayer();
+        AtomicInteger begun = new AtomicInteger();
+        rig.on("work", (_, host) -> {
+            if (begun.incrementAndGet() == 6) {
+                rig.world.after(60 * World.SECOND, () -> killAndRestart(host));
+            }
+            killAndRestart(host);
+        });
+        rig.send("slow", "work");
+        rig.runSeconds(700);
+
+        assertThat(begun).hasValue(8);
+        assertThat(rig.alerts()).contains("lost-hosts slow").doesNotContain("paused slow");
     }
 
     @Test

@@ -19,6 +19,7 @@ final class BlameRules {
         }
         Suspicion suspicion = agent.attachment == 0 ? null : Suspicion.of(agent, rules.micros, hostAheadMicros);
         if (suspicion == null) {
+            lostWhileIdle(agent);
             return;
         }
         if (rules.follows(OldRule.LOSSES_PAUSE)) {
@@ -32,10 +33,30 @@ final class BlameRules {
         Deaths deaths = agent.health.deaths();
         if (deaths.caution() != Caution.NONE && agent.health.starting() == null) {
             // It would have announced any turn, so none was running.
+            lostWhileIdle(agent);
             return;
         }
         boolean afresh = !deaths.implicated() && suspicion.hasAnotherCause(agent.health);
-        agent.health = agent.health.afterLoss((afresh ? deaths.afterHeadway() : deaths).afterLoss(), suspicion);
+        if (agent.health.failed() == null) {
+            // What ran at the last loss has passed since.
+            deaths = deaths.withoutRelapses();
+        }
+        deaths = (afresh ? deaths.afterHeadway() : deaths).afterLoss();
+        Input running = agent.health.starting();
+        agent.health = agent.health.afterLoss(running == null ? deaths.withoutRelapses() : deaths, suspicion);
+        if (running != null && deaths.relapsesEndHosts()) {
+            agent.health = agent.health
+                    .with(deaths.rested())
+                    .afterEndingHost(running, "its host was lost each time that it ran, and never while it waited");
+            rules.state.harm.countIfPaused(rules, agent);
+        }
+    }
+
+    /** Its hosts are lost without its help. */
+    private static void lostWhileIdle(Resident agent) {
+        if (agent.health.deaths().relapses() > 0) {
+            agent.health = agent.health.with(agent.health.deaths().withoutRelapses());
+        }
     }
 
     static void endRest(Rules rules, DepotRecord.EndRest end) {

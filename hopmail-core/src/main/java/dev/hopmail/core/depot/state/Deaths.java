@@ -9,17 +9,20 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What hosts' deaths say of an agent. A loss may be a power cut, so it only makes the agent wait. A crash, in which a
- * process ended itself while the agent was at work, is evidence, and can pause it.
+ * What hosts' deaths say of an agent. A loss may be a power cut, so it makes the agent wait, and counts only if hosts
+ * keep outliving those waits to die as it runs again. A crash, in which a process ended itself while the agent was at work, is
+ * evidence at once.
  *
  * @param losses of hosts under it, since the work that it had then has passed
+ * @param relapses the latest of those in a row that each came in an announced turn, after a whole rest that cost no host
  * @param resting it may not run yet, after the last of those
  * @param implicated its handler was running in a crash among them
  * @param handledMail since the last of them
  * @param crashes the latest, whatever has passed since
  */
-public record Deaths(int losses, boolean resting, boolean implicated, boolean handledMail, List<Witnessed> crashes) {
-    static final Deaths NONE = new Deaths(0, false, false, false, List.of());
+public record Deaths(
+        int losses, int relapses, boolean resting, boolean implicated, boolean handledMail, List<Witnessed> crashes) {
+    static final Deaths NONE = new Deaths(0, 0, false, false, false, List.of());
 
     /** How many hosts an agent may end. */
     static final int MOST_HOSTS = 4;
@@ -28,6 +31,10 @@ public record Deaths(int losses, boolean resting, boolean implicated, boolean ha
     private static final long FIRST_REST_MICROS = 5_000_000;
 
     private static final long LONGEST_REST_MICROS = 600_000_000;
+
+    /** The rests before that many add up to ten minutes, and a turn lasts half a minute at most. */
+    private static final int MOST_RELAPSES = 5;
+
     private static final long CRASHES_KEPT_MICROS = 3_600_000_000L;
     private static final int CRASHES_KEPT = 2 * MOST_HOSTS;
 
@@ -62,7 +69,7 @@ public record Deaths(int losses, boolean resting, boolean implicated, boolean ha
 
     /** Announcing costs a commit for each turn, so at first it ends with one message if nothing speaks against the agent. */
     Caution caution() {
-        if (implicated && losses >= MOST_HOSTS - 1) {
+        if (relapses > 1 || (implicated && losses >= MOST_HOSTS - 1)) {
             return Caution.ALONE;
         }
         return losses >= MOST_HOSTS - (handledMail ? 0 : 1) ? Caution.ANNOUNCED : Caution.NONE;
@@ -92,6 +99,7 @@ public record Deaths(int losses, boolean resting, boolean implicated, boolean ha
     Deaths keeping(Predicate<Input> waiting) {
         return new Deaths(
                 losses,
+                relapses,
                 resting,
                 implicated,
                 handledMail,
@@ -107,8 +115,22 @@ public record Deaths(int losses, boolean resting, boolean implicated, boolean ha
         return crashes.stream().filter(Witnessed::attempt).count() > 1;
     }
 
+    boolean relapsesEndHosts() {
+        return relapses >= MOST_RELAPSES;
+    }
+
+    Deaths withoutRelapses() {
+        return new Deaths(losses, 0, resting, implicated, handledMail, crashes);
+    }
+
     Deaths afterLoss() {
-        return new Deaths(losses + 1, restMicros(losses + 1) > 0, implicated, false, crashes);
+        return new Deaths(
+                losses + 1,
+                restMicros(losses) > 0 ? relapses + 1 : 0,
+                restMicros(losses + 1) > 0,
+                implicated,
+                false,
+                crashes);
     }
 
     Deaths after(Crash crash, @Nullable Input struck, long micros) {
@@ -128,6 +150,7 @@ public record Deaths(int losses, boolean resting, boolean implicated, boolean ha
         List<Witnessed> kept = at(latest.micros()).crashes;
         return new Deaths(
                 losses,
+                relapses,
                 resting,
                 implicated || inHandler,
                 handledMail,
@@ -136,28 +159,29 @@ public record Deaths(int losses, boolean resting, boolean implicated, boolean ha
     }
 
     Deaths rested() {
-        return new Deaths(losses, false, implicated, handledMail, crashes);
+        return new Deaths(losses, relapses, false, implicated, handledMail, crashes);
     }
 
     Deaths afterMail() {
-        return new Deaths(losses, resting, implicated, losses > 0, crashes);
+        return new Deaths(losses, relapses, resting, implicated, losses > 0, crashes);
     }
 
     Deaths afterHeadway() {
-        return new Deaths(0, false, false, false, crashes);
+        return new Deaths(0, 0, false, false, false, crashes);
     }
 
     /** Without its crashes, if the last is long ago. */
     Deaths at(long micros) {
         return crashes.isEmpty() || micros - crashes.getLast().micros() < CRASHES_KEPT_MICROS
                 ? this
-                : new Deaths(losses, resting, implicated, handledMail, List.of());
+                : new Deaths(losses, relapses, resting, implicated, handledMail, List.of());
     }
 
-    /** An operator has dealt with it, so the crashes that are known no longer add up against its handlers. */
+    /** An operator has dealt with it, so the crashes that are known no longer add up against its handlers. A rest that is cut short shows nothing. */
     Deaths forgiven() {
         return new Deaths(
                 losses,
+                resting ? 0 : relapses,
                 false,
                 implicated,
                 handledMail,
