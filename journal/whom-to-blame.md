@@ -1,6 +1,6 @@
 # Whom to blame for a host's death
 
-This is the reasoning behind the rule of 0.5.0, which holds up to level 6. [The last section](#from-060-evidence) has what replaced it.
+This is the reasoning behind the rule of 0.5.0, which holds up to level 6. [The later sections](#from-060-evidence) have what replaced it.
 
 Two aims conflict: one agent ends few hosts, and an innocent agent is never paused. Take two runs.
 
@@ -52,3 +52,20 @@ A handler that reboots its machine, or has the kernel kill its process, still lo
 | Note running handlers in a mapped file | A slow or full disk would stall turns |
 | Pause as before, and resume after a while | A true killer would go on ending hosts |
 | Let the waits grow without limit | An innocent agent would stand still for hours after a long spell of faults |
+
+## Waits as evidence
+
+Each wait is an experiment. If hosts outlive waits of 5, 15, 45, 135 and 405 s, and each then dies in the agent's announced turn, the agent is paused. Faults that take no notice of the agent would have to miss
+ten minutes of waiting and hit five turns of at most 30 s. A loss while it waits or is idle starts the count again, as does the passing of the struck input, or an operator who cuts a wait short.
+After two such losses it runs alone among suspects, so that a slow neighbour does not keep step with it.
+
+Two such killers on one host excuse each other, since each ends the host while the other waits. A connector's attempts have no such count.
+
+## Crashes that do not repeat on one input
+
+Take a handler that crashes its host once for each message and then succeeds, and a driver's leak that crashes the host at the same moments under a sound handler. The reports are the same, so no rule pauses only the first.
+The line is at four crashes in which nothing ran for another agent.
+
+| Tried | What happened |
+|---|---|
+| Run every agent that three crashes have named alone among suspects, to part a killer from a neighbour that is always at work | The killer beside a handler was paused. So were both sound agents of a leaking host (`CrashReportsTest.crashesThatBelongToNoHandlerPauseNeitherOfTwoBusyAgents`), since each crash then finds one alone. The killer beside commands still escaped |
