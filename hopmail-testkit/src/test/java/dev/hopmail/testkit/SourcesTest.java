@@ -124,6 +124,15 @@ class SourcesTest {
         assertThat(heard()).isEqualTo(115);
     }
 
+    @Test
+    void butEventsThatCouldBeTheOthersForgottenOnesAreRefusedAsUnknown() {
+        report("host-1", 0, 100, "trip");
+        assertThat(report("host-3", 50, 60, "close")).allMatch(SourcesTest::mayHaveActed);
+        clockAhead = -5;
+        assertThat(report("host-4", 50, 60, "close")).allMatch(SourcesTest::mayHaveActed);
+        assertThat(heard()).isEqualTo(100);
+    }
+
     private static boolean mayHaveActed(Receipt receipt) {
         return receipt.status() == Receipt.Status.UNKNOWN && receipt.problem() == Problem.TOO_OLD;
     }

@@ -1,6 +1,7 @@
 package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.hopmail.client.AgentFilter;
 import dev.hopmail.core.call.ServerRequest;
@@ -212,6 +213,16 @@ class LostFounderTest {
         rig.runSeconds(20);
         assertThat(audit).isCompleted();
         assertThat(rig.await(rig.newClient().find(AgentFilter.all()))).containsExactly("a");
+    }
+
+    @KnownIssue
+    void oneOfTwoLostFoundersCanBeRemoved() {
+        loseTwoFounders();
+        rig.runSeconds(120);
+
+        Throwable refusal = catchThrowable(() -> order(new RosterRequest.RemoveServer(ADDED, "")));
+        ExpectedFailure.rightBehaviour(() -> assertThat(refusal).isNull());
+        rig.until(() -> rig.cluster.topology().server(ADDED) == null);
     }
 
     @Test

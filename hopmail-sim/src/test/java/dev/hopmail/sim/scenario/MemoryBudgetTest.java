@@ -286,6 +286,7 @@ class MemoryBudgetTest {
     /** A restarted member counts from its snapshot and log alone, so a total that had drifted would differ. */
     @Test
     void runningTotalsEqualARecountAndReturnToNothing() {
+        long roster = small.members().get(ClusterMap.ROSTER).service().footprint();
         rig.create("busy", "host-1");
         rig.on("work", (turn, _) -> {
             turn.set(StateKey.bytes("value"), Noise.bytes(70_000));
@@ -310,7 +311,6 @@ class MemoryBudgetTest {
         rig.until(() -> rig.copies() == 0
                 && rig.cluster.founding().depots().stream()
                         .allMatch(depot -> small.members().get(depot).agents().count() == 0));
-        long roster = small.members().get(ClusterMap.ROSTER).service().footprint();
         long audit = rig.cluster.founding().depots().stream()
                 .flatMap(depot -> ((Depot) small.members().get(depot).service()).state().audit.stream())
                 .mapToLong(AuditEntry::footprint)

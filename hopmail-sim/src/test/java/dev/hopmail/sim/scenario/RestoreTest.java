@@ -94,6 +94,15 @@ class RestoreTest {
         assertServesNewMail("copied", "new");
     }
 
+    /** The rig admits held hosts, so their serving does not show this. */
+    @Test
+    void nobodyIsHeldIfTheRosterServes() {
+        Backup backup = backUpAndGoOn();
+
+        assertThat(List.of(backup.restore(), backup.restore(), new Backup(rig.cluster).salvage()))
+                .noneMatch(plan -> new Admissions(plan.map().revoked()).holdsAny());
+    }
+
     @Test
     void itNeedsNoDataAndNoQuorumOnTheServers() {
         Backup backup = backUpAndGoOn();
@@ -186,8 +195,9 @@ class RestoreTest {
 
     @Test
     void oneServerThatHearsTheAnnouncementTellsTheRestAlsoOneThatWasDown() {
+        Backup backup = backUpAndGoOn();
         SimRestore restore = new SimRestore(rig.cluster);
-        Plan plan = restore.plan(backUpAndGoOn().remains());
+        Plan plan = restore.plan(backup.remains());
         restore.restorer(plan).stage();
         servers.getLast().machine().cutPower();
 
@@ -202,7 +212,6 @@ class RestoreTest {
         rig.until(() -> servers.stream()
                 .allMatch(server -> server.era().number() == plan.map().era()));
         Backup.tellClients(rig.cluster, plan);
-        rig.cluster.administrator().admitMembers(plan.map());
         assertServesNewMail("copied");
     }
 

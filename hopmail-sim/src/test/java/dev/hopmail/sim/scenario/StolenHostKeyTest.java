@@ -17,8 +17,10 @@ import dev.hopmail.core.mail.Spawn;
 import dev.hopmail.core.node.FeedAddress;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Actions;
+import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.TurnLimits;
+import dev.hopmail.sim.world.World;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The depot keeps a turn's limits by itself, whatever a host sends. */
 class StolenHostKeyTest {
@@ -148,6 +151,30 @@ class StolenHostKeyTest {
                 Actions.of(List.of(new Action.Send("new", Payload.EMPTY, null, new Spawn("T", "host-1", letters, 0))));
 
         assertThatThrownBy(forgery::encoded).isInstanceOf(MalformedException.class);
+    }
+
+    /** Its host counts them as tiny, so it neither keeps its windows nor asks for room. An edit is heavy, but cheap to simulate. */
+    @ParameterizedTest
+    @ValueSource(ints = {1_000_000, 2_000_000})
+    void turnsThatComeFasterThanTheyCommitEachTakeEffectOnce(int bytes) {
+        rig.on("begin", (turn, _) -> Rig.numbered("", 240).forEach(_ -> turn.send("victim", "go")));
+        Runnable deliver = rig.network.hold(frame -> frame instanceof DepotFrame.Deliver mail
+                && mail.entry().sender().equals("neighbour"));
+        rig.await(rig.sender.ask("neighbour", "begin"));
+        int[] turns = {0};
+        rig.network.tap((_, _, frame, _) -> {
+            if (frame instanceof HostFrame.Turned && ++turns[0] == 55) {
+                forged = List.of(new Action.Edit("k", bytes, new byte[0]));
+            }
+            return true;
+        });
+        rig.onDisksOf(rig.depotOf("host-1"), disk -> disk.syncDelay(900 * World.MILLI, 901 * World.MILLI));
+        forged = List.of(new Action.Note(new byte[1_000_000]));
+        deliver.run();
+        rig.runSeconds(0.8);
+        rig.onDisksOf(rig.depotOf("host-1"), disk -> disk.syncDelay(World.MILLI, 2 * World.MILLI));
+
+        assertThat(rig.awaitDiary("victim", 240)).hasSize(240);
     }
 
     private static List<Action> many(int count, IntFunction<Action> action) {
