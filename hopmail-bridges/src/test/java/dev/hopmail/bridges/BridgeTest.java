@@ -324,6 +324,17 @@ class BridgeTest {
     }
 
     @Test
+    void aNewRecordFromDiskThatIsCalledADuplicateIsADeadLetter(@TempDir Path home) throws Exception {
+        try (Bridge bridge = bridge(home.resolve("dead"))) {
+            setAside(bridge);
+            for (int i = 0; i < 6; i++) {
+                answerAll(bridge, Receipt.Status.DUPLICATE, null, "");
+            }
+        }
+        assertThat(home.resolve("dead")).content().hasLineCount(1).contains("repeated", "next boot");
+    }
+
+    @Test
     void aBridgeThatStartsBeforeTheLastHasEndedTakesOverItsRecords(@TempDir Path home) throws Exception {
         try (Bridge next = bridge(home.resolve("dead"))) {
             FutureTask<Boolean> opening = new FutureTask<>(() -> {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.hopmail.client.AgentFilter;
+import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.LogFrame;
@@ -253,8 +255,17 @@ class LostFounderTest {
         var early = rig.newClient();
         assertThat(rig.await(early.confirmedTopology()).usedDepots()).doesNotContain(depot);
         assertItServesHosts();
+        // The first server that it asks has no newer map.
+        AtomicBoolean asked = new AtomicBoolean();
+        rig.network.forge((_, frame) -> frame instanceof CallFrame.Return answer
+                        && answer.answer() instanceof ServerAnswer.MapNews
+                        && !asked.getAndSet(true)
+                ? new CallFrame.Return(
+                        answer.id(), new ServerAnswer.MapNews(null), answer.depot(), answer.incarnation())
+                : frame);
 
         assertThat(rig.await(early.find(AgentFilter.all()))).containsExactly("a");
+        assertThat(asked).isTrue();
         new Backup(rig.cluster).restore();
         rig.runSeconds(3);
         assertThat(rig.diary("a")).containsExactly("hello");
