@@ -65,3 +65,59 @@ The same model made these changes, and nobody else has read them.
 | `broadcast-counts-discarded-mail-as-reached` | By reading: a slow receiver has room again after each turn, so its mailbox is full only for moments | The receiver waits at a gate. It and its control passed, and it failed on 0.5.0 |
 | `checkpoints-scatter-agents` | On one core a thread waited up to 4.9 s for it in a round, so the `overloaded` alert was true | None. Excusing that alert when a thread had waited a second for a core was tried. A second reader undid it, since a server that wastes its cores would pass too. Give the script its four cores |
 | `ConsoleTest` | The lost server is still unexplained. It passed on six crowded cores and on two | Its agent stored JSON as `byte[]`, which now reads as bytes and failed the tour. It stores typed values |
+
+## From `ada0f6c9` to `c25dec54`
+
+A third model, which wrote none of these changes, read them. It ran what the tables say and the tests that it edited. Nobody else has read its repairs.
+
+| Test | Verdict | What passes that did not |
+|---|---|---|
+| `SimRestore`, `Administrator.resume`, `ops_site.try_restore` | **Weaker**, partly mended | They admit held hosts and servers, so a needless hold passes in seeds and scripts. `RestoreTest.nobodyIsHeldIfTheRosterServes` now covers a plain restore, a second one and a salvage, and fails if every restore holds |
+| `RestoreTest.oneServerThatHears…` | Was weaker, mended | It surveyed the servers before its backup, which caused the hold. It admits nobody again |
+| `RestoreTest.aHostThatWasRevokedSince…` | As strict | The host is held, and not revoked. Nothing is left that knows which host to revoke |
+| `SourcesTest.devicesThatOnlyShareAName…` | **Weaker**, with the rule | A namesake's events with the numbers of the other's forgotten ones, and the same or slightly earlier times, are dead letters now. Saving them would double a standby's. The old case is back as `butEventsThatCouldBe…`, with that answer, and is listed as a limit |
+| `StolenHostKeyTest`, moved to `HostFloodTest` | **Weaker**, partly mended | The rule that cut a host off is gone. The new test repeats one stale turn, so the 240 real turns are back, and must each act once. No test bounds edits that are heavy but short on the wire |
+| `NetworkTest.norIsAHost…` | Stricter | It was an expected failure. Like its neighbour it watches for 3 s, so a very slow machine could hide the bug |
+| `MemoryBudgetTest` | Was weaker, mended | It subtracted the roster's last count, which excused any leak there. It subtracts the first now |
+| `LostFounderTest` | As strict | Two cases ask the depot itself, since the audit no longer waits for it |
+| `faults/run-all` | **Weaker** in reach, stricter on a retry | A day's commits all run the same 34 to 60 of 594 scripts, and a day with no commit skips its share. A fix meets the script that failed only if it is made on the same day, in UTC |
+| `blocked-agents-starve-neighbours`, `moves-back-elect-on-old-disk`, `proxied_site` | As strict | Only their setups changed. The rig drops a closed connection before a request, and repeats none |
+| `RaftTest`, snapshots | As strict | The counts are still exact, and leave out the trail's 62 pieces. These cases break no link within the trail |
+| `BroadcastTest`, a dead caller | As strict, by the new rule | The courier must be retired too. A new case demands that a recall alone spares a slow caller's |
+| `CountedSizesTest`, `UncountedMemoryTest` | Stricter | They excuse only `numberedAtMoves`. The home's case reads its count of living names, and not the total that the budget uses |
+| `take-over-misses-a-later-server`, former expected failures, `every-commit.txt`, `known.txt` | Stricter | Nothing |
+| Three mutants, `BackpressureTest`, `IdleLinesTest`, `LostCreationTest`, the bridges' tests | As strict | They follow new names and signatures |
+
+### Entries that became limits
+
+| Entry | Its proof |
+|---|---|
+| A server that goes back in time | Sound, and so is that no bounded trail shows every fork. The figures of 8,192, 256 and one in a thousand are choices |
+| A restore relies on your word | Sound: off and cut off give the same silence |
+| Raw bytes can be misread | Sound: both runs leave the same snapshot |
+| One device can pass for two | Sound only if two devices of one name must both be served. Refusing the second for good would double nothing. The case from before finalising has no failing test |
+| An agent can wait for room | It had none. [One is written now](bugs/timer-waits-behind-held-timer.md) |
+| A new depot needs its first servers | It had none, and a depot that holds nothing could be founded anew. It is a bug again, with an expected failure |
+
+### A second reading of the checks that were made strict again
+
+Each is stricter than what it replaced. They were read, and not run again.
+
+- `Deadlines` excuses by the most that any machine's clock was ever behind. So one such clock blunts it for every host, for the rest of that seed.
+- `DamageMeetsCheckersTest` finds its moment by methods' names, but fails if it never strikes.
+- The record check copies `Canary.includes`, and no test compares the two.
+- `faulty-servers.toml` has a bound of 900 ms that the runs above never met.
+
+The deleted `on-failure-is-deployed-before-finalising` can have no exact equal. Level 7 adds no handler or call for agents, and this release does not run at level 5.
+But a method that this release lacks takes the same path through the command and the roster. `jar-of-a-later-release-is-deployed` shows that refusal on real processes, and passed with its control.
+Only `ApiUseTest` covers an overridden handler.
+
+### New tests that nobody had seen fail
+
+Twenty-one parts of fixes were taken out, one at a time. Nineteen were caught by `BridgeTest`, `SidingsTest`, `MqttWireTest`, `KafkaStartTest`, `OperatorTest`, `InitCommandTest`, `PassesTest` and `LostFounderTest`.
+The other two are caught now. The new fault scripts were not tried in this way.
+
+| Taken out | Why it passed | Now |
+|---|---|---|
+| A listing reads the map again if a parcel has gone to an unused depot | The server that it asked had the new map | In `aClientThatLastSaw…` that server has none |
+| The bridge keeps a record new when it comes from disk | Only the files' half had a test | `BridgeTest.aNewRecordFromDisk…` |

@@ -11,3 +11,5 @@
 **Test.** Four in `PassesTest`.
 
 **Cost.** A frame of level 7. Timers fire out of order in such a wait, and each that must wait too costs a load of the agent.
+
+**What cannot be fixed.** Take one sender's two messages, of which the first needs room and the second would free it. Running the first breaks the budget, running the second breaks their order, and dropping the first loses mail. So both wait.
