@@ -281,7 +281,9 @@ class EnumLabelsTest {
             @JsonDeserialize(using = PositionReader.class) Position field,
 
             @JsonDeserialize(keyUsing = KeyReader.class) Map<Position, Integer> keys,
- @JsonDeserialize(contentUsing = PositionReader.class) Map<String, Position> map,
+
+            @JsonDeserialize(contentUsing = PositionReader.class)
+            Map<String, Position> map,
 
             @JsonDeserialize(converter = FromText.class) Position converted,
 
@@ -290,7 +292,8 @@ class EnumLabelsTest {
         static final WithReaders OPEN = new WithReaders(
                 Lenient.OPEN,
                 Position.OPEN,
-                Map.of(Position.OPEN, 1), Map.of("a", Position.OPEN),
+                Map.of(Position.OPEN, 1),
+                Map.of("a", Position.OPEN),
                 Position.OPEN,
                 List.of(Position.OPEN));
     }
@@ -301,7 +304,8 @@ class EnumLabelsTest {
         relabel("Off", "On");
         assertThat(written.as(WithReaders.class)).isEqualTo(WithReaders.OPEN);
 
-        String json = "{'lenient':'OFF','field':'OFF','keys':{'Off':1},'map':{'a':'OFF'},'converted':'OFF','list':['OFF']}";
+        String json =
+                "{'lenient':'OFF','field':'OFF','keys':{'Off':1},'map':{'a':'OFF'},'converted':'OFF','list':['OFF']}";
         assertThat(new Payload("WithReaders", json.replace('\'', '"').getBytes(UTF_8)).as(WithReaders.class))
                 .isEqualTo(WithReaders.OPEN);
     }

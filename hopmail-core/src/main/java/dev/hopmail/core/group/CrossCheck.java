@@ -149,7 +149,9 @@ final class CrossCheck {
     }
 
     void tick() {
-        if (needsRoster() && (!rosterAnswered || !untold.isEmpty()) && mayAsk(ClusterMap.ROSTER)) {
+        // If the level rose during the checks, its answer may have come before it was awaited.
+        boolean needsAnswer = !rosterAnswered || !untold.isEmpty() || unchecked.contains(ClusterMap.ROSTER);
+        if (needsRoster() && needsAnswer && mayAsk(ClusterMap.ROSTER)) {
             context.tellRoster(new GroupFrame.Meeting(log.landmark().boot(), List.copyOf(untold)));
         }
         if (unchecked.isEmpty()) {
