@@ -20,8 +20,13 @@ public final class PatientWrites implements Executor {
                 .thenRunAsync(
                         write,
                         task -> Thread.ofPlatform().daemon().name("writes").start(task));
+        await(patience);
+    }
+
+    /** Waits at most that long for the writes so far. */
+    public synchronized void await(Duration longest) {
         last.copy()
-                .completeOnTimeout(null, patience.toNanos(), TimeUnit.NANOSECONDS)
+                .completeOnTimeout(null, longest.toNanos(), TimeUnit.NANOSECONDS)
                 .join();
     }
 }

@@ -48,6 +48,7 @@ public final class Network implements AutoCloseable {
     private final LinkHook hook;
     // A server has none. Its map says whom it refuses, and goes back with its data in a restore.
     private final @Nullable RevokedServers revokedServers;
+    private final PatientWrites hostsWrites = new PatientWrites(Duration.ZERO);
     private final SslContext dialling;
     private final Set<NodeLoop> loops = ConcurrentHashMap.newKeySet();
     private final Map<Integer, NodeLoop> routes = new ConcurrentHashMap<>();
@@ -81,7 +82,7 @@ public final class Network implements AutoCloseable {
         eras.onEntered(era -> loops.forEach(loop -> loop.execute(() -> loop.enter(era))));
         this.revokedServers = switch (credentials.identity().role()) {
             case SERVER -> null;
-            case HOST -> new RevokedServers(credentials.folder(), new PatientWrites(Duration.ZERO));
+            case HOST -> new RevokedServers(credentials.folder(), hostsWrites);
             case READ, SEND, ADMIN -> new RevokedServers(credentials.folder());
         };
         // A link checks the server's name in the cluster instead of its address, which may change.
@@ -228,6 +229,7 @@ public final class Network implements AutoCloseable {
     public void close() {
         listeners.forEach(Listener::close);
         loops.forEach(NodeLoop::close);
+        hostsWrites.await(Duration.ofSeconds(2));
     }
 
     LinkHook hook() {

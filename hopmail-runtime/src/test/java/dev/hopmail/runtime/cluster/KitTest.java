@@ -84,6 +84,9 @@ class KitTest {
             joinAt(1_800_000_000_000_000L);
             assertThat(running.isRevoked(server)).isFalse();
         }
+        assertThat(machine.credentials("host-0").resolve(Credentials.REVOKED_FILE))
+                .content()
+                .doesNotContain(server.name());
     }
 
     private void joinAt(long mapVersion) throws IOException {
