@@ -3,6 +3,8 @@ package dev.hopmail.core.lock;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.store.Footprint;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Enough of a command for a person to know it again.
@@ -22,6 +24,7 @@ public record CommandNote(
         long digest) {
     private static final int SUMMARY_CHARS = 100;
     private static final int MOST_SUMMARISED_BYTES = 4 << 10;
+    private static final Pattern NUMBER_IN_ID = Pattern.compile("#(\\d{1,18})(-\\p{XDigit}+)?$");
 
     public static String summaryOf(Payload command) {
         if (command.bytes().length > MOST_SUMMARISED_BYTES) {
@@ -36,6 +39,12 @@ public record CommandNote(
     /** Whether the same agent tells the same device the very same thing in both. */
     boolean isLike(CommandNote other) {
         return digest == other.digest && agent.equals(other.agent) && device.equals(other.device);
+    }
+
+    /** Whether it is one of the first that many effects of its agent. */
+    public boolean isAmongFirst(long effects) {
+        Matcher number = NUMBER_IN_ID.matcher(id);
+        return number.find() && Long.parseLong(number.group(1)) <= effects;
     }
 
     /** The narrowest lock that covers it, if that host performs it. */

@@ -4,6 +4,7 @@ import dev.hopmail.core.store.Footprint;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -109,9 +110,15 @@ public record Lock(
         return new Lock(target, lostKnown, lostCount, lost, withheldCount + 1, List.copyOf(shown), except);
     }
 
-    /** For a restore: nothing that was withheld before a backup is the repeat of what was lost after it. */
-    public Lock withOnlyRepeats() {
-        return new Lock(target, lostKnown, lostCount, lost, withheldCount, repeatsAmong(withheld), except);
+    /**
+     * For a restore: nothing that was withheld before a backup is the repeat of what was lost after it.
+     *
+     * @param recorded the commands whose turns are restored. Any other is yet to come again.
+     */
+    public Lock withOnlyRepeats(Predicate<CommandNote> recorded) {
+        List<CommandNote> repeats =
+                repeatsAmong(withheld.stream().filter(recorded).toList());
+        return new Lock(target, lostKnown, lostCount, lost, withheldCount, repeats, except);
     }
 
     public Lock sparing(String device) {

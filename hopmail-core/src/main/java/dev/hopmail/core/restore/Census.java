@@ -11,6 +11,7 @@ import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.group.Service;
 import dev.hopmail.core.home.HomeItem;
+import dev.hopmail.core.lock.CommandNote;
 import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.parcel.Cargo;
@@ -34,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  * each living name has exactly one copy. Among logs of different moments the latest {@link Stay} counts.
  */
 final class Census {
-    /** An agent's newest copy. {@code parcel} is null if it is resident, and {@code ended} says that it has retired. */
-    record Whereabouts(Location location, @Nullable Shipment parcel, boolean ended, long era) {
+    /** An agent's newest copy. {@code parcel} is null if it is resident, and {@code ended} says that it has retired. It has recorded that many {@code effects}. */
+    record Whereabouts(Location location, @Nullable Shipment parcel, boolean ended, long era, long effects) {
         private Stay stay() {
             return new Stay(era, location.incarnation());
         }
@@ -105,7 +106,8 @@ final class Census {
                             new Location(agent.host, depot, agent.incarnation),
                             null,
                             agent.ended,
-                            remains.eraOf(depot)));
+                            remains.eraOf(depot),
+                            agent.effects.recorded()));
             countLanes(() -> agent.lanes().image(false));
         }
         state.pointers.forEach((agent, pointer) -> pointedAt.merge(
@@ -135,7 +137,11 @@ final class Census {
                 Location location = cargo instanceof AgentImage image
                         ? new Location(image.host(), id.group(), image.incarnation())
                         : new Location(((Newborn) cargo).host(), id.group(), 1);
-                found(cargo.name(), new Whereabouts(location, shipment, false, remains.eraOf(shipment.source())));
+                long effects =
+                        cargo instanceof AgentImage image ? image.effects().recorded() : 0;
+                found(
+                        cargo.name(),
+                        new Whereabouts(location, shipment, false, remains.eraOf(shipment.source()), effects));
                 if (cargo instanceof AgentImage image) {
                     countLanes(image::lanes);
                 }
@@ -154,6 +160,12 @@ final class Census {
     /** In a salvage, the highest number of that sender's mail that any agent has saved. Otherwise 0. */
     long lastSavedOf(String sender) {
         return lastSaved.getOrDefault(sender, 0L);
+    }
+
+    /** Whether its agent is there, and has had the turn that recorded it. */
+    boolean hasRecorded(CommandNote command) {
+        Whereabouts copy = agents.get(command.agent());
+        return copy != null && command.isAmongFirst(copy.effects());
     }
 
     private void found(String agent, Whereabouts copy) {

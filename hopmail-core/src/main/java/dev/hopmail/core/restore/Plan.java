@@ -66,7 +66,7 @@ public final class Plan {
                     + site.map().cluster());
         }
         site.learnFrom(contents);
-        requireNewNames(contents, site.map());
+        requireNewNames(contents);
         ClusterMap wanted = order.layout().apply(site.map());
         map = place(contents, wanted);
         List<String> old = Strays.leftBehind(contents, site.map());
@@ -90,13 +90,18 @@ public final class Plan {
     }
 
     /** A name is revoked whole, so an old server would pass for its namesake. A trial's servers differ only by port. */
-    private static void requireNewNames(ClusterMap contents, ClusterMap site) {
-        if (site.trial() || !Collections.disjoint(contents.servers(), site.servers())) {
+    private void requireNewNames(ClusterMap contents) {
+        ClusterMap heirs = site.map();
+        if (heirs.trial() || !Collections.disjoint(contents.servers(), heirs.servers())) {
             return;
         }
-        List<String> used = site.servers().stream()
+        // A server that answers is not the one that was switched off.
+        List<String> namesakes = new ArrayList<>(order.switchedOff());
+        namesakes.removeAll(site.silent());
+        List<String> used = heirs.servers().stream()
                 .map(ClusterMap.Server::name)
                 .filter(name -> contents.revokedServers().contains(name)
+                        || namesakes.contains(name)
                         || contents.servers().stream()
                                 .anyMatch(old -> old.name().equals(name)))
                 .toList();
@@ -275,6 +280,7 @@ public final class Plan {
                 roster.finish(
                         map,
                         owed,
+                        census::hasRecorded,
                         new AuditEntry(order.micros(), order.operator(), "restore", "era " + map.era(), origin()));
         };
     }

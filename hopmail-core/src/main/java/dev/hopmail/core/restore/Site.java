@@ -151,13 +151,16 @@ public final class Site {
         }
     }
 
-    /** A file's version says nothing. But servers leave only by revocation, so one that the maps have not heard of came after them. */
+    /**
+     * A file's version says nothing. But within an era servers leave only by revocation, so one that the maps have not heard of
+     * came after them. In an earlier era's file it counts only if it answers, since a restore may have dropped it.
+     */
     private boolean filedIsLater(ClusterMap restored) {
         Set<String> gone = new HashSet<>(restored.revokedServers());
         gone.addAll(map.revokedServers());
         return filed.servers().containsAll(running())
                 && filed.servers().stream()
-                        .filter(answers::containsKey)
+                        .filter(server -> answers.containsKey(server) || filed.era() >= map.era())
                         .anyMatch(server -> !map.servers().contains(server) && !gone.contains(server.name()));
     }
 

@@ -3,8 +3,10 @@ package dev.hopmail.core.roster;
 import dev.hopmail.client.CanaryStatus;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.lock.CommandNote;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the roster's replayed state into the first state of a new era. */
@@ -31,8 +33,10 @@ public final class RosterRewrite {
      * Gives the snapshot's chunks. Join tokens are gone, since the lost future may have used them.
      *
      * @param owed the servers that are to get their share of the groups once they run
+     * @param recorded the commands that the restored agents have recorded. The roster's part of a cut ends last, and may have more.
      */
-    public Iterator<byte[]> finish(ClusterMap map, List<String> owed, AuditEntry audit) {
+    public Iterator<byte[]> finish(
+            ClusterMap map, List<String> owed, Predicate<CommandNote> recorded, AuditEntry audit) {
         if (!state.founded()) {
             state.apply(new RosterRecord.Founded(map), 0);
         }
@@ -46,7 +50,7 @@ public final class RosterRewrite {
         state.apply(new RosterRecord.Resumed(map.restoreStamp()), 0);
         state.locks.apply(DeviceLocks.opening(map.era()), state);
         List.copyOf(state.locks.all())
-                .forEach(lock -> state.locks.apply(new LockRecord.Held(lock.withOnlyRepeats()), state));
+                .forEach(lock -> state.locks.apply(new LockRecord.Held(lock.withOnlyRepeats(recorded)), state));
         LockDesk.bequests(state, map.revoked(), _ -> true).forEach(lock -> state.apply(lock, 0));
         state.apply(RosterRecord.Edited.ofRevoked(map.revoked()), 0);
         state.apply(new RosterRecord.Audited(audit), 0);

@@ -2,6 +2,7 @@ package dev.hopmail.sim.scenario;
 
 import static dev.hopmail.sim.scenario.Substations.CREW;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.core.call.BackupRequest;
 import dev.hopmail.core.call.CallFrame;
@@ -59,6 +60,20 @@ class OrdersDuringACutTest extends RestoredGrid {
         }));
         resume();
 
+        assertThat(grid.operated).hasSize(1);
+    }
+
+    @Test
+    void aRepeatCountsOnlyIfItsTurnIsInTheCut() {
+        restore(loseATrip());
+        queueATrip();
+
+        restore(backUpAround(this::resume));
+        assertThatThrownBy(() -> unlock(BREAKER, false)).hasMessageContaining("has had no repeat");
+
+        resume();
+        restore(new Backup(grid.cluster));
+        unlock(BREAKER, false);
         assertThat(grid.operated).hasSize(1);
     }
 
