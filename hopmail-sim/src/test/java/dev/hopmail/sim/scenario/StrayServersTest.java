@@ -91,6 +91,7 @@ class StrayServersTest {
         rig.network.tap((_, to, frame, _) -> !(frame instanceof CallFrame.Call && silent.contains(to)));
         cutOffTheSilent();
         assertThat(restorer.announce()).hasSize(2);
+        restore.end();
 
         expectTheOldEraToEnd(plan);
     }
