@@ -11,3 +11,5 @@
 **Test.** Three in `LostFounderTest`. Two older ones used the audit to wait for the depot to form, and now ask the depot itself.
 
 **Cost.** A field of level 7. The depot still needs one of its founders to form, and they cannot be removed until then.
+
+**What is left.** That wait is a bug, since nothing shows that it cannot be fixed. `TwoLostFoundersTest` is expected to fail. Dropping an unused depot from the map might do, and has not been tried.

@@ -21,15 +21,14 @@ class ShortAlertsTest {
         assertThat(laterEvents()).containsSubsequence("paused crew", "alert-ended crew");
     }
 
-    @KnownIssue
+    @Test
     void aShortWaitForAnUnknownReceiverIsAnEvent() {
         rig.on("arrival", (turn, _) -> turn.send("late", "hello"));
         rig.create("crew", "host-1");
         rig.until(() -> rig.alerts().contains("unknown-receiver crew"));
         rig.create("late", "host-1");
 
-        List<String> events = laterEvents();
-        ExpectedFailure.rightBehaviour(() -> assertThat(events).contains("unknown-receiver crew"));
+        assertThat(laterEvents()).contains("unknown-receiver crew");
     }
 
     @Test
