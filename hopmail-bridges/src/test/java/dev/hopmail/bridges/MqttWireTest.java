@@ -121,7 +121,7 @@ class MqttWireTest {
     @Test
     void aBrokenConnectionIsMadeAgainAndALostConnackIsAGap() throws Exception {
         try (Socket line = accept()) {
-            write(line, "2003010000");
+            write(line, "2003000000");
             await(line, SUBSCRIBE);
         }
         try (Socket line = accept()) {

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class HostSession {
     private static final int SMALL_COMMAND_BYTES = 1 << 10;
     private static final int COMMAND_BACKLOG_BYTES = 16 << 20;
+    // These pass bulk on a link, so they have room that larger ones cannot take.
+    private static final int PASSING_COMMAND_BYTES = 16 << 10;
+    private static final int PASSING_BACKLOG_BYTES = 24 << 20;
 
     public final String host;
     /** In no order. Each knows its place here, since a hash set of them would be most of a new leader's work. */
@@ -139,7 +142,8 @@ public final class HostSession {
     public boolean admitsCommand(long bytes) {
         if (bytes <= SMALL_COMMAND_BYTES) {
             return true;
-        } else if (backlogBytes() + releasingBytes > COMMAND_BACKLOG_BYTES) {
+        } else if (backlogBytes() + releasingBytes
+                > (bytes <= PASSING_COMMAND_BYTES ? PASSING_BACKLOG_BYTES : COMMAND_BACKLOG_BYTES)) {
             return false;
         }
         releasingBytes += bytes;
