@@ -149,6 +149,18 @@ class PassesTest {
         assertThat(rig.awaitDiary("collector", 3)).containsExactly("begin", "timer sample", "timer flush");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {15, 40, 100})
+    void timersThatHaveAllHadToWaitFireOnceThereIsRoom(int seconds) {
+        Rig rig = collectorOnTimers((_, _) -> {}, "one", "two", "three");
+        rig.runSeconds(seconds);
+        WaitsEndTest.limitMemory(rig, 64 * MIB);
+        rig.runSeconds(5);
+
+        assertThat(rig.diary("collector"))
+                .containsExactlyInAnyOrder("begin", "timer flush", "timer one", "timer two", "timer three");
+    }
+
     @Test
     void aTimerThatWouldFreeTheDiskFiresWhileAMessageWaitsForIt() {
         Rig rig = Rig.forBacklogs();
