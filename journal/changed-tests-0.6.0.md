@@ -66,7 +66,7 @@ The same model made these changes, and nobody else has read them.
 | `checkpoints-scatter-agents` | On one core a thread waited up to 4.9 s for it in a round, so the `overloaded` alert was true | None. Excusing that alert when a thread had waited a second for a core was tried. A second reader undid it, since a server that wastes its cores would pass too. Give the script its four cores |
 | `ConsoleTest` | The lost server is still unexplained. It passed on six crowded cores and on two | Its agent stored JSON as `byte[]`, which now reads as bytes and failed the tour. It stores typed values |
 
-## From `ada0f6c9` to `c25dec54`
+## From `ada0f6c9` to `5a36b44e`
 
 A third model, which wrote none of these changes, read them. It ran what the tables say and the tests that it edited. Nobody else has read its repairs.
 
@@ -81,12 +81,15 @@ A third model, which wrote none of these changes, read them. It ran what the tab
 | `MemoryBudgetTest` | Was weaker, mended | It subtracted the roster's last count, which excused any leak there. It subtracts the first now |
 | `LostFounderTest` | As strict | Two cases ask the depot itself, since the audit no longer waits for it |
 | `faults/run-all` | **Weaker** in reach, stricter on a retry | A day's commits all run the same 34 to 60 of 594 scripts, and a day with no commit skips its share. A fix meets the script that failed only if it is made on the same day, in UTC |
-| `blocked-agents-starve-neighbours`, `moves-back-elect-on-old-disk`, `proxied_site` | As strict | Only their setups changed. The rig drops a closed connection before a request, and repeats none |
+| `blocked-agents-starve-neighbours`, `moves-back-elect-on-old-disk`, `proxied_site` | As strict | Only their setups changed. The rig drops a closed connection before a request, and repeats none. All three scripts passed. Two of them had first failed to set up, on a build whose new homes could wait for the roster for ever |
 | `RaftTest`, snapshots | As strict | The counts are still exact, and leave out the trail's 62 pieces. These cases break no link within the trail |
 | `BroadcastTest`, a dead caller | As strict, by the new rule | The courier must be retired too. A new case demands that a recall alone spares a slow caller's |
 | `CountedSizesTest`, `UncountedMemoryTest` | Stricter | They excuse only `numberedAtMoves`. The home's case reads its count of living names, and not the total that the budget uses |
 | `take-over-misses-a-later-server`, former expected failures, `every-commit.txt`, `known.txt` | Stricter | Nothing |
-| Three mutants, `BackpressureTest`, `IdleLinesTest`, `LostCreationTest`, the bridges' tests | As strict | They follow new names and signatures |
+| `dead-letter-is-delivered-after-all --kill` | Could not run, mended | A paused agent's mailbox no longer fills, so its agent is slow instead. It and its control passed. It failed on `821cc87e`, which has that bug, once a home's wait for the roster was fixed there. `faults/run-all` never gives that flag |
+| `MqttWireTest.aBrokenConnection…` | **Weaker**, with the rule | Its first answer now has no session. It no longer demands that a new bridge reports no gap when the broker has one already |
+| `drill-spares-the-cluster-in-use`, `StrayServersTest`, `KitTest` | As strict | The take-over must name two more servers. No assertion was dropped |
+| Five mutants, `BackpressureTest`, `IdleLinesTest`, `LostCreationTest`, the bridges' tests | As strict | They follow new names and signatures |
 
 ### Entries that became limits
 
@@ -95,7 +98,7 @@ A third model, which wrote none of these changes, read them. It ran what the tab
 | A server that goes back in time | Sound, and so is that no bounded trail shows every fork. The figures of 8,192, 256 and one in a thousand are choices |
 | A restore relies on your word | Sound: off and cut off give the same silence |
 | Raw bytes can be misread | Sound: both runs leave the same snapshot |
-| One device can pass for two | Sound only if two devices of one name must both be served. Refusing the second for good would double nothing. The case from before finalising has no failing test |
+| One device can pass for two | Sound only if two devices of one name must both be served. Refusing the second for good would double nothing. The case from before finalising has no failing test. It is a bug again |
 | An agent can wait for room | It had none. [One is written now](bugs/timer-waits-behind-held-timer.md) |
 | A new depot needs its first servers | It had none, and a depot that holds nothing could be founded anew. It is a bug again, with an expected failure |
 
