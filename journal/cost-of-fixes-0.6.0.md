@@ -42,3 +42,18 @@ The median CPU is 17% higher. Most of that is on the hosts, which also allocate 
 | Memory of one host, MiB | 112; 112; 112 | 121; 121; 121 |
 | Cores of all servers | 3.02; 3.10; 2.86 | 3.09; 3.28; 2.92 |
 | p99, ms | 12.2; 12.7; 11.7 | 12.5; 13.0; 12.1 |
+
+## At `737afd97`
+
+`5863cc6d` and it ran alternately: `chains.toml` as above, and then `peak-kill.toml` on all 32 cores. That overloaded both. The first run of 0.5.0 was cut off before it had finished that.
+
+| Each run, in order | 0.5.0 | With the fixes |
+|---|---|---|
+| Chains: CPU a message, µs | 28.7; 25.4; 23.2 | 31.6; 33.6; 30.2 |
+| Chains: p99, ms | 19.4; 22.3; 20.0 | 21.3; 24.0; **27.2** |
+| Peak: applied, thousands a second | none; 262; 284 | 242; 227; 274 |
+| Peak: CPU a message, µs | none; 57; 51 | 73; 75; 58 |
+| Peak: recovery, ms, against 1,000 | none; 975; **1,655** | **1,772**; **1,628**; **1,737** |
+| Peak: seconds to settle, of 30 | none; 26.6; 24.5 | **30**; **30**; 29.5 |
+
+The two runs that used all 30 s failed the bench's fifth check. They were not followed until their backlog had drained.

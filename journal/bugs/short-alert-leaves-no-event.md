@@ -6,8 +6,8 @@
 
 **Cause.** A leader compared two passes over its alerts, 5 s apart.
 
-**Fix.** An agent's pause, rest, held turn or failing command is recorded when the agent is reviewed, which follows each record that changes it. The alerts of the depot and its hosts are looked for twice a second. A second fix added held hops and overdue attempts to the review. It checks a mailbox or a single queue as that changes, and a waiting queue each time its receiver is asked for.
+**Fix.** An agent's pause, rest, held turn or failing command is recorded when the agent is reviewed, which follows each record that changes it. The alerts of the depot and its hosts are looked for twice a second. Alerts about waiting mail and hops are still found only by the pass: checking an agent's queues at each change would be quadratic.
 
-**Test.** `ShortAlertsTest.aPauseThatEndsAtOnceIsAnEvent` and `aShortWaitForAnUnknownReceiverIsAnEvent`. Short backlogs, held hops and overdue attempts have no test.
+**Test.** `ShortAlertsTest.aPauseThatEndsAtOnceIsAnEvent`. `aShortWaitForAnUnknownReceiverIsAnEvent` still fails.
 
 **Cost.** Three tests in each review, and a pass over the district's hosts twice a second.
