@@ -167,7 +167,7 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         Restorer restorer = new Restorer(client, plan, output::progress);
         restorer.stage();
-        lastCheck.run();
+        restorer.withdrawUnless(lastCheck);
         List<String> strays = restorer.announce();
         if (!strays.isEmpty()) {
             output.progress(

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a member's log as it is while a salvage reads it. The member hears nothing else meanwhile, just as in a
  * partition. That ends with the salvage's link, so a command that is killed or declined leaves nothing frozen.
+ * A member is also frozen while its server is bound by a promise to a restore.
  */
 final class Freeze {
     /** For a salvage whose link has died unnoticed. One that is merely slow finds out that it has ended. */
@@ -64,12 +65,12 @@ final class Freeze {
     }
 
     boolean holds() {
-        return holder != null;
+        return holder != null || env.eras().promised();
     }
 
     /** Whether the member must not hear that frame. */
     boolean drops(Link link, Frame frame) {
-        if (holder == null
+        if ((!holds() && !unheard.contains(link))
                 || (frame instanceof CallFrame.Call call
                         && call.request() instanceof BackupRequest request
                         && !(request instanceof BackupRequest.RaiseCut))) {
@@ -87,7 +88,7 @@ final class Freeze {
     }
 
     void tick() {
-        if (holder != null && env.nanos() - renewedNanos > LONGEST_NANOS) {
+        if (holder != null ? env.nanos() - renewedNanos > LONGEST_NANOS : !unheard.isEmpty() && !holds()) {
             thaw();
         }
     }
@@ -96,6 +97,7 @@ final class Freeze {
     private void thaw() {
         holder = null;
         for (Link link : List.copyOf(unheard)) {
+            unheard.remove(link);
             link.close();
             onClosed.accept(link);
         }

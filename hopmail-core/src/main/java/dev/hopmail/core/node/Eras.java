@@ -37,6 +37,7 @@ public final class Eras {
     private volatile Era highest = Era.NONE;
     private volatile boolean aside;
     private volatile boolean drill;
+    private volatile boolean promised;
     private long highestShown;
     private final Map<String, Long> laterHosts = new TreeMap<>();
     private volatile long laterDials;
@@ -98,6 +99,15 @@ public final class Eras {
 
     public boolean inDrill() {
         return drill;
+    }
+
+    /** Whether this server's members must stand still, since a restore may have begun a higher era. */
+    public boolean promised() {
+        return promised;
+    }
+
+    public void promised(boolean bound) {
+        promised = bound;
     }
 
     public boolean standsAside() {

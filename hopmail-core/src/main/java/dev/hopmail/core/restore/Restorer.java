@@ -9,19 +9,20 @@ import dev.hopmail.core.node.Link;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.StagingRequest;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Carries out a {@link Plan}. It may die at any point. Until it announces the era, servers only write beside their data.
- * From then on every server has its folder, and hears of the era from the others.
+ * Carries out a {@link Plan}. It may die at any point. Until it announces the era, servers only write beside their data,
+ * and at last promise to stand still. From then on every server has its folder, and hears of the era from the others.
  */
 public final class Restorer {
     private static final int PIECE_BYTES = 256 << 10;
@@ -31,15 +32,18 @@ public final class Restorer {
     private final Plan plan;
     private final Consumer<String> progress;
     private final long era;
+    private final List<ClusterMap.Server> bound;
 
     public Restorer(Connection connection, Plan plan, Consumer<String> progress) {
         this.connection = connection;
         this.plan = plan;
         this.progress = progress;
         this.era = plan.map().era();
+        this.bound =
+                plan.site().running().stream().filter(plan.site()::promises).toList();
     }
 
-    /** Gives every server its folder. If it throws a {@link HopmailException}, the cluster is as it was. */
+    /** Gives every server its folder, and takes its promise. If it throws a {@link HopmailException}, the cluster is as it was. */
     public void stage() {
         plan.requireOneCluster();
         try {
@@ -50,15 +54,30 @@ public final class Restorer {
                 progress.accept("Sending " + groups.get(i).label() + " (" + (i + 1) + " of " + groups.size() + ")");
                 send(groups.get(i));
             }
+            Map<String, String> addresses = new TreeMap<>();
+            bound.forEach(server -> addresses.put(server.name(), server.address()));
+            await(call(bound, new StagingRequest.Draft(era, addresses)));
             progress.accept("Sealing the servers' new folders");
             await(call(plan.servers(), new StagingRequest.Seal(era)));
             requireStraysSilent();
             requireNoNews();
+            withdrawUnless(() -> await(call(bound, new StagingRequest.Promise(era))));
         } catch (HopmailException e) {
             throw new HopmailException(
                     e.problem(),
                     e.getMessage()
                             + ". The cluster is as it was. Run the restore again, which leaves out servers that are off");
+        }
+    }
+
+    /** Lets the servers serve on if that step throws. Only before the announcement. */
+    public void withdrawUnless(Runnable step) {
+        try {
+            step.run();
+        } catch (HopmailException e) {
+            // One that does not answer asks the others.
+            var _ = silentOf(call(bound, new StagingRequest.Withdraw(era)));
+            throw e;
         }
     }
 
@@ -129,23 +148,35 @@ public final class Restorer {
     /**
      * Begins the era, which also stops the servers that it leaves out. One that does not answer hears of it from the others.
      *
-     * @return those that may serve the old era until then
+     * Throws a {@link HopmailException} if no server is known to have begun it.
+     *
+     * @return those that could give no promise, and may serve the old era until then
      */
     public List<String> announce() {
         progress.accept("Announcing era " + era);
         Site site = plan.site();
-        List<String> unheard = new ArrayList<>();
-        for (Call call : call(site.running(), new StagingRequest.Announce(era))) {
-            if (!answers(call)) {
-                unheard.add(call.server());
-                progress.accept(call.server() + " did not answer, and will hear of it from the others");
-            }
+        List<String> waiting = silentOf(call(bound, new StagingRequest.Redeem(era)));
+        if (!bound.isEmpty() && waiting.size() == bound.size()) {
+            throw new HopmailException(
+                    Problem.CONFLICT,
+                    "no server has confirmed the announcement, so the cluster may be as it was. Run the restore again");
         }
+        List<String> unheard = silentOf(call(
+                site.running().stream()
+                        .filter(server -> !bound.contains(server))
+                        .toList(),
+                new StagingRequest.Announce(era)));
+        Stream.concat(waiting.stream(), unheard.stream())
+                .forEach(server -> progress.accept(server + " did not answer, and will hear of it from the others"));
         List<String> silent =
                 Stream.concat(unheard.stream(), site.silent().stream()).toList();
         return Strays.among(silent, site.map()).stream()
                 .filter(unheard::contains)
                 .toList();
+    }
+
+    private List<String> silentOf(List<Call> calls) {
+        return calls.stream().filter(call -> !answers(call)).map(Call::server).toList();
     }
 
     private record Call(String server, CompletableFuture<Answer> answer) {}

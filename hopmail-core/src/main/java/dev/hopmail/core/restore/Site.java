@@ -186,6 +186,11 @@ public final class Site {
         return Objects.requireNonNull(answers.get(server)).map();
     }
 
+    /** Whether that running server can promise to stand still. */
+    boolean promises(ClusterMap.Server server) {
+        return Objects.requireNonNull(answers.get(server)).promises();
+    }
+
     /** The highest that any server, or any host that dialled one, is in or has been asked to stage. */
     long highestEra() {
         return answers.values().stream()

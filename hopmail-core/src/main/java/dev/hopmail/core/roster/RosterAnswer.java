@@ -159,7 +159,11 @@ public sealed interface RosterAnswer extends Answer {
      * What a server tells a restore.
      *
      * @param highestEra that it is in, has been shown, or has been asked to stage
+     * @param promises whether it can give a {@link StagingRequest.Promise}
      */
     @Tag(110)
-    record Standing(ClusterMap map, long highestEra) implements RosterAnswer {}
+    record Standing(
+            ClusterMap map,
+            long highestEra,
+            @Since(StagingRequest.PROMISE_LEVEL) boolean promises) implements RosterAnswer {}
 }

@@ -101,4 +101,18 @@ public sealed interface RosterFrame extends Frame {
      */
     @Tag(116)
     record Pong(long sentAt, long trafficBytes, long stallNanos, int losses) implements RosterFrame, Control {}
+
+    /** From a server that is bound by a promise to that era's restore, and has lost the command. Answered with {@link NotWaiting}. */
+    @Tag(117)
+    @Since(StagingRequest.PROMISE_LEVEL)
+    record StopWaiting(long era) implements RosterFrame {}
+
+    /**
+     * Its sender has not heard that the era has begun, and will not take the command's word for it.
+     *
+     * @param bound false if it has never promised, or knows that the era was given up
+     */
+    @Tag(118)
+    @Since(StagingRequest.PROMISE_LEVEL)
+    record NotWaiting(long era, boolean bound) implements RosterFrame {}
 }

@@ -48,6 +48,7 @@ public final class ServerSupervisor implements Node {
     private final Relays relays;
     private final LineMonitor lines;
     private final Staging staging;
+    private final Promises promises;
     private final long boot;
     private final MapHistory maps;
     private Topology topology;
@@ -79,7 +80,8 @@ public final class ServerSupervisor implements Node {
         formed = new FormedGroups(env, members);
         relays = new Relays(env, roster);
         lines = new LineMonitor(env, server, members);
-        staging = new Staging(env, server, area);
+        promises = new Promises(env, server, area);
+        staging = new Staging(env, server, area, promises);
         boot = env.random().nextLong();
     }
 
@@ -148,6 +150,7 @@ public final class ServerSupervisor implements Node {
         roster.beat(topology, settling.poll(topology), formed.poll(running));
         tidied &= left().isEmpty();
         relays.expire();
+        promises.beat();
         env.levels().takeRefused().forEach((who, release) -> roster.send(new RosterFrame.TooOld(who, release)));
         lines.beat(running);
     }
@@ -230,6 +233,10 @@ public final class ServerSupervisor implements Node {
             lines.pinged(link, ping);
         } else if (frame instanceof RosterFrame.Pong pong) {
             lines.answered(link, pong);
+        } else if (frame instanceof RosterFrame.StopWaiting question) {
+            promises.asked(link, question.era());
+        } else if (frame instanceof RosterFrame.NotWaiting answer) {
+            promises.answered(link, answer);
         } else if (frame instanceof CallFrame.Return answer) {
             relays.answered(answer);
         }
@@ -281,7 +288,7 @@ public final class ServerSupervisor implements Node {
             case SupervisorRequest.CheckLocks check when host != null -> relays.pass(caller, check, reply);
             case SupervisorRequest.Redeem redeem when isHost -> relays.pass(caller, redeem, reply);
             case StagingRequest step
-            when link.peer().role() == Identity.Role.ADMIN -> staging.call(step, topology.map(), reply);
+            when link.peer().role() == Identity.Role.ADMIN -> staging.call(link, step, topology.map(), reply);
             case SupervisorRequest.GetBoot _ when !isHost -> reply.accept(new RosterAnswer.Boot(boot));
             case SupervisorRequest.Restart asked when caller.may(Identity.Role.ADMIN) -> reply.accept(restart(asked));
             default ->
@@ -333,5 +340,6 @@ public final class ServerSupervisor implements Node {
     public void closed(Link link) {
         roster.closed(link);
         lines.closed(link);
+        promises.closed(link);
     }
 }

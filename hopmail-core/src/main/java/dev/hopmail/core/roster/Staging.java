@@ -9,6 +9,7 @@ import dev.hopmail.core.log.MembershipEntry;
 import dev.hopmail.core.log.Snapshot;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Era;
+import dev.hopmail.core.node.Link;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ final class Staging {
     private final Env env;
     private final String server;
     private final StagingArea area;
+    private final Promises promises;
     /** The members of each group whose snapshot is not yet whole here. */
     private final Map<Integer, List<String>> awaited = new TreeMap<>();
     /** How many pieces of each group it has taken. */
@@ -34,15 +36,17 @@ final class Staging {
     private boolean sealed;
     private CompletableFuture<?> lastStep = CompletableFuture.completedFuture(null);
 
-    Staging(Env env, String server, StagingArea area) {
+    Staging(Env env, String server, StagingArea area, Promises promises) {
         this.env = env;
         this.server = server;
         this.area = area;
+        this.promises = promises;
     }
 
-    void call(StagingRequest request, ClusterMap current, Consumer<Answer> reply) {
+    void call(Link link, StagingRequest request, ClusterMap current, Consumer<Answer> reply) {
         switch (request) {
-            case StagingRequest.Survey _ -> reply.accept(new RosterAnswer.Standing(current, highestEra()));
+            case StagingRequest.Survey _ ->
+                reply.accept(new RosterAnswer.Standing(current, highestEra(), canPromise()));
             case StagingRequest.Begin begin
             when begin.level() > env.levels().release().newest() ->
                 reply.accept(refusal(
@@ -51,8 +55,21 @@ final class Staging {
             case StagingRequest.Begin begin -> begin(begin.map(), reply);
             case StagingRequest.Piece piece -> take(piece, reply);
             case StagingRequest.Seal(long sealedEra) -> seal(sealedEra, reply);
+            case StagingRequest.Draft draft -> promises.draft(draft, reply);
+            case StagingRequest.Promise promise -> promises.give(promise.era(), link, reply);
+            case StagingRequest.Withdraw withdraw -> {
+                promises.end(withdraw.era());
+                reply.accept(new ServerAnswer.Done());
+            }
+            case StagingRequest.Redeem redeem -> promises.redeem(redeem.era(), reply);
             case StagingRequest.Announce(long begun) -> announce(begun, reply);
         }
+    }
+
+    /** One that has stopped serves nothing anyway, and the others could not ask it. */
+    private boolean canPromise() {
+        return env.levels().current() >= StagingRequest.PROMISE_LEVEL
+                && !env.eras().superseded();
     }
 
     private long highestEra() {
@@ -118,15 +135,23 @@ final class Staging {
 
     /** Once all that was asked of the disk is done, which covers the first copy of a repeated request. */
     private void answer(boolean inOrder, Consumer<Answer> reply) {
-        if (!inOrder) {
-            reply.accept(refusal(server + " has been restarted, or another restore has begun there"));
-            return;
+        if (inOrder) {
+            answerAfter(env, server, lastStep, reply);
+        } else {
+            reply.accept(interrupted(server));
         }
-        var _ = lastStep.whenComplete((_, failure) -> env.execute(
-                () -> reply.accept(failure == null ? new ServerAnswer.Done() : refusal(describe(failure)))));
     }
 
-    private String describe(Throwable failure) {
+    static Answer interrupted(String server) {
+        return refusal(server + " has been restarted, or another restore has begun there");
+    }
+
+    static void answerAfter(Env env, String server, CompletableFuture<?> write, Consumer<Answer> reply) {
+        var _ = write.whenComplete((_, failure) -> env.execute(
+                () -> reply.accept(failure == null ? new ServerAnswer.Done() : refusal(describe(server, failure)))));
+    }
+
+    private static String describe(String server, Throwable failure) {
         Throwable cause =
                 failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
         return server + " cannot write its restored data: " + cause.getMessage();

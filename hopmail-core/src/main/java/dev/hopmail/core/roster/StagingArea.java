@@ -2,11 +2,12 @@ package dev.hopmail.core.roster;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.Snapshot;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Where a server keeps the data of an era that has not begun. Calls do not block, take effect in their order, and may
- * complete on any thread. After one has failed, all fail until the next {@link #begin}.
+ * complete on any thread. After one has failed, all that write the folder fail until the next {@link #begin}.
  */
 public interface StagingArea {
     /** Starts a folder with that map, and deletes those that can no longer be switched to. */
@@ -20,4 +21,15 @@ public interface StagingArea {
 
     /** Durably marks the folder as complete. */
     CompletableFuture<?> seal();
+
+    /** Writes the next promise, with the addresses of the other servers by name. It binds nobody yet. */
+    CompletableFuture<?> draftPromise(Map<String, String> others);
+
+    /** Durably makes that draft a promise to that era's restore. */
+    CompletableFuture<?> promise(long era);
+
+    void forgetPromise(long era);
+
+    /** Those that the folder has, by era. It blocks, and is for a server's start. */
+    Map<Long, Map<String, String>> promises();
 }

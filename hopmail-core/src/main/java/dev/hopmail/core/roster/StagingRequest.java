@@ -2,11 +2,16 @@ package dev.hopmail.core.roster;
 
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Identity;
+import java.util.Map;
 
 /** The steps of a restore, in their order. A supervisor takes them in any era, and needs no quorum for them. */
 public sealed interface StagingRequest extends Request {
+    /** From this level on, servers stand still before an era is announced. */
+    int PROMISE_LEVEL = 7;
+
     @Override
     default Identity.Role needs() {
         return Identity.Role.ADMIN;
@@ -34,7 +39,27 @@ public sealed interface StagingRequest extends Request {
     @Tag(113)
     record Seal(long era) implements StagingRequest {}
 
-    /** Sent once every server has sealed its folder. */
+    /** Readies a {@link Promise}, which those servers are to give. Their addresses are by name. */
+    @Tag(115)
+    @Since(PROMISE_LEVEL)
+    record Draft(long era, Map<String, String> servers) implements StagingRequest {}
+
+    /** Once every folder is sealed. The server serves nothing, across restarts too, until that era begins or is given up. */
+    @Tag(116)
+    @Since(PROMISE_LEVEL)
+    record Promise(long era) implements StagingRequest {}
+
+    /** Gives the era up. Never sent after a {@link Redeem}. */
+    @Tag(117)
+    @Since(PROMISE_LEVEL)
+    record Withdraw(long era) implements StagingRequest {}
+
+    /** Once all have promised. As {@link Announce}, unless the server has given up waiting for it. */
+    @Tag(118)
+    @Since(PROMISE_LEVEL)
+    record Redeem(long era) implements StagingRequest {}
+
+    /** Begins the era at a server that could give no promise. */
     @Tag(114)
     record Announce(long era) implements StagingRequest {}
 }

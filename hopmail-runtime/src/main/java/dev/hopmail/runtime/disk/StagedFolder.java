@@ -5,9 +5,11 @@ import dev.hopmail.core.log.Snapshot;
 import dev.hopmail.core.roster.StagingArea;
 import dev.hopmail.runtime.files.PrivateFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -88,6 +90,47 @@ public final class StagedFolder implements StagingArea {
             PrivateFiles.sync(snapshots());
             PrivateFiles.replace(Objects.requireNonNull(folder).resolve(EraFolders.MARK), new byte[0]);
         });
+    }
+
+    @Override
+    public CompletableFuture<?> draftPromise(Map<String, String> others) {
+        return beside(() -> PromiseFiles.draft(data, others));
+    }
+
+    @Override
+    public CompletableFuture<?> promise(long era) {
+        return beside(() -> PromiseFiles.give(data, era));
+    }
+
+    @Override
+    public void forgetPromise(long era) {
+        thread.execute(
+                () -> FileStorage.attempt("delete a promise to a restore", () -> PromiseFiles.forget(data, era)));
+    }
+
+    @Override
+    public Map<Long, Map<String, String>> promises() {
+        try {
+            // After the writes that the server's last supervisor has asked for.
+            CompletableFuture.runAsync(() -> {}, thread).join();
+            return PromiseFiles.read(data);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+        }
+    }
+
+    /** For a write that does not depend on the staged folder. */
+    private CompletableFuture<?> beside(FileStorage.Chore chore) {
+        CompletableFuture<?> done = new CompletableFuture<>();
+        thread.execute(() -> {
+            try {
+                chore.run();
+                done.complete(null);
+            } catch (IOException e) {
+                done.completeExceptionally(e);
+            }
+        });
+        return done;
     }
 
     private CompletableFuture<?> step(FileStorage.Chore chore) {

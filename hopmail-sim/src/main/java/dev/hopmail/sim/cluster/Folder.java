@@ -31,6 +31,8 @@ public final class Folder implements MapStore {
     int level;
     /** What restores have staged in it, by era. */
     final Map<Long, Folder> staged = new TreeMap<>();
+    /** What its server has promised to restores, by era. */
+    final Map<Long, Map<String, String>> promises = new TreeMap<>();
 
     Folder(World world, int snapshotBytes) {
         this.world = world;
@@ -84,6 +86,7 @@ public final class Folder implements MapStore {
         copy.era = era;
         copy.next = next;
         copy.level = level;
+        copy.promises.putAll(promises);
         copy.left.putAll(left);
         copy.seen.putAll(seen);
         disks.forEach((group, disk) -> copy.disks.put(group, how.apply(disk)));

@@ -9,6 +9,7 @@ import dev.hopmail.sim.world.World;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,6 +22,7 @@ final class SimStaging implements StagingArea {
     private Folder folder;
     private int group;
     private Snapshot snapshot = Snapshot.NONE;
+    private Map<String, String> draft = Map.of();
 
     SimStaging(SimServer server, SimProcess process) {
         this.server = server;
@@ -58,6 +60,26 @@ final class SimStaging implements StagingArea {
     @Override
     public CompletableFuture<?> seal() {
         return step(() -> server.stage(Objects.requireNonNull(folder.load()).era(), folder));
+    }
+
+    @Override
+    public CompletableFuture<?> draftPromise(Map<String, String> others) {
+        return step(() -> draft = others);
+    }
+
+    @Override
+    public CompletableFuture<?> promise(long era) {
+        return step(() -> server.folder().promises.put(era, draft));
+    }
+
+    @Override
+    public void forgetPromise(long era) {
+        var _ = step(() -> server.folder().promises.remove(era));
+    }
+
+    @Override
+    public Map<Long, Map<String, String>> promises() {
+        return server.folder().promises;
     }
 
     private CompletableFuture<?> step(Runnable action) {

@@ -149,7 +149,11 @@ public final class Disaster {
         ClusterMap map = plan.map();
         world.trace(() -> "announcing era " + map.era());
         rewind(cut, map.era());
-        restorer.announce();
+        try {
+            restorer.announce();
+        } catch (HopmailException e) {
+            world.trace(() -> "the announcement is in doubt: " + e.getMessage());
+        }
         command.end();
         Topology topology = new Topology(map);
         boolean heard = world.runUntil(

@@ -12,6 +12,7 @@ import dev.hopmail.core.restore.Plan;
 import dev.hopmail.core.restore.Restorer;
 import dev.hopmail.core.restore.ServerLogs;
 import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.StagingRequest;
 import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.SimMachine;
@@ -60,10 +61,10 @@ class StrayServersTest {
 
     private void expectTheOldEraToEnd(Plan plan) {
         rig.runSeconds(20);
-        ExpectedFailure.rightBehaviour(() -> assertThat(rig.cluster.servers())
+        assertThat(rig.cluster.servers())
                 .filteredOn(server -> server.era().number() < plan.map().era())
                 .flatMap(server -> server.members().values())
-                .noneMatch(running -> running.member().leading()));
+                .noneMatch(running -> running.member().leading());
     }
 
     @KnownIssue
@@ -78,10 +79,10 @@ class StrayServersTest {
         restorer.stage();
         restorer.announce();
 
-        expectTheOldEraToEnd(plan);
+        ExpectedFailure.rightBehaviour(() -> expectTheOldEraToEnd(plan));
     }
 
-    @KnownIssue
+    @Test
     void soDoesOneThatIsCutOffJustBeforeTheAnnouncement() {
         SimRestore restore = new SimRestore(rig.cluster);
         Plan plan = restore.plan(backup.remains());
@@ -90,10 +91,85 @@ class StrayServersTest {
         silence(2);
         rig.network.tap((_, to, frame, _) -> !(frame instanceof CallFrame.Call && silent.contains(to)));
         cutOffTheSilent();
-        assertThat(restorer.announce()).hasSize(2);
+        restorer.announce();
         restore.end();
 
         expectTheOldEraToEnd(plan);
+        silent.forEach(SimMachine::kill);
+        silent.forEach(rig.cluster::restart);
+        expectTheOldEraToEnd(plan);
+    }
+
+    private Restorer restorerOf(SimRestore restore) {
+        return restore.restorer(restore.plan(backup.remains()));
+    }
+
+    private void expectTheOldEraToServe(long era) {
+        rig.runSeconds(10);
+        for (ClusterMap.Group group : rig.cluster.servers().getFirst().map().groups()) {
+            assertThat(rig.cluster
+                            .leadingServer(group.id())
+                            .map(server -> server.era().number()))
+                    .as(group.label())
+                    .contains(era);
+        }
+    }
+
+    @Test
+    void serversThatHavePromisedServeOnOnceAllHaveLostTheCommand() {
+        SimRestore restore = new SimRestore(rig.cluster);
+        restorerOf(restore).stage();
+        SimMachine restarted = rig.cluster.servers().getLast().machine();
+        restarted.kill();
+        restore.end();
+        rig.runSeconds(5);
+        rig.cluster.restart(restarted);
+
+        expectTheOldEraToServe(restore.site().map().era());
+    }
+
+    @Test
+    void aServerThatIsLostInsteadOfPromisingStopsNoOther() {
+        SimRestore restore = new SimRestore(rig.cluster);
+        Restorer restorer = restorerOf(restore);
+        SimMachine lost = rig.cluster.servers().getLast().machine();
+        rig.network.tap((_, to, frame, _) -> {
+            if (to == lost
+                    && frame instanceof CallFrame.Call call
+                    && call.request() instanceof StagingRequest.Promise) {
+                rig.cluster.world().after(0, lost::kill);
+                return false;
+            }
+            return true;
+        });
+
+        assertThatThrownBy(restorer::stage).hasMessageContaining("The cluster is as it was");
+        restore.end();
+
+        expectTheOldEraToServe(restore.site().map().era());
+    }
+
+    @Test
+    void aCommandThatWakesAfterServersHaveServedOnBeginsNoEra() {
+        SimRestore restore = new SimRestore(rig.cluster);
+        Restorer restorer = restorerOf(restore);
+        restorer.stage();
+        rig.runSeconds(35);
+
+        assertThatThrownBy(restorer::announce).hasMessageContaining("no server has confirmed");
+
+        expectTheOldEraToServe(restore.site().map().era());
+    }
+
+    @Test
+    void anotherRestoreFreesServersThatWaitForALostOne() {
+        SimRestore restore = new SimRestore(rig.cluster);
+        restorerOf(restore).stage();
+        rig.cluster.servers().getLast().machine().kill();
+        restore.end();
+        rig.runSeconds(10);
+
+        assertThat(backup.restore().servers()).hasSize(8);
     }
 
     @Test
