@@ -10,8 +10,7 @@
 a time later than that source had reached near its position, or a counter of its own. A source has shown its own counter when it saves an event under a position that the other has passed. That is judged anew
 at each event, so a counter that restarts at a standby is taken, and is compared again once it has passed its old end. The first fix's look ahead and its wait of 1 s are gone.
 
-**What cannot be fixed.** One device that restarts at its standby, and then repeats an event to its first host, sends just what two devices of one name would. Only an equal time tells them apart.
-The same goes for two sources from before level 7, when doubles were saved. Refusing those would shut a sound device out for good.
+**What was left.** One device that restarted at its standby passed for two, until [a third fix](restarted-counter-passes-for-another-device.md) replaced the test for a counter of its own.
 
 **Test.** `SourcesTest`, from `aHostThatComesBack…` on, `standby-doubles-after-counter-restart` and `standby-doubles-what-cannot-be-compared`. In `devicesThatOnlyShareAName…` the third device had the very times of the first's forgotten events,
 which no agent can tell from the standby of that script. Its clock now differs.

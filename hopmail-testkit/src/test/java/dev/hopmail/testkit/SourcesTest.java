@@ -15,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SourcesTest {
     private static final StateKey<String> HEARD = StateKey.of("heard", String.class);
@@ -86,6 +88,10 @@ class SourcesTest {
         return report(host, from, until, (events, number) -> events.send("f-12", number, text));
     }
 
+    private List<Receipt> report(boolean timed, String host, int from, int until, String text) {
+        return timed ? report(host, from, until, text) : reportUntimed(host, from, until, text);
+    }
+
     private List<Receipt> report(
             String host, int from, int until, BiFunction<Source, Integer, CompletableFuture<Receipt>> send) {
         cluster.allow(host, Feeder.class);
@@ -118,6 +124,7 @@ class SourcesTest {
     void devicesThatOnlyShareANameLoseNothing() {
         report("host-1", 0, 100, "trip");
         report("host-2", 0, 1, "close");
+        clockAhead = 1;
         report("host-2", 1, 5, "trip");
         clockAhead = 35;
         report("host-3", 50, 60, "close");
@@ -166,14 +173,59 @@ class SourcesTest {
         assertThat(heard()).isEqualTo(110);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 100", "true, 140", "true, 199", "false, 100", "false, 140", "false, 199"})
+    void aRestartedCounterDoublesNothingAtItsFirstHost(boolean timed, int repeated) {
+        report(timed, "host-1", 0, 100, "first boot");
+        clockAhead = 500;
+        report(timed, "host-2", 0, 200, "second boot");
+        long before = heard();
+        assertThat(report(timed, "host-1", repeated, 200, "second boot")).allMatch(SourcesTest::mayHaveActed);
+        report(timed, "host-1", 200, 201, "second boot");
+        assertThat(heard()).isEqualTo(before + 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 140", "false, 140", "false, 199"})
+    void norAtItsStandby(boolean timed, int repeated) {
+        report(timed, "host-1", 0, 100, "first boot");
+        clockAhead = 500;
+        report(timed, "host-2", 0, 20, "second boot");
+        report(timed, "host-1", 20, 200, "second boot");
+        long before = heard();
+        assertThat(report(timed, "host-2", repeated, 200, "second boot")).allMatch(SourcesTest::mayHaveActed);
+        assertThat(heard()).isEqualTo(before);
+    }
+
     @Test
-    void devicesWithNoTimesThatHaveOnceDifferedMayOvertakeEachOther() {
-        reportUntimed("host-1", 0, 100, "trip");
-        reportUntimed("host-2", 0, 1, "close");
-        reportUntimed("host-2", 1, 200, "trip");
-        reportUntimed("host-1", 100, 300, "trip");
-        reportUntimed("host-2", 200, 300, "trip");
-        assertThat(heard()).isEqualTo(600);
+    void norDoesOneThatRepeatsTheVeryNextNumberThere() {
+        report("host-1", 0, 10, "trip");
+        clockAhead = 500;
+        report("host-2", 0, 12, "trip");
+        assertThat(report("host-1", 10, 12, "trip")).allMatch(SourcesTest::mayHaveActed);
+        assertThat(heard()).isEqualTo(22);
+    }
+
+    @Test
+    void eventsThatAStandbyDeliversLateDoNotMakeItASecondDevice() {
+        report("host-1", 0, 50, "trip");
+        report("host-1", 60, 200, "trip");
+        report("host-2", 50, 200, "trip");
+        assertThat(heard()).isEqualTo(200);
+    }
+
+    @Test
+    void aDeviceThatHasCountedBesideItsNamesakeDeliversItsBacklog() {
+        for (int number = 0; number < 40; number++) {
+            clockAhead = number;
+            report("host-1", number, number + 1, "trip");
+            clockAhead = number + 1L;
+            report("host-2", number, number + 1, "trip");
+        }
+        report("host-2", 40, 200, "trip");
+        clockAhead = 39;
+        assertThat(report("host-1", 40, 200, "trip")).allMatch(Receipt::acknowledged);
+        assertThat(heard()).isEqualTo(400);
     }
 
     @Test

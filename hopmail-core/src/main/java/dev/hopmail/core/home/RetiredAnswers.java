@@ -66,20 +66,20 @@ final class RetiredAnswers {
                 : List.of();
         return new AgentAnswer.Ingested(
                 ingest.letters().stream()
-                        .map(letter -> fateOf(letter, mark, namesakes))
+                        .map(letter -> fateOf(letter, ingest.source(), mark, namesakes))
                         .toList(),
                 null);
     }
 
-    private static Fate fateOf(SourceLetter letter, SourceMark own, List<LastLane> namesakes) {
+    private static Fate fateOf(SourceLetter letter, String source, SourceMark own, List<LastLane> namesakes) {
         Fate fate = own.hasPassed(letter) ? own.ofRepeat(letter) : Fate.RETIRED;
         if (fate != Fate.RETIRED && fate != Fate.REUSED) {
             return fate;
         }
         boolean elsewhere = namesakes.size() > MOST_COMPARED
                 || namesakes.stream()
-                        .anyMatch(lane ->
-                                Namesakes.mayHaveHad(letter, own, lane.sender(), Objects.requireNonNull(lane.mark())));
+                        .anyMatch(lane -> Namesakes.mayHaveHad(
+                                letter, source, own, lane.sender(), Objects.requireNonNull(lane.mark())));
         return elsewhere ? Fate.REPORTED_ELSEWHERE : fate;
     }
 }

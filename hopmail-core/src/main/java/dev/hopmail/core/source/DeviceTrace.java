@@ -1,23 +1,22 @@
 package dev.hopmail.core.source;
 
 import java.util.Arrays;
-import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * What tells a device's events from those that other hosts report under the same name.
  *
  * @param milestones pairs of a position and the latest time up to it, newest first, and ever further apart
- * @param rivals hashes of the sources that have had another counter than this one, as of its last event
+ * @param rivals hashes of the sources that have counted beside this one
  */
 public record DeviceTrace(long[] milestones, long[] rivals) {
     static final DeviceTrace EMPTY = new DeviceTrace(new long[0], new long[0]);
 
-    /** A name that so many share names no one device, so every source of that name is then a rival. */
-    private static final int MOST_RIVALS = 8;
-
+    private static final int MOST_RIVALS = 16;
     private static final int MOST_MILESTONES = 10;
 
-    DeviceTrace with(long position, long newestMicros, List<String> ahead) {
+    DeviceTrace with(long position, long newestMicros, Stream<String> newRivals) {
         long[] next = new long[2 * MOST_MILESTONES];
         next[0] = position;
         next[1] = newestMicros;
@@ -32,20 +31,13 @@ public record DeviceTrace(long[] milestones, long[] rivals) {
         }
         return new DeviceTrace(
                 Arrays.copyOf(next, size),
-                ahead.stream().limit(MOST_RIVALS).mapToLong(String::hashCode).toArray());
-    }
-
-    DeviceTrace withRival(String source) {
-        if (hasRival(source)) {
-            return this;
-        }
-        long[] next = Arrays.copyOf(rivals, rivals.length + 1);
-        next[rivals.length] = source.hashCode();
-        return new DeviceTrace(milestones, next);
+                LongStream.concat(Arrays.stream(rivals), newRivals.mapToLong(String::hashCode))
+                        .limit(MOST_RIVALS)
+                        .toArray());
     }
 
     boolean hasRival(String source) {
-        return rivals.length == MOST_RIVALS || Arrays.stream(rivals).anyMatch(rival -> rival == source.hashCode());
+        return Arrays.stream(rivals).anyMatch(rival -> rival == source.hashCode());
     }
 
     /** No event at that position had a later time. */

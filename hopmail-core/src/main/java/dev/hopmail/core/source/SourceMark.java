@@ -3,10 +3,10 @@ package dev.hopmail.core.source;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.node.Invariant;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,18 +116,13 @@ public record SourceMark(
                 trace);
     }
 
-    /** For a host's source that has just saved an event, whose position those namesakes had passed. */
-    public SourceMark behind(List<String> ahead) {
-        return withTrace(Objects.requireNonNullElse(trace, DeviceTrace.EMPTY).with(last(), newestMicros, ahead));
+    /** For a host's source that has just saved an event. */
+    public SourceMark traced(Stream<String> newRivals) {
+        return withTrace(Objects.requireNonNullElse(trace, DeviceTrace.EMPTY).with(last(), newestMicros, newRivals));
     }
 
-    public SourceMark withRival(String source) {
-        return trace == null ? this : withTrace(trace.withRival(source));
-    }
-
-    /** Before level 7, every host's source was a device of its own. */
     public boolean hasRival(String source) {
-        return trace == null ? size() > 0 : trace.hasRival(source);
+        return trace != null && trace.hasRival(source);
     }
 
     private SourceMark withTrace(DeviceTrace next) {
@@ -151,16 +146,20 @@ public record SourceMark(
         return i >= 0 && digest(i) == digest;
     }
 
-    /** Whether the two keep different records under one position. */
-    public boolean contradicts(SourceMark other) {
-        return IntStream.range(0, size())
-                .anyMatch(i -> other.indexOf(position(i)) >= 0 && !other.keeps(position(i), digest(i)));
+    /** Whether the other has another counter, which has moved between the times of this one's last number and its very next. */
+    public boolean countsBeside(SourceMark other, SourceLetter next) {
+        return !reused
+                && !other.reused
+                && next.position() == last() + 1
+                && lastMicros != SourceLetter.NO_TIME
+                && lastMicros < other.lastMicros
+                && other.lastMicros < next.micros()
+                && contradicts(other);
     }
 
-    /** Whether it keeps records at both positions, and saved none between. */
-    public boolean stepped(long from, long to) {
-        int i = indexOf(to);
-        return i > 0 && position(i - 1) == from && !isBetweenKept(to - 1);
+    private boolean contradicts(SourceMark other) {
+        return IntStream.range(0, size())
+                .anyMatch(i -> other.indexOf(position(i)) >= 0 && !other.keeps(position(i), digest(i)));
     }
 
     /** Whether nothing tells that letter from one that it has saved. */

@@ -15,6 +15,7 @@ import dev.hopmail.core.store.MemorySpill;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,7 +34,7 @@ class RetiredAnswersTest {
         "100, host-1/relays/r100, RETIRED"
     })
     void anEventThatTheAgentHadFromAnotherHostIsNotSaidNeverToHaveActed(int devices, String source, Fate first) {
-        SourceMark mark = SourceMark.EMPTY.with(event(1), 0, SourceMark.FIRST).behind(List.of());
+        SourceMark mark = SourceMark.EMPTY.with(event(1), 0, SourceMark.FIRST).traced(Stream.empty());
         names.put(new HomeItem.Name("feeder", new Location("host-0", 4, 1), "dispatcher", 1)
                 .retiredWith(IntStream.range(0, devices)
                         .mapToObj(n -> new LastLane("host-0/relays/r" + n, "feeder", 0, 1, mark))

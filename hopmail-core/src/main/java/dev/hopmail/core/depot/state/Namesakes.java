@@ -3,24 +3,20 @@ package dev.hopmail.core.depot.state;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.source.SourceLetter;
 import dev.hopmail.core.source.SourceMark;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
  * The sources of other hosts that have the same connector's and device's name as one call's. Each may be that device, over
  * another path, or another device. So an event that one of them may have had is neither saved nor called a duplicate.
  *
- * <p>One counter never brings a new event under a position that it has passed. Two sources that do are rivals.
+ * <p>Events that differ do not show two devices, since a counter may have started again. Counters that run at the same time do.
  */
 public final class Namesakes {
     private final Map<String, SourceMark> marks = new LinkedHashMap<>(0);
-    private final Resident agent;
     private final AgentRequest.Ingest ingest;
 
     Namesakes(Resident agent, AgentRequest.Ingest ingest) {
-        this.agent = agent;
         this.ingest = ingest;
         if (!ingest.byHost()) {
             return;
@@ -42,32 +38,23 @@ public final class Namesakes {
 
     boolean mayHaveHad(SourceLetter letter, SourceMark own) {
         return !marks.isEmpty()
-                && marks.entrySet().stream().anyMatch(each -> mayHaveHad(letter, own, each.getKey(), each.getValue()));
+                && marks.entrySet().stream()
+                        .anyMatch(each -> mayHaveHad(letter, ingest.source(), own, each.getKey(), each.getValue()));
     }
 
-    /** A rival may be the same device after a restart. So an equal time counts, unless the two go step for step. */
-    public static boolean mayHaveHad(SourceLetter letter, SourceMark own, String name, SourceMark other) {
-        if (letter.micros() != SourceLetter.NO_TIME && other.keeps(letter.position(), letter.digest())) {
-            return !(other.stepped(own.last(), letter.position()) && own.contradicts(other));
-        }
-        return !own.hasRival(name) && other.mayHaveHad(letter);
+    public static boolean mayHaveHad(
+            SourceLetter letter, String ownName, SourceMark own, String otherName, SourceMark other) {
+        boolean twoDevices = own.hasRival(otherName) && other.hasRival(ownName);
+        return twoDevices ? other.keeps(letter.position(), letter.digest()) : other.mayHaveHad(letter);
     }
 
-    /** Gives the mark of the call's source, which has just saved an event, with what that shows. */
-    SourceMark afterSaving(SourceMark own) {
+    /** Adds what that letter shows to {@code after}, which is the mark of the call's source once it is saved. */
+    SourceMark afterSaving(SourceLetter letter, SourceMark before, SourceMark after) {
         if (!ingest.byHost()) {
-            return own;
+            return after;
         }
-        List<String> ahead = new ArrayList<>(0);
-        for (Map.Entry<String, SourceMark> other : marks.entrySet()) {
-            if (other.getValue().last() >= own.last()) {
-                ahead.add(other.getKey());
-                if (!other.getValue().hasRival(ingest.source())) {
-                    other.setValue(other.getValue().withRival(ingest.source()));
-                    agent.markSource(other.getKey(), other.getValue());
-                }
-            }
-        }
-        return own.behind(ahead);
+        return after.traced(marks.entrySet().stream()
+                .filter(other -> !before.hasRival(other.getKey()) && before.countsBeside(other.getValue(), letter))
+                .map(Map.Entry::getKey));
     }
 }

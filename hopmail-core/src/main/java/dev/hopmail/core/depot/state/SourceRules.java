@@ -44,7 +44,7 @@ public final class SourceRules {
                     break;
                 }
                 mark = namesakes.afterSaving(
-                        mark.with(letter, ingest.era(), old ? Format6Marks.FIRST : SourceMark.FIRST));
+                        letter, mark, mark.with(letter, ingest.era(), old ? Format6Marks.FIRST : SourceMark.FIRST));
                 long sent = letter.micros() == SourceLetter.NO_TIME
                         ? rules.micros
                         : Math.min(letter.micros(), rules.micros);
