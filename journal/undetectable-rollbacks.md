@@ -49,7 +49,7 @@ need no operator.
 | So do images of most disks while the witnesses are silent | It holds. Waiting for every witness would not help either, since only a client may know of the last commit |
 | A witness's power cut takes its landmark back by half a minute | Fixed: `seen` is synced within two seconds, at the cost of one sync in that time (`SeenFileTest`) |
 | A witness that missed 128 elections is not judged | [Fixed](bugs/late-witness-is-not-judged.md): snapshots keep the terms that rolls forget |
-| A home that went back can create a name twice | [Fixed](bugs/home-forgets-depot.md), unless the roster went back too. That is the case above, since the silent depot then looks like one that never started |
+| A home that went back can create a name twice | [Fixed](bugs/home-forgets-depot.md), unless [the roster went back too](#a-depot-that-started-after-the-images) |
 
 ## Waits that this forces
 
@@ -62,6 +62,20 @@ Every running machine has the same bits in both. In the first, creating that nam
 A second group could witness each creation, but that would stop creations whenever it is down, and its disks are mostly the home's own.
 
 Likewise a rebooted member of three cannot tell its disk from an old one. If another is down, only that one may have the last commit. Groups of four go on.
+
+## A depot that started after the images
+
+Take two runs, with depot D silent at the end of both.
+
+1. The home's and the roster's machines are imaged. D starts for the first time, and the home creates a name there. The power fails, and the images go back. D's servers and every other witness stay off.
+2. The power fails at the moment of the images, and D never starts.
+
+Every running machine has the same bits in both, its founding marks included. In the first, creating that name makes a second agent.
+
+- If D was added to the map after the images, the second run is a plain power cut from which every group has returned. It must serve, and there is nobody to wait for. So no rule ends the case.
+- If D is in the imaged map, a home could wait for it. That [was the rule once](witnesses.md), and a district that never started then stopped all creations after every power cut.
+  `SilentDepotTest.oneThatHasNeverStartedHoldsUpOnlyItsOwnAgents` demands service there, and the two expected failures beside it are first runs.
+- The same goes for waiting for a roster that had not formed in the images. It narrows the case only until that roster, which may have gone back too, answers.
 
 ## What a witness can tell afterwards
 

@@ -13,4 +13,4 @@ The group does not halt, since a stolen host could claim the same. Depots tell e
 
 **Cost.** A count in each announcement, at level 7. A host that changes between 0.5.0 and this release is no witness until its first beat has been answered. A member with an empty log answers no host that has a landmark.
 
-**What is left.** Until most hosts have been heard, emptied servers answer clients as a cluster with no agents. With none heard, or with emptied hosts, that is a first start in every bit.
+**What was left.** The refusal [could lapse](emptied-servers-serve-again.md), and it [began only with a host's word](emptied-servers-serve-before-any-host.md).

@@ -12,4 +12,9 @@
 
 **Cost.** A field of level 7. The depot still needs one of its founders to form, and they cannot be removed until then.
 
-**What is left.** That wait is a bug, since nothing shows that it cannot be fixed. `TwoLostFoundersTest` is expected to fail. Dropping an unused depot from the map might do, and has not been tried.
+**What is left.** That wait is a bug, since nothing shows that it cannot be fixed. `LostFounderTest.oneOfTwoLostFoundersCanBeRemoved` is expected to fail. Two designs were weighed, and neither has been tried in code.
+
+| Design | What stands in its way |
+|---|---|
+| Give both seats to other servers | The two may have committed the first roll between them. Back with their old maps they are a majority, and their landmarks would halt the new log. The third would have to prove that it never voted, and then never do so |
+| Drop the unused depot from the map | No edit removes a group. Every leader keeps a link and checks for each depot, and a later depot must not get its number |

@@ -95,7 +95,8 @@ public final class ServerCommand implements Callable<Integer> {
                         observer,
                         tuning,
                         restartable ? exit : null,
-                        DevicesFile.read(folder)));
+                        DevicesFile.read(folder),
+                        folder.foundingMarks()));
 
         if (!"off".equals(http)) {
             Gateway.start(network, http == null ? Names.httpAddressOf(address) : http, seed.seeds());

@@ -86,12 +86,22 @@ public final class Admissions {
 
     /** The entries that admit that map's hosts and servers, and leave clients held. */
     public List<String> admittingMembers(ClusterMap map) {
+        return held(map).map(member -> admitting(member.name())).toList();
+    }
+
+    /** The names of that map's servers and hosts that wait only to be admitted. */
+    public List<String> heldMembers(ClusterMap map) {
+        return held(map)
+                .filter(member -> !entries.contains(ClusterMap.revocationOf(member)))
+                .map(Identity::name)
+                .toList();
+    }
+
+    private Stream<Identity> held(ClusterMap map) {
         return Stream.concat(
                         map.servers().stream().map(server -> new Identity(Identity.Role.SERVER, server.name())),
                         map.hosts().stream().map(host -> new Identity(Identity.Role.HOST, host.name())))
-                .filter(this::holds)
-                .map(member -> admitting(member.name()))
-                .toList();
+                .filter(this::holds);
     }
 
     /** Why that identity, which is revoked or held, is refused. */

@@ -106,9 +106,7 @@ final class CrossCheck {
 
     private void recordMet(List<Integer> depots) {
         Checks checks = log.checks();
-        log.record(new Checks(
-                checks.due(),
-                checks.passed(),
+        log.record(checks.withMet(
                 Stream.concat(checks.met().stream(), depots.stream()).toList()));
     }
 
@@ -144,7 +142,7 @@ final class CrossCheck {
             unchecked.add(ClusterMap.ROSTER);
         }
         if (unchecked.isEmpty()) {
-            log.record(new Checks(false, List.of(), log.checks().met()));
+            log.record(log.checks().withProgress(false, List.of()));
         }
     }
 
@@ -165,7 +163,7 @@ final class CrossCheck {
         }
         if (now - recordAt >= 0 && passed.size() > log.checks().passed().size()) {
             recordAt = now + RECORD_NANOS;
-            log.record(new Checks(true, List.copyOf(passed), log.checks().met()));
+            log.record(log.checks().withProgress(true, List.copyOf(passed)));
         }
     }
 

@@ -183,9 +183,14 @@ final class Leaders {
         ownAdmitted = admitted;
     }
 
-    /** Whether most of the hosts that depots hear are {@link Strangers}. */
-    boolean begunAnew() {
-        return ownStrangers + othersStrangers > ownAdmitted + othersAdmitted;
+    /** How many {@link Strangers} all depots hear. */
+    int strangers() {
+        return ownStrangers + othersStrangers;
+    }
+
+    /** How many other hosts they hear. */
+    int admitted() {
+        return ownAdmitted + othersAdmitted;
     }
 
     /** Whether it has led for so short a time that some depots' counts may be missing. */

@@ -185,6 +185,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         tenure.tick();
         if (leading) {
             leaders.hearsStrangers(strangers.count(topology, group), strangers.admitted());
+            strangers.weigh(leaders.strangers(), leaders.admitted());
             leaders.tick(service.hostsDown(), service.grant(usualGrant()));
             crossCheck.tick();
         } else if (!haltNoted && !log.halted().isEmpty()) {
@@ -391,11 +392,11 @@ public final class Member<R> implements Node, GroupContext<R> {
             // Its map lacks a revocation, which may be this caller's. The caller goes on asking.
             link.send(new CallFrame.NotLeader(id, "", log.term()));
         } else if ((request instanceof AgentRequest || request instanceof ServerRequest.ListResidents)
-                && leaders.begunAnew()) {
-            link.send(
-                    leaders.stillCounting()
-                            ? new CallFrame.NotLeader(id, "", log.term())
-                            : CallFrame.Return.of(id, Strangers.REFUSAL));
+                && strangers.prevail()) {
+            Frame refusal = leaders.stillCounting()
+                    ? new CallFrame.NotLeader(id, "", log.term())
+                    : CallFrame.Return.of(id, Strangers.REFUSAL);
+            batches.afterCommit(() -> link.send(refusal));
         } else if (request instanceof ServerRequest.CommitRevocations) {
             batches.afterCommit(() -> link.send(CallFrame.Return.of(id, new ServerAnswer.Done())));
         } else {
@@ -470,7 +471,10 @@ public final class Member<R> implements Node, GroupContext<R> {
                 log.status(),
                 counters(),
                 service.agents(),
-                depot == null ? null : depot.with(strangers.alerts()),
+                depot == null
+                        ? null
+                        : depot.with(strangers.alerts(
+                                leaders.strangers() == 0 && topology.depots().indexOf(group) == 0)),
                 service.rosterStatus(),
                 tenure.passedOver(),
                 leading ? crossCheck.overdue() : List.of(),

@@ -5,6 +5,7 @@ import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.log.Checks;
 import dev.hopmail.core.log.ReplicatedLog;
 import dev.hopmail.core.log.Testimony;
 import dev.hopmail.core.node.Env;
@@ -19,7 +20,8 @@ import java.util.TreeMap;
 /**
  * The hosts that remember another log of this depot, or a later era, as when every server's disk has been emptied. Such a host is
  * not heard, so it runs nothing and keeps its landmark. It halts nobody else, since a stolen one could say the same.
- * But while most of the hosts that are heard say so, clients are refused.
+ * But once most of the hosts that are heard say so, clients are refused. The log keeps their number, so that neither their
+ * silence nor an election ends that, but only as many other hosts.
  */
 final class Strangers {
     /** Earlier releases show the landmarks of past eras too. */
@@ -29,7 +31,7 @@ final class Strangers {
 
     static final ServerAnswer.Refused REFUSAL = new ServerAnswer.Refused(
             Problem.HALTED,
-            "the cluster serves nothing until a restore, since most hosts that it hears remember data that its servers have lost");
+            "the cluster serves nothing until a restore, since most hosts that it has heard remember data that its servers have lost");
 
     private final Env env;
     private final ReplicatedLog log;
@@ -96,17 +98,43 @@ final class Strangers {
         heardAt.values().removeIf(at -> env.nanos() - at > MEMORY_NANOS);
     }
 
-    /** One for them all. */
-    List<DepotStatus.Alert> alerts() {
+    /** Takes the counts of all depots. Only while leading. */
+    void weigh(int strangers, int others) {
+        Checks checks = log.checks();
+        int most = Math.max(strangers, checks.strangers());
+        int kept = most > others ? most : 0;
+        if (kept != checks.strangers() && env.levels().current() >= LEVEL_OF_HOSTS_THAT_TELL_ERAS) {
+            log.record(checks.withStrangers(kept));
+        }
+    }
+
+    /** Whether clients are refused. That may not have committed yet. */
+    boolean prevail() {
+        return log.checks().strangers() > 0;
+    }
+
+    /**
+     * One for them all.
+     *
+     * @param forSilentOnes whether no depot hears any, and this one speaks for the cluster
+     */
+    List<DepotStatus.Alert> alerts(boolean forSilentOnes) {
         review();
+        if (forSilentOnes && prevail()) {
+            return List.of(alert("hosts", log.checks().strangers()));
+        }
         return heardAt.keySet().stream()
                 .limit(1)
-                .map(host -> new DepotStatus.Alert(
-                        "begun-anew",
-                        host,
-                        "it remembers data that its depot's servers have lost altogether. Such hosts (" + heardAt.size()
-                                + ") run nothing until hopmail restore: see \"When a group halts\" in"
-                                + " docs/operating/troubleshooting.md"))
+                .map(host -> alert(host, heardAt.size()))
                 .toList();
+    }
+
+    private static DepotStatus.Alert alert(String subject, int hosts) {
+        return new DepotStatus.Alert(
+                "begun-anew",
+                subject,
+                "the servers have lost all the data that some hosts remember. Such hosts (" + hosts
+                        + ") run nothing until hopmail restore: see \"When every server has lost its data\" in"
+                        + " docs/operating/troubleshooting.md");
     }
 }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.log;
 
+import dev.hopmail.core.codec.Since;
 import java.util.List;
 
 /**
@@ -8,11 +9,28 @@ import java.util.List;
  * @param due whether any group remains to be asked
  * @param passed while so, those that have answered
  * @param met the depots that a home has ever heard from. It has sent no agent to any other
+ * @param strangers how many hosts remembered another log when they outnumbered the rest, or 0 once as many others have been heard
  */
-public record Checks(boolean due, List<Integer> passed, List<Integer> met) {
-    static final Checks NONE = new Checks(false, List.of(), List.of());
+public record Checks(
+        boolean due,
+        List<Integer> passed,
+        List<Integer> met,
+        @Since(7) int strangers) {
+    static final Checks NONE = new Checks(false, List.of(), List.of(), 0);
 
     Checks allDue() {
-        return new Checks(true, List.of(), met);
+        return withProgress(true, List.of());
+    }
+
+    public Checks withProgress(boolean stillDue, List<Integer> answered) {
+        return new Checks(stillDue, answered, met, strangers);
+    }
+
+    public Checks withMet(List<Integer> depots) {
+        return new Checks(due, passed, depots, strangers);
+    }
+
+    public Checks withStrangers(int hosts) {
+        return new Checks(due, passed, met, hosts);
     }
 }

@@ -5,13 +5,30 @@ import dev.hopmail.core.log.LogFrame.PollAnswer;
 
 /**
  * Finishes a founding whose leader was lost when only some founders had its first roll. They pass it on, which to the others is
- * the same as that leader's own frame arriving late.
+ * the same as that leader's own frame arriving late. It also keeps a group from being founded twice.
  */
 final class Founding {
     private final Replica replica;
+    private final FoundingMark mark;
 
-    Founding(Replica replica) {
+    Founding(Replica replica, FoundingMark mark) {
         this.replica = replica;
+        this.mark = mark;
+    }
+
+    /** Only after a commit, since a first start that was cut short before one must be able to begin again. */
+    void tick() {
+        if (replica.log.commit() > 0) {
+            mark.leave();
+        }
+    }
+
+    /**
+     * Whether this member refuses a candidate whose log ends there. A founding needs every vote, so one mark stops it, until an
+     * operator trusts that disk.
+     */
+    boolean bars(long lastIndex) {
+        return lastIndex == 0 && !replica.verified && mark.exists();
     }
 
     void heard(String member, PollAnswer answer) {

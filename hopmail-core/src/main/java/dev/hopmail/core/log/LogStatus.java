@@ -44,6 +44,11 @@ public record LogStatus(
                 + " Otherwise see hopmail restore --help";
     }
 
+    static String emptied(String witness) {
+        return BAD_DISKS + "all are empty, though " + witness + " has had its data. See hopmail restore --help."
+                + " To begin again with no agents instead, run: hopmail trust-disk --all --accept-loss --yes";
+    }
+
     static String forked(String one, String other) {
         return HALTED + one + " and " + other + " have different entries from one leader, whose machine has gone back";
     }

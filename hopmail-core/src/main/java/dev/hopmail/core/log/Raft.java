@@ -24,7 +24,8 @@ public final class Raft implements ReplicatedLog {
             Storage storage,
             String self,
             List<String> founders,
-            LogTuning tuning) {}
+            LogTuning tuning,
+            FoundingMark mark) {}
 
     private static final long TRIM_NANOS = 2_000_000_000;
 
@@ -48,8 +49,13 @@ public final class Raft implements ReplicatedLog {
     }
 
     public static Factory factory(Storage storage, String self, List<String> founders, LogTuning tuning) {
+        return factory(storage, self, founders, tuning, FoundingMark.NONE);
+    }
+
+    public static Factory factory(
+            Storage storage, String self, List<String> founders, LogTuning tuning, FoundingMark mark) {
         return (env, network, machine) ->
-                new Raft(new Setup(env, network, machine, storage, self, List.copyOf(founders), tuning));
+                new Raft(new Setup(env, network, machine, storage, self, List.copyOf(founders), tuning, mark));
     }
 
     @Override

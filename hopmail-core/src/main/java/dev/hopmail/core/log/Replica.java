@@ -31,7 +31,7 @@ final class Replica {
     final DiskStanding standing;
     final Patience patience;
     final Lineage lineage = new Lineage(this);
-    final Founding founding = new Founding(this);
+    final Founding founding;
     long boot;
 
     MembershipGoal aim;
@@ -59,6 +59,7 @@ final class Replica {
         patience = new Patience(tuning);
         self = setup.self();
         founders = setup.founders();
+        founding = new Founding(this, setup.mark());
         this.aim = aim;
         boot = newBoot();
         damage = disk.damage();
@@ -195,6 +196,7 @@ final class Replica {
         }
         lineage.checkRoll();
         resumption.tick();
+        founding.tick();
         role.tick();
         applier.advance();
         if (!(role.transferringSnapshot() || committed.readerIsBehind()) || !storage.canKeepLog()) {

@@ -21,6 +21,7 @@ final class Voter {
         boolean granted = !opposed
                 && lead <= 0
                 && !(lead == 0 && claimsColdStart())
+                && !replica.founding.bars(poll.lastIndex())
                 && !replica.leftAfter(new LogPosition(poll.lastIndex(), poll.lastTerm()));
         replica.network.send(
                 member,
@@ -53,6 +54,7 @@ final class Voter {
         long votedFor = replica.log.ballot().votedForBoot();
         if ((votedFor != 0 && votedFor != request.candidateBoot())
                 || replica.leadOver(request.lastIndex(), request.lastTerm()) > 0
+                || replica.founding.bars(request.lastIndex())
                 || replica.leftAfter(new LogPosition(request.lastIndex(), request.lastTerm()))
                 || replica.role().leader() != null) {
             return;

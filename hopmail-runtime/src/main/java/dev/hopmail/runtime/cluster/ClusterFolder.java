@@ -28,6 +28,7 @@ import java.util.stream.Stream;
  * authority/         the key that signs credentials; only where the cluster was made
  * credentials/NAME/  one identity's certificate and key
  * data/NAME/         a server's logs and last map, or the servers that a host has learned of
+ * founded/           which groups have run here, which outlasts a loss of the data
  * logs/NAME.log      what a supervised process printed
  * </pre>
  */
@@ -194,6 +195,10 @@ public final class ClusterFolder {
 
     public Path data(String name) {
         return path.resolve("data").resolve(Names.check("process", name));
+    }
+
+    public Path foundingMarks() {
+        return path.resolve("founded");
     }
 
     public Path knownServers(String host) {

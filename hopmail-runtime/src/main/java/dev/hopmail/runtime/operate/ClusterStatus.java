@@ -3,9 +3,11 @@ package dev.hopmail.runtime.operate;
 import dev.hopmail.core.call.BacklogStatus;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer.MemberStatus;
+import dev.hopmail.core.cluster.Admissions;
 import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Exposure;
+import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.depot.leader.query.Rejections;
 import dev.hopmail.core.log.LogStatus;
 import java.util.ArrayList;
@@ -213,6 +215,10 @@ public record ClusterStatus(
             }
         }
         alerts.addAll(membersOut.values());
+        List<String> held = new Admissions(map.revoked()).heldMembers(map);
+        if (!held.isEmpty()) {
+            alerts.add(notAdmitted(held));
+        }
         backlogs.sort(MOST_URGENT_FIRST);
         List<Host> hosts = map.hosts().stream()
                 .map(host -> host(host, seen, confirmed.contains(host.depot()), doubts))
@@ -257,6 +263,14 @@ public record ClusterStatus(
                                 account.roster() != null && !account.roster().balancing()),
                 Rejections.merged(alerts),
                 Exposure.of(map));
+    }
+
+    private static DepotStatus.Alert notAdmitted(List<String> held) {
+        return new DepotStatus.Alert(
+                "not-admitted",
+                held.getFirst(),
+                "a restore could not learn who had been revoked, so it holds " + Names.summary(held)
+                        + ". Revoke again whom you had revoked since the backup, and then run: hopmail credentials admit --all");
     }
 
     private static DepotStatus.Alert creationsWait(ClusterMap.Group home, List<Integer> depots) {

@@ -6,6 +6,8 @@ import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.group.LineQuality;
 import dev.hopmail.core.group.Member;
 import dev.hopmail.core.home.Home;
+import dev.hopmail.core.log.FoundingMark;
+import dev.hopmail.core.log.LogTuning;
 import dev.hopmail.core.log.Raft;
 import dev.hopmail.core.log.ReplicatedLog;
 import dev.hopmail.core.log.Seen;
@@ -19,6 +21,7 @@ import dev.hopmail.core.roster.Members;
 import dev.hopmail.core.roster.Roster;
 import dev.hopmail.core.roster.RosterRecord;
 import dev.hopmail.runtime.disk.FileStorage;
+import dev.hopmail.runtime.disk.FoundingMarkFiles;
 import dev.hopmail.runtime.disk.SpillFolder;
 import dev.hopmail.runtime.net.Halt;
 import dev.hopmail.runtime.net.Network;
@@ -29,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A server's members, over its one store. All share a thread while they are light, but for the roster, which takes long steps. */
@@ -43,6 +47,7 @@ final class RunningMembers implements Members {
     private final SpillFolder spill;
     private final Map<Integer, Running> running = new HashMap<>();
     private Map<String, List<String>> firstDevices = Map.of();
+    private IntFunction<FoundingMark> marks = _ -> FoundingMark.NONE;
     private @Nullable List<String> revoked;
     private Consumer<SpillDamage> onDamage = Halt::because;
 
@@ -69,6 +74,11 @@ final class RunningMembers implements Members {
         firstDevices = devices;
     }
 
+    /** Before any member starts. */
+    void markIn(FoundingMarkFiles files) {
+        marks = group -> files.of(group, network.eras());
+    }
+
     @Override
     public void start(ClusterMap.Group group, Topology topology) {
         start(group, topology, storage.group(group.id()));
@@ -81,7 +91,8 @@ final class RunningMembers implements Members {
                 : network.sharingLoop(thread, group.id());
         SpillFolder.Share spilled = spill.share(group.id(), group.kind() == ClusterMap.Kind.DEPOT);
         loop.spillTo(spilled);
-        ReplicatedLog.Factory log = Raft.factory(disk, server, group.founders());
+        ReplicatedLog.Factory log =
+                Raft.factory(disk, server, group.founders(), LogTuning.DEFAULT, marks.apply(group.id()));
         Member<?> member = switch (group.kind()) {
             case ROSTER ->
                 new Member<RosterRecord>(

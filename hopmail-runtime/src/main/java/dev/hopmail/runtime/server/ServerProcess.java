@@ -11,6 +11,7 @@ import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.ServerSupervisor;
 import dev.hopmail.runtime.disk.EraFolders;
 import dev.hopmail.runtime.disk.FileStorage;
+import dev.hopmail.runtime.disk.FoundingMarkFiles;
 import dev.hopmail.runtime.disk.LevelFile;
 import dev.hopmail.runtime.disk.SeenFile;
 import dev.hopmail.runtime.disk.StagedFolder;
@@ -57,6 +58,7 @@ public final class ServerProcess implements AutoCloseable {
      * @param listen the address to listen on
      * @param exit ends the process when an operator asks for a restart; null if nothing would start it again
      * @param firstDevices by host, for the register if it founds the roster
+     * @param marks a folder outside {@code data} for its founding marks, or null to keep none
      */
     public record Settings(
             ClusterMap seed,
@@ -65,10 +67,11 @@ public final class ServerProcess implements AutoCloseable {
             Observer observer,
             Tuning tuning,
             @Nullable Runnable exit,
-            Map<String, List<String>> firstDevices) {
+            Map<String, List<String>> firstDevices,
+            @Nullable Path marks) {
         public Settings(
                 ClusterMap seed, Path data, String listen, Observer observer, Tuning tuning, @Nullable Runnable exit) {
-            this(seed, data, listen, observer, tuning, exit, Map.of());
+            this(seed, data, listen, observer, tuning, exit, Map.of(), null);
         }
     }
 
@@ -115,6 +118,10 @@ public final class ServerProcess implements AutoCloseable {
         Seen seen = SeenFile.open(settings.data());
         members = new RunningMembers(name, network, files, seen, settings.observer(), settings.tuning());
         members.foundWith(settings.firstDevices());
+        if (settings.marks() != null) {
+            members.markIn(new FoundingMarkFiles(
+                    settings.marks(), network.credentials().owner()));
+        }
         members.onDamage(damage -> apart("rebuild", () -> rebuild(files, damage)));
         NodeLoop loop = network.loop("steward", Link.SUPERVISOR);
         supervisor = loop;

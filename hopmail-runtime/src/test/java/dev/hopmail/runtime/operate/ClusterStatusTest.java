@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.core.call.BacklogStatus;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer.MemberStatus;
+import dev.hopmail.core.cluster.Admissions;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.LogStatus;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -168,6 +170,28 @@ class ClusterStatusTest {
             assertThat(alert.kind()).isEqualTo("creations-wait");
             assertThat(alert.detail()).contains("depot 3, depot 4");
         });
+    }
+
+    private static List<DepotStatus.Alert> alertsAfterARestore(String... laterEntries) {
+        List<String> revoked = new ArrayList<>(Admissions.holding(5, "admin", List.of("c")));
+        revoked.addAll(List.of(laterEntries));
+        ClusterMap held = MAP.reseated(MAP.servers(), MAP.groups(), MAP.hosts(), revoked);
+        return ClusterStatus.of(held, List.of(leader(true), follower("b")), Set.of())
+                .alerts();
+    }
+
+    @Test
+    void hostsAndServersThatARestoreHoldsAreNamedUntilTheyAreAdmittedOrRevoked() {
+        Admissions hold = new Admissions(Admissions.holding(5, "admin", List.of()));
+        assertThat(alertsAfterARestore()).singleElement().satisfies(alert -> {
+            assertThat(alert.kind()).isEqualTo("not-admitted");
+            assertThat(alert.detail()).contains("holds c, host.", "hopmail credentials admit");
+        });
+        assertThat(alertsAfterARestore(hold.admitting("c")))
+                .extracting(DepotStatus.Alert::subject)
+                .containsExactly("host");
+        assertThat(alertsAfterARestore(hold.admitting("c"), "host:host")).isEmpty();
+        assertThat(alertsAfterARestore(hold.admittingAll())).isEmpty();
     }
 
     @Test

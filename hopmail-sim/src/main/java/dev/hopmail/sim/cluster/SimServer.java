@@ -10,6 +10,7 @@ import dev.hopmail.core.group.LineQuality;
 import dev.hopmail.core.group.Member;
 import dev.hopmail.core.group.Service;
 import dev.hopmail.core.home.Home;
+import dev.hopmail.core.log.FoundingMark;
 import dev.hopmail.core.log.MemoryStorage;
 import dev.hopmail.core.log.Raft;
 import dev.hopmail.core.log.Seen;
@@ -64,6 +65,7 @@ public final class SimServer {
     private final SimMachine machine;
     private final ClusterMap seed;
     private final SortedMap<Integer, Running> running = new TreeMap<>();
+    private final Map<Integer, Long> foundingMarks = new TreeMap<>();
     private Folder folder;
     private MemorySpill spill = new MemorySpill();
     private long quotaBytes = Long.MAX_VALUE;
@@ -127,8 +129,18 @@ public final class SimServer {
         return rebuilding;
     }
 
-    /** Only while it is down. */
+    /** Replaces its whole disk, so that its founding marks go too. Only while it is down. */
     public void swapFolder(Folder other) {
+        swapData(other);
+        loseFoundingMarks();
+    }
+
+    public void loseFoundingMarks() {
+        foundingMarks.clear();
+    }
+
+    /** Replaces only its data folder, while it is down. */
+    public void swapData(Folder other) {
         Invariant.check(!machine.up(), "a disk is swapped while its server is down");
         folder = other;
     }
@@ -258,7 +270,8 @@ public final class SimServer {
                             folder.disk(group.id()),
                             machine.name(),
                             group.founders(),
-                            cluster.shape().logTuning()),
+                            cluster.shape().logTuning(),
+                            FoundingMark.of(group.id(), process.eras(), foundingMarks, (_, _) -> {})),
                     context -> {
                         made.add(services.apply(context));
                         return made.getFirst();

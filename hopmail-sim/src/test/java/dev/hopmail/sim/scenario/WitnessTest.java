@@ -256,6 +256,7 @@ class WitnessTest {
         saveFirstMail();
         servers.forEach(server -> server.machine().cutPower());
         servers.forEach(server -> server.folder().put(depot, new MemoryStorage(1)));
+        servers.forEach(SimServer::loseFoundingMarks);
         startServers();
         expectHaltBy("server-");
     }
@@ -311,6 +312,50 @@ class WitnessTest {
         restartHosts();
         rig.runSeconds(15);
         rig.create("afresh", "host-1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theyGoOnRefusingWhenThoseHostsFallSilent(boolean powerCut) {
+        saveFirstMail();
+        rig.runSeconds(2);
+        rebootOn(servers.stream().map(server -> server.folder().empty()).toList());
+        rig.runSeconds(10);
+        assertThat(Calling.problem(rig, rig.newClient().inspect("a"))).isEqualTo(Problem.HALTED);
+
+        rig.cluster.hosts().forEach(host -> host.machine().kill());
+        if (powerCut) {
+            cutPower();
+        }
+        for (int seconds = 0; seconds < 30; seconds += 5) {
+            assertThat(Calling.problem(rig, rig.newClient().inspect("a"))).isEqualTo(Problem.HALTED);
+            rig.runSeconds(5);
+        }
+        int first = rig.cluster.topology().depots().getFirst();
+        var status = (ServerAnswer.MemberStatus) rig.await(
+                rig.newClient().callMember(rig.leaderOf(first).machine().name(), first, new ServerRequest.GetStatus()));
+        assertThat(status.depot().alerts()).anyMatch(alert -> alert.kind().equals("begun-anew"));
+    }
+
+    @Test
+    void aHostThatLiesWhileItIsAloneRefusesNobodyOnceAnotherHasBeenHeard() {
+        rig.create("a", "host-1");
+        rig.runSeconds(2);
+        rig.cluster.hosts().forEach(host -> host.machine().kill());
+        SimHost liar = rig.cluster.host("host-2");
+        Landmark never = new Landmark(new LogPosition(1_000_000, 1_000_000), 1, 1);
+        liar.seen().put(rig.depotOf("host-2"), new Seen.Kept(liar.era().number(), never));
+        rig.cluster.restart(liar.machine());
+        rig.runSeconds(20);
+        assertThat(Calling.problem(rig, rig.newClient().inspect("nobody"))).isEqualTo(Problem.HALTED);
+
+        liar.machine().kill();
+        rig.cluster.restart(rig.machine("host-1"));
+        rig.runSeconds(15);
+        rig.machine("host-1").kill();
+        rig.runSeconds(15);
+
+        assertThat(Calling.problem(rig, rig.newClient().inspect("nobody"))).isEqualTo(Problem.UNKNOWN_AGENT);
     }
 
     @Test
