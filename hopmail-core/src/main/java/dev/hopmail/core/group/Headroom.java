@@ -39,6 +39,7 @@ public final class Headroom {
     private GroupFrame.MemoryUse reported;
     private Heap tightest;
     private String tightestServer = "";
+    private long excess;
     private long reportAt;
 
     /** Those give what this member holds, and what it has proposed. */
@@ -101,6 +102,7 @@ public final class Headroom {
         disk.reset(context.server(), own.diskQuota(), own.diskUsed());
         tightest = new Heap(own.budget(), own.others());
         tightestServer = context.server();
+        excess = 0;
         for (String member : members) {
             if (!member.equals(context.server())) {
                 if (report) {
@@ -118,13 +120,13 @@ public final class Headroom {
             return;
         }
         long others = 0;
+        long more = 0;
         if (last != null) {
             GroupFrame.MemoryUse said = last.use();
             // A server that is down must be able to come back. What it would hold by now is judged by this one.
             boolean fresh = now - last.nanos() < 3 * REPORT_NANOS;
-            others = fresh
-                    ? said.others() + Math.max(0, said.own() - last.ownThen().own())
-                    : Math.min(said.others(), own.others());
+            more = fresh ? Math.max(0, said.own() - last.ownThen().own()) : 0;
+            others = fresh ? said.others() + more : Math.min(said.others(), own.others());
             // Each server compacts its file when it will, so room that this one has freed says nothing of a running
             // one.
             long grown = own.diskUsed() - last.ownThen().diskUsed();
@@ -134,6 +136,7 @@ public final class Headroom {
         if (spare(use) < spare(tightest)) {
             tightest = use;
             tightestServer = member;
+            excess = more;
         }
     }
 
@@ -175,6 +178,11 @@ public final class Headroom {
     /** What is left of the whole budget. */
     public long left() {
         return tightest.budget() - tightest.others() - held.getAsLong();
+    }
+
+    /** What the member with least room holds beyond what this one does, as it must if it cannot spill. */
+    public long excess() {
+        return excess;
     }
 
     /** How much mail may be added before only one such part is left of the heap's budget, or of the disk's quota. */

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 /** The bytes of a run of the spill file, in the heap. Those of a queue are {@link StoredEntry}s' blocks, end to end. */
 final class Run {
     final byte[] bytes;
+    /** The stretches that hold it until it is spilled. */
+    int holders;
 
     private int @Nullable [] starts;
 

@@ -33,7 +33,7 @@ public final class Spiller {
     long lettersOut;
     /** The footprint of agents' slots and replies that are spilled. */
     long lanesOut;
-    /** The heap that runs which are not yet spilled take, and the slots and replies of backlogs. */
+    /** What is yet to be spilled of runs, by each of their holders, and of the slots and replies of backlogs. */
     long heldBytes;
     /** The heap that the notes of what is spilled take. */
     long indexBytes;
@@ -47,6 +47,8 @@ public final class Spiller {
     private final ArrayDeque<Waiting> line = new ArrayDeque<>();
     private Out gathered = new Out(0);
     private long readBytes;
+    /** The part of {@link #heldBytes} that takes no heap, since its run has another holder, as during a snapshot. */
+    private long sharedBytes;
     /** All that long queues have grown by. It is the line's clock. */
     private long grown;
 
@@ -72,6 +74,15 @@ public final class Spiller {
             line.add(new Waiting(owner, grown));
         }
         grown += footprint;
+    }
+
+    /** A run that is not yet spilled has one more holder, or one fewer. */
+    void countHolder(Run run, int sign) {
+        long bytes = (long) sign * run.bytes.length;
+        int others = Math.min(run.holders, run.holders + sign);
+        run.holders += sign;
+        heldBytes += bytes;
+        sharedBytes += others > 0 ? bytes : 0;
     }
 
     /** Spills what is due, and at most twice what has come since the last call. The caller must hold no {@link StoredEntry}. */
@@ -196,7 +207,7 @@ public final class Spiller {
 
     /** The heap that it takes. */
     long footprint() {
-        return heldBytes + indexBytes + readBytes + file.footprint();
+        return heldBytes - sharedBytes + indexBytes + readBytes + file.footprint();
     }
 
     /** Deletes the file, when its state is given up. */

@@ -66,7 +66,9 @@ final class Stretches {
         footprint += (long) sign * stretch.footprint;
         returnedFootprint += (long) sign * stretch.returnedFootprint;
         heldBytes += held;
-        spiller.heldBytes += held;
+        if (stretch.held != null) {
+            spiller.countHolder(stretch.held, sign);
+        }
         spiller.indexBytes += (long) sign * Stretch.FOOTPRINT + (size > 0 ? Stretch.FOOTPRINT : 0);
         spiller.lettersOut += ofAgent ? (long) sign * stretch.footprint : 0;
     }

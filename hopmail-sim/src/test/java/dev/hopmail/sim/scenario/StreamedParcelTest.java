@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An agent takes any backlog to another depot, a piece at a time, whatever fails meanwhile. */
 class StreamedParcelTest {
@@ -78,10 +79,7 @@ class StreamedParcelTest {
         rig.create("bystander-" + source, "host-2");
         rig.create("bystander-" + target, "host-4");
         rig.await(rig.sender.ask("a", "store"));
-        for (String receiver : receivers) {
-            rig.on(receiver, (turn, _) -> IntStream.range(0, LETTERS).forEach(i -> turn.send(receiver, letter(i))));
-            rig.await(rig.sender.ask("a", receiver));
-        }
+        receivers.forEach(this::writeTo);
         rig.await(rig.client.pause("a"));
         WAITING.forEach(text -> rig.send("a", text));
         rig.network.tap((_, _, frame, _) -> {
@@ -96,6 +94,11 @@ class StreamedParcelTest {
             }
             return true;
         });
+    }
+
+    private void writeTo(String receiver) {
+        rig.on(receiver, (turn, _) -> IntStream.range(0, LETTERS).forEach(i -> turn.send(receiver, letter(i))));
+        rig.await(rig.sender.ask("a", receiver));
     }
 
     private static Stream<DepotState> states(SimServer server) {
@@ -298,6 +301,71 @@ class StreamedParcelTest {
         assertAllIsThereOnceAndInOrder();
     }
 
+    private SimServer followerOf(int depot) {
+        return rig.cluster.servers().stream()
+                .filter(server -> !server.equals(rig.leaderOf(depot)))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** The most that its depots count in the next ten seconds. */
+    private long peakOf(SimServer server) {
+        long peak = 0;
+        for (int step = 0; step < 1_000; step++) {
+            rig.world.runFor(10 * World.MILLI);
+            peak = Math.max(
+                    peak, states(server).mapToLong(DepotState::footprint).sum());
+        }
+        return peak;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMemberThatCannotSpillStaysWithinItsBudgetThroughout(boolean leads) {
+        shrinkServers();
+        createLaden(32);
+        rig.runSeconds(20);
+        SimServer full = leads ? rig.leaderOf(target) : followerOf(target);
+        full.spill().full(true);
+
+        beginMove();
+        assertThat(peakOf(full)).isBetween(BUDGET / 2L, (long) BUDGET);
+
+        full.spill().full(false);
+        rig.until(() -> isIn(target));
+    }
+
+    @KnownIssue
+    void soDoesOneThatWasDownMeanwhile() {
+        shrinkServers();
+        createLaden(32);
+        SimServer full = followerOf(target);
+        full.machine().kill();
+        beginMove();
+        rig.until(() -> isIn(target));
+
+        rig.cluster.restart(full.withoutSpill().machine());
+        long peak = peakOf(full);
+        ExpectedFailure.rightBehaviour(() -> assertThat(peak).isLessThan(BUDGET));
+    }
+
+    @KnownIssue
+    void soDoesOneWhoseSnapshotHasAnAgentWithALongBacklog() {
+        shrinkServers();
+        createLaden(6);
+        rig.await(rig.client.resume("a"));
+        rig.runSeconds(20);
+        SimServer full = rig.leaderOf(source);
+        full.spill().full(true);
+        rig.onDisksOf(source, disk -> disk.snapshotEvery(4 * BUDGET));
+        Rig.numbered("more-", 14).forEach(this::writeTo);
+
+        rig.onDisksOf(source, disk -> disk.snapshotEvery(1));
+        var _ = rig.sender.send("bystander-" + source, "note");
+        long peak = peakOf(full);
+        ExpectedFailure.rightBehaviour(() -> assertThat(peak).isLessThan(BUDGET));
+    }
+
     @Test
     void itStaysWhereItIsUntilItsTargetHasDiskForIt() {
         createLaden(10);
@@ -317,10 +385,7 @@ class StreamedParcelTest {
     void itStaysWhileOnlyAFollowerOfItsTargetLacksDisk() {
         shrinkServers();
         createLaden(10);
-        SimServer tight = rig.cluster.servers().stream()
-                .filter(server -> !server.equals(rig.leaderOf(target)))
-                .findFirst()
-                .orElseThrow();
+        SimServer tight = followerOf(target);
         tight.quota(tight.spill().usedBytes() + 16 * MIB);
         rig.runSeconds(3);
         beginMove();

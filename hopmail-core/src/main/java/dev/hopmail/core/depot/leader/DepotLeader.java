@@ -343,7 +343,9 @@ public final class DepotLeader implements DepotEvents {
 
     /** Whether a long backlog has left less than that of the budget, as it does if a member cannot spill it. */
     private boolean lacksHeapFor(Parcel.Id id, long reserveBytes) {
-        return context.headroom().left() < reserveBytes && state.inbound.backlogOf(id) > Parcel.BACKLOG_IN_HEAP_BYTES;
+        // Another member's growth is heard of late, so one that is seen to grow is left more.
+        long left = context.headroom().left() - context.headroom().excess() / 3;
+        return left < reserveBytes && state.inbound.backlogOf(id) > Parcel.BACKLOG_IN_HEAP_BYTES;
     }
 
     private void answerProbe(int source, ParcelFrame.Probe probe) {
