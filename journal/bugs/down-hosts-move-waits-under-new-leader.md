@@ -1,9 +1,13 @@
-# A down host's move waits five minutes under a new leader
+# A down host's move waited five minutes under a new leader
 
-**Found by** a model, by reading. It is open.
+**Found by** a model, by reading [an earlier fix](restart-during-waiting-move-stays-down.md).
 
-**Cause.** A leader that has never heard the host assumes that it was cut off from its new depot, and waits for a restart.
+**How it showed.** In the simulator a dead host was ordered to another district, and its old depot's servers restarted. The move had not ended 20 s later.
 
-**A fix that was undone.** `52dbbe4c` noted that fact in the map, with a test, and also made short waits leave events. With it
-`StreamedParcelTest.itWaitsWhileAMemberOfItsTargetCannotSpill` failed: a server held 93 MB against a budget of 67. The cause was not found.
-The commit does not touch parcels, so it may only have shifted the simulation onto an older bug. `737afd97` shows the failure.
+**Cause.** A leader that inherited a move and had never heard the host assumed that the host was cut off from its new depot, and so waited for its return.
+
+**Fix.** The roster notes in the move that its host was seen to be cut off, and such a leader goes by that note.
+
+**Test.** `HinderedMoveTest.aHostThatWasDownAllAlongMovesAtOnceUnderALeaderThatHasJustStarted`.
+
+**Cost.** A field of level 7, and one edit of the map for each such move. If the host and all its old depot stop before the roster has the note, the host is moved like any that is down.

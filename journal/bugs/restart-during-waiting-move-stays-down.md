@@ -6,7 +6,7 @@
 
 **Cause.** A starting host was told only of its new depot. And the old one let it go after 1.5 s of silence.
 
-**Fix.** A moving host's district names its former depot, to which it turns back after 3 s without a welcome. The old depot keeps a host that could not reach the new one for five minutes of silence, and rescues its agents meanwhile. So does a new leader that heard the host for over 4 s of the move, or that inherits the move and has never heard the host.
+**Fix.** A moving host's district names its former depot, to which it turns back after 3 s without a welcome. The old depot keeps a host that could not reach the new one for five minutes of silence, and rescues its agents meanwhile. So does a new leader that heard the host for over 4 s of the move, or that [reads so in the map](down-hosts-move-waits-under-new-leader.md).
 
 **Test.** `HinderedMoveTest.aHostThatRestartsWhileItsMoveWaitsGoesOnWithItsOldDepot`.
 

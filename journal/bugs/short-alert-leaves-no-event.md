@@ -6,8 +6,10 @@
 
 **Cause.** A leader compared two passes over its alerts, 5 s apart.
 
-**Fix.** An agent's pause, rest, held turn or failing command is recorded when the agent is reviewed, which follows each record that changes it. The alerts of the depot and its hosts are looked for twice a second. Alerts about waiting mail and hops are still found only by the pass: checking an agent's queues at each change would be quadratic.
+**Fix.** An agent's pause, rest, held turn or failing command is recorded when the agent is reviewed, which follows each record that changes it. The alerts of the depot and its hosts are looked for twice a second. A second fix added held hops and overdue attempts to the review. It checks a mailbox or a single queue as that changes, and a waiting queue each time its receiver is asked for.
 
-**Test.** `ShortAlertsTest.aPauseThatEndsAtOnceIsAnEvent`. `aShortWaitForAnUnknownReceiverIsAnEvent` still fails.
+**Test.** `ShortAlertsTest.aPauseThatEndsAtOnceIsAnEvent`, and the four after it. A mailbox that is full for a moment has none.
 
 **Cost.** Three tests in each review, and a pass over the district's hosts twice a second.
+
+**What is left.** A depot's or a host's alert that falls between two of those looks (`soIsAHostsAlertOfAMoment`). These are worked out from many figures, and no one record begins them. No fix has been tried.

@@ -428,8 +428,15 @@ public record ClusterMap(
      * @param from the depot that it is leaving
      * @param version of the map that began it, which tells it from the host's other moves
      * @param optional the roster began it by itself, and calls it off if it gets stuck
+     * @param cutOff the host has been seen to run without reaching its new depot
      */
-    public record Move(int from, long version, boolean optional) {}
+    public record Move(
+            int from,
+            long version,
+            boolean optional,
+            @Since(CUT_OFF_LEVEL) boolean cutOff) {
+        public static final int CUT_OFF_LEVEL = 7;
+    }
 
     /**
      * A process that runs agents, in the district of one depot.
@@ -453,7 +460,12 @@ public record ClusterMap(
         }
 
         public Host movingTo(int newDepot, long mapVersion, boolean optional) {
-            return new Host(name, region, machine, newDepot, draining, new Move(depot, mapVersion, optional), rewired);
+            Move begun = new Move(depot, mapVersion, optional, false);
+            return new Host(name, region, machine, newDepot, draining, begun, rewired);
+        }
+
+        public Host withMove(Move changed) {
+            return new Host(name, region, machine, depot, draining, changed, rewired);
         }
 
         /** The depot that it is leaving, or 0. */

@@ -1,6 +1,7 @@
 package dev.hopmail.core.roster;
 
 import dev.hopmail.core.cluster.ClusterMap.Host;
+import dev.hopmail.core.cluster.ClusterMap.Move;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Env;
 import java.util.ArrayList;
@@ -130,13 +131,22 @@ final class Balancer {
         loads.changing(to);
     }
 
-    /** Calls off a move that any leader of the roster began, if it cannot go on. An operator's waits for the operator. */
+    /** Calls off a move that any leader of the roster began, if it cannot go on. An operator's waits, with a note if its host is cut off. */
     void callOff(Decision decision, Set<String> up, DistrictFrame.Stuck stuck) {
         Host host = decision.state.topology().host(stuck.host());
-        if (host != null && host.move() != null && host.move().optional() && host.moveVersion() == stuck.version()) {
+        Move move = host == null ? null : host.move();
+        if (host == null || move == null || move.version() != stuck.version()) {
+            return;
+        }
+        if (move.optional()) {
             shunned.put(host.depot(), env.nanos() + SHUNNED_NANOS);
             new HostChanges(decision, up)
                     .begin(Map.of(host, host.movingFrom()), List.of(), ", since " + stuck.why(), false);
+        } else if (!move.cutOff()
+                && stuck.why().equals(DistrictFrame.Stuck.CUT_OFF)
+                && env.levels().current() >= Move.CUT_OFF_LEVEL) {
+            Host marked = host.withMove(new Move(move.from(), move.version(), false, true));
+            decision.records.add(RosterRecord.Edited.ofHosts(List.of(marked)));
         }
     }
 }

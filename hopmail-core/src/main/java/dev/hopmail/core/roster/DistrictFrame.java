@@ -31,7 +31,10 @@ public sealed interface DistrictFrame extends Frame {
 
     /** From the new depot to the roster: the old one has long held the host back, for that reason. */
     @Tag(194)
-    record Stuck(String host, long version, String why) implements DistrictFrame, Control {}
+    record Stuck(String host, long version, String why) implements DistrictFrame, Control {
+        /** The reason that the roster notes in the move, for the old depot's later leaders. */
+        public static final String CUT_OFF = "it has no link to its new depot's leader";
+    }
 
     /** The roster's answer to any of these, since a link that gets none is given up. */
     @Tag(197)

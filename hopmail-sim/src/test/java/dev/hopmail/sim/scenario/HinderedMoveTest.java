@@ -147,6 +147,24 @@ class HinderedMoveTest {
         assertThat(answer).isCompleted();
     }
 
+    @Test
+    void aHostThatWasDownAllAlongMovesAtOnceUnderALeaderThatHasJustStarted() {
+        rig.on("arrival", (turn, _) -> turn.stay());
+        rig.create("a", HOST);
+        rig.machine(HOST).kill();
+        Runnable passClaims = rig.drop(frame -> bare(frame) instanceof DistrictFrame.Claim);
+        order();
+        rig.runSeconds(1);
+        List<SimMachine> servers =
+                rig.cluster.servers().stream().map(server -> server.machine()).toList();
+        servers.forEach(SimMachine::kill);
+        servers.forEach(rig.cluster::restart);
+        passClaims.run();
+        rig.runSeconds(20);
+
+        assertThat(moving()).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aHostThatRestartsWhileItsMoveWaitsGoesOnWithItsOldDepot(boolean election) {

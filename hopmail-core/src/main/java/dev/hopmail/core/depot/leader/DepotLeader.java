@@ -175,7 +175,8 @@ public final class DepotLeader implements DepotEvents {
         largeRoom = new LargeRoom(context);
         roomRequests = new RoomRequests(context, router, memory);
         admission = new Admission(context, state, uplinks);
-        outboxes = new OutboxSender(context, state, router, memory);
+        alertEvents = new AlertEvents(context);
+        outboxes = new OutboxSender(context, state, router, memory, alertEvents::seeQueue);
         earlyDelivery = new EarlyDelivery(context, state, pool);
         heldTurns = new HeldTurns(context, state, memory, earlyDelivery);
         intake = new Intake(state, lookahead, pool, this::takeTurn, this::takeEnvelope);
@@ -199,7 +200,6 @@ public final class DepotLeader implements DepotEvents {
         survey = new Survey(context, state);
         rush = new Rush(state.agents().size());
         sweeper = new Sweeper(context, state, mailroom, reports::retired, survey::see);
-        alertEvents = new AlertEvents(context);
         notices = new Notices(context);
         rejections = new Rejections(context);
         // The hop comes first, or the next effect of an agent that always has one would hold it again.
@@ -877,11 +877,13 @@ public final class DepotLeader implements DepotEvents {
         }
         hosts.saved(agent, entry);
         rescue.gotMail(agent);
+        alertEvents.seeMailbox(agent);
     }
 
     @Override
     public void outboxChanged(Resident agent, ReceiverQueue queue) {
         outboxes.changed(agent, queue);
+        alertEvents.seeQueue(agent, queue);
     }
 
     @Override

@@ -159,8 +159,7 @@ public final class LeavingHosts {
     private Leaver newLeaver(ClusterMap.Host host) {
         Leaver leaver = new Leaver(host.moveVersion());
         Uplinks.Uplink uplink = uplinks.of(host.name());
-        // A member that has never heard the host cannot tell how long a move that it inherits has waited.
-        if (uplink == null ? ticks <= 1 : uplink.ticksHeardDuring(leaver.version) > CUT_OFF_TICKS) {
+        if (uplink != null && uplink.ticksHeardDuring(leaver.version) > CUT_OFF_TICKS) {
             leaver.unheardClaims = CUT_OFF_CLAIMS + 1;
         }
         return leaver;
@@ -205,7 +204,7 @@ public final class LeavingHosts {
         } else if (!hosts.isYetToLeave(session, host) || !(mayCall(host) || canTurnBack())) {
             return "";
         } else if (!claim.heard() && (mayCall(host) || mayBeRestarting(host, leaver))) {
-            return "it has no link to its new depot's leader";
+            return wasCutOff(host, leaver) ? DistrictFrame.Stuck.CUT_OFF : "it has yet to reach its new depot's leader";
         } else if (session.inSession() && isHeard(session) && standingStill(host.depot()) >= AGENTS_AT_ONCE) {
             return QUEUED;
         }
@@ -224,7 +223,13 @@ public final class LeavingHosts {
 
     /** Whether it could not reach its new depot while it ran, and so would have none if it were given up now. */
     private boolean mayBeRestarting(ClusterMap.Host host, Leaver leaver) {
-        return leaver.unheardClaims > CUT_OFF_CLAIMS && silentTicks(host) < RESTART_TICKS;
+        return wasCutOff(host, leaver) && silentTicks(host) < RESTART_TICKS;
+    }
+
+    /** A member that has never heard the host has only the map's word. */
+    private static boolean wasCutOff(ClusterMap.Host host, Leaver leaver) {
+        ClusterMap.Move move = host.move();
+        return leaver.unheardClaims > CUT_OFF_CLAIMS || (move != null && move.cutOff());
     }
 
     private long silentTicks(ClusterMap.Host host) {

@@ -20,6 +20,7 @@ import dev.hopmail.core.store.Name;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -47,9 +48,16 @@ public final class OutboxSender {
     private final TimerPasses timerPasses;
     private final Channels channels;
     private final TransmissionList recalled = new TransmissionList(true, () -> "it is being recalled");
+    private final BiConsumer<Resident, ReceiverQueue> onNameMissing;
     private int rounds;
 
-    public OutboxSender(GroupContext<DepotRecord> context, DepotState state, Router router, MemoryGuard memory) {
+    public OutboxSender(
+            GroupContext<DepotRecord> context,
+            DepotState state,
+            Router router,
+            MemoryGuard memory,
+            BiConsumer<Resident, ReceiverQueue> onNameMissing) {
+        this.onNameMissing = onNameMissing;
         this.context = context;
         this.router = router;
         this.waitlists = new Waitlists(context.env(), new Parked());
@@ -538,6 +546,11 @@ public final class OutboxSender {
     }
 
     private final class Parked implements Waitlists.Sender {
+        @Override
+        public void nameMissing(Transmission transmission) {
+            onNameMissing.accept(transmission.sender, transmission.queue);
+        }
+
         @Override
         public void requestRoom(String receiver, String sender) {
             context.count(Counter.ROOM_REQUESTS);

@@ -75,6 +75,9 @@ final class Waitlists {
 
     /** What a waitlist needs of {@link OutboxSender}. */
     interface Sender {
+        /** It still waits for a receiver that does not exist. */
+        void nameMissing(Transmission transmission);
+
         void requestRoom(String receiver, String sender);
 
         void transmitCreation(Transmission transmission);
@@ -134,6 +137,8 @@ final class Waitlists {
         transmission.waitlist = list;
         if (list.requests == 0 && list.released == 0) {
             request(list);
+        } else if (list.unknownName) {
+            sender.nameMissing(transmission);
         }
     }
 
@@ -154,6 +159,9 @@ final class Waitlists {
         long wait = Math.min(FIRST_REPEAT_NANOS << Math.min(list.requests++, 8), MOST_REPEAT_NANOS);
         PriorityQueue<Repeat> byAge = isYoung(list, env.nanos()) ? forNewNames : forNames;
         (list.unknownName ? byAge : forRoom).add(new Repeat(list, list.requests, env.nanos() + wait));
+        if (list.unknownName) {
+            list.senders.forEach(sender::nameMissing);
+        }
         if (first.creates) {
             sender.transmitCreation(first);
         } else if (!list.key.sender().isEmpty()) {

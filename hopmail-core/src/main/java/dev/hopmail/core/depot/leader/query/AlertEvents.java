@@ -1,11 +1,16 @@
 package dev.hopmail.core.depot.leader.query;
 
 import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.depot.leader.effect.EffectDispatcher;
+import dev.hopmail.core.depot.leader.hop.Departures;
 import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.Reviewer;
+import dev.hopmail.core.depot.leader.mail.Transmission;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.mail.ReceiverQueue;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +32,7 @@ public final class AlertEvents implements Reviewer {
 
     private final GroupContext<?> context;
     private Set<Key> standing = new LinkedHashSet<>();
+    private final Map<String, Integer> seenSinceLook = new HashMap<>();
 
     public AlertEvents(GroupContext<?> context) {
         this.context = context;
@@ -37,6 +43,7 @@ public final class AlertEvents implements Reviewer {
     public boolean review(Resident agent) {
         if (!agent.health.fine()
                 || agent.effects.anyFailed()
+                || isOverdue(agent)
                 || AgentSession.of(agent).hold() != null) {
             List<DepotStatus.Alert> alerts = new ArrayList<>();
             Census.addTroubles(agent, alerts);
@@ -45,9 +52,43 @@ public final class AlertEvents implements Reviewer {
         return false;
     }
 
+    /** Whether its hop or one of its attempts is. */
+    private static boolean isOverdue(Resident agent) {
+        if (AgentSession.of(agent).hop != null && Departures.delayOf(agent).overdue()) {
+            return true;
+        }
+        return agent.effects.size() > 0
+                && agent.effects.headStream().anyMatch(effect -> EffectDispatcher.overdue(agent, effect));
+    }
+
     @Override
     public boolean polls(Resident agent) {
         return false;
+    }
+
+    /** Follows each change in that queue, or in how long it has waited for its receiver. */
+    public void seeQueue(Resident agent, ReceiverQueue queue) {
+        boolean unknown = Transmission.awaitsUnknownName(queue);
+        if ((unknown || queue.backlogged()) && isNews(unknown ? "unknown-receiver" : "backlog", agent)) {
+            List<DepotStatus.Alert> alerts = new ArrayList<>();
+            Census.addForQueue(agent, queue, alerts);
+            raise(alerts);
+        }
+    }
+
+    /** Follows each entry that its mailbox takes. */
+    public void seeMailbox(Resident agent) {
+        if (agent.mailbox().full() && isNews("backlog", agent)) {
+            List<DepotStatus.Alert> alerts = new ArrayList<>();
+            Census.addForMailbox(agent, alerts);
+            raise(alerts);
+        }
+    }
+
+    /** Between two looks it takes only as many of a kind as a look does, or a flood would push out all other events. */
+    private boolean isNews(String kind, Resident agent) {
+        return !standing.contains(new Key(kind, agent.name))
+                && seenSinceLook.merge(kind, 1, Integer::sum) <= Census.MAX_ALERTS;
     }
 
     /** Takes some of the present alerts, and so ends none. */
@@ -78,6 +119,8 @@ public final class AlertEvents implements Reviewer {
             }
         }
         standing = now;
+        seenSinceLook.clear();
+        counts.forEach((kind, count) -> seenSinceLook.put(kind, count.intValue()));
         return status;
     }
 }

@@ -169,16 +169,24 @@ public final class Census {
     private static void addAlerts(Resident agent, List<DepotStatus.Alert> alerts) {
         addTroubles(agent, alerts);
         for (ReceiverQueue queue : agent.outbox().queues()) {
-            if (Transmission.awaitsUnknownName(queue)) {
-                alerts.add(new DepotStatus.Alert(
-                        "unknown-receiver",
-                        agent.name,
-                        "its mail waits for " + queue.receiver() + ", which does not exist"));
-            } else if (queue.backlogged()) {
-                alerts.add(new DepotStatus.Alert(
-                        "backlog", agent.name, queue.size() + " of its messages wait for " + queue.receiver()));
-            }
+            addForQueue(agent, queue, alerts);
         }
+        addForMailbox(agent, alerts);
+    }
+
+    static void addForQueue(Resident agent, ReceiverQueue queue, List<DepotStatus.Alert> alerts) {
+        if (Transmission.awaitsUnknownName(queue)) {
+            alerts.add(new DepotStatus.Alert(
+                    "unknown-receiver",
+                    agent.name,
+                    "its mail waits for " + queue.receiver() + ", which does not exist"));
+        } else if (queue.backlogged()) {
+            alerts.add(new DepotStatus.Alert(
+                    "backlog", agent.name, queue.size() + " of its messages wait for " + queue.receiver()));
+        }
+    }
+
+    static void addForMailbox(Resident agent, List<DepotStatus.Alert> alerts) {
         if (agent.mailbox().full()) {
             alerts.add(new DepotStatus.Alert(
                     "backlog", agent.name, agent.mailbox().size() + " messages wait in its mailbox"));
