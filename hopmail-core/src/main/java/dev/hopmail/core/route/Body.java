@@ -105,9 +105,23 @@ public sealed interface Body {
      * Asks that a sender's unsaved mail up to {@code through} never be saved.
      *
      * @param creations the numbers of those letters that would create their receiver
+     * @param first the oldest of those letters, if it may have created its receiver already. Such a letter is saved, not barred
      */
     @Tag(10)
-    record Bar(String sender, Place origin, long through, List<Long> creations) implements Body {}
+    record Bar(
+            String sender,
+            Place origin,
+            long through,
+            List<Long> creations,
+            @Since(Bar.FIRST_LEVEL) Entry.@Nullable Letter first)
+            implements Body {
+        public static final int FIRST_LEVEL = 7;
+
+        /** The same for only the mail before that number. */
+        public Bar before(long seq) {
+            return new Bar(sender, origin, seq - 1, List.of(), null);
+        }
+    }
 
     /** Of the mail up to {@code through}, that up to {@code saved} is saved, and the rest never will be. */
     @Tag(11)

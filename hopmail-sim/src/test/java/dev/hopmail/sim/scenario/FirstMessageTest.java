@@ -199,12 +199,59 @@ class FirstMessageTest {
         assertThat(rig.awaitDiary("newborn", 3)).containsExactly("early", "first", "other");
     }
 
-    @Test
-    void nobodyWaitsForOneThatWasRecalled() {
+    private List<String> returned() {
+        return rig.diary("creator").stream()
+                .filter(line -> line.startsWith("returned"))
+                .toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRecallTakesBackAllButOneThatHasMadeItsAgent(boolean discard) {
+        rig.on("follow", (turn, _) -> turn.send("newborn", "late"));
         var _ = createBehindEarlierMail();
-        rig.await(rig.client.recall("creator", "newborn", true));
+        rig.await(rig.sender.ask("creator", "follow"));
+        rig.await(rig.client.recall("creator", "newborn", discard));
         rig.send("newborn", "other");
 
-        assertThat(rig.awaitDiary("newborn", 1)).containsExactly("other");
+        assertThat(rig.awaitDiary("newborn", 1)).containsExactly("first", "other");
+        assertThat(returned()).isEqualTo(discard ? List.of() : List.of("returned early", "returned late"));
+    }
+
+    /** Either the bar that brings it is lost, or that bar's answer. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soItDoesAcrossHopsAndElections(boolean arrives) {
+        var _ = createBehindEarlierMail();
+        AtomicBoolean brought = new AtomicBoolean();
+        Runnable mend = rig.drop(frame -> {
+            if (frame instanceof Envelope envelope && envelope.body() instanceof Body.Bar bar && bar.first() != null) {
+                brought.set(true);
+                return !arrives;
+            }
+            return brought.get() && Rig.carries(frame, Body.Barred.class);
+        });
+        var recall = rig.client.recall("creator", "newborn", false);
+        rig.until(brought::get);
+        rig.runSeconds(3);
+        rig.move("creator", "host-5");
+        rig.move("newborn", "host-6");
+        rig.leaderOf(rig.depotOf("host-5")).machine().kill();
+        mend.run();
+        rig.await(recall);
+
+        assertThat(rig.awaitDiary("newborn", 1)).containsExactly("first");
+        assertThat(returned()).containsExactly("returned early");
+    }
+
+    @Test
+    void itComesBackIfItsAgentHasRetired() {
+        var _ = createBehindEarlierMail();
+        var _ = rig.client.retire("newborn");
+        rig.runSeconds(1);
+        rig.await(rig.client.recall("creator", "newborn", false));
+        rig.runSeconds(1);
+
+        assertThat(returned()).containsExactly("returned early", "returned first");
     }
 }

@@ -8,18 +8,21 @@ import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.uplink.HostFrame;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecalledCourierTest {
     private final Rig rig = new Rig();
 
-    @Test
-    void aRecallOfItsStartDoesNotStrandIt() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRecallOfItsStartDoesNotStrandIt(boolean discard) {
         rig.create("a", "host-1");
         Runnable mend = rig.drop(frame -> Rig.carries(frame, Body.Mail.class));
         for (String id : Rig.numbered("storm", 4)) {
             rig.await(rig.client.broadcast(id, AgentFilter.all().ofType(Rig.TYPE), id));
             rig.runSeconds(1);
-            rig.await(rig.client.recall("broadcast/" + id, null, false));
+            rig.await(rig.client.recall("broadcast/" + id, null, discard));
         }
         mend.run();
         rig.runSeconds(10);

@@ -900,6 +900,11 @@ public final class DepotLeader implements DepotEvents {
     }
 
     @Override
+    public void recalled(Resident agent, Body.Barred barred) {
+        recalls.answered(agent, barred);
+    }
+
+    @Override
     public void barred(Resident agent, Body.Bar bar) {
         recalls.barred(agent, bar);
     }

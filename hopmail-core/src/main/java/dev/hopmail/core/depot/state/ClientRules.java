@@ -4,6 +4,7 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.Failure;
 import dev.hopmail.client.Problem;
+import dev.hopmail.core.broadcast.Coordinator;
 import dev.hopmail.core.broadcast.Courier;
 import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AgentRequest;
@@ -352,9 +353,10 @@ public final class ClientRules {
                     return "no mail waits in the outbox of " + agent.name
                             + (receiver.isEmpty() ? "" : " for " + receiver);
                 }
-                // A courier drops what comes back, and must hear of it to keep its broadcast's counts.
+                // A broadcast's agents must hear what comes back, to keep its counts and to start its couriers.
+                boolean broadcasts = agent.type.equals(Courier.TYPE) || agent.type.equals(Coordinator.TYPE);
                 boolean discard = command.verb() == AgentRequest.Verb.DISCARD
-                        && (!agent.type.equals(Courier.TYPE) || rules.follows(OldRule.COURIERS_MAIL_DISCARDED));
+                        && (!broadcasts || rules.follows(OldRule.COURIERS_MAIL_DISCARDED));
                 if (!rules.follows(OldRule.RECALLS_UNGUARDED)
                         && agent.outbox().awaitsRecall(receiver, order -> order.discard() != discard)) {
                     return "an earlier recall is still " + (discard ? "returning" : "dropping")

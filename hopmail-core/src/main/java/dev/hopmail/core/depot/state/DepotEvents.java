@@ -92,6 +92,9 @@ public interface DepotEvents {
 
     default void barred(Resident agent, Body.Bar bar) {}
 
+    /** What that answer covers has left its outbox. */
+    default void recalled(Resident agent, Body.Barred barred) {}
+
     /** A client's operation was applied. A null answer means that it has yet to take effect. */
     default void answered(Resident agent, Envelope envelope, Ticket ticket, @Nullable Answer answer) {}
 

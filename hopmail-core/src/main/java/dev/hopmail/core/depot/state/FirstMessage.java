@@ -3,6 +3,7 @@ package dev.hopmail.core.depot.state;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.call.AgentRequest;
+import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.route.Body;
@@ -76,6 +77,17 @@ public record FirstMessage(String creator, long seq, boolean saved) {
         if (first != null && sender.length() > 0 && (seq >= first.seq || !first.creator.equals(sender.toString()))) {
             agent.awaitedFirst = null;
         }
+    }
+
+    /** Its number, if that bar's sender has it and it can still be saved, or else {@link Lanes#NONE}. */
+    static long awaitedAmong(Resident agent, Body.Bar bar) {
+        FirstMessage first = agent.awaitedFirst;
+        return first != null
+                        && first.isAwaitedAmong(bar.sender(), bar.through())
+                        && bar.creations().contains(first.seq)
+                        && !agent.mailbox().closed()
+                ? first.seq
+                : Lanes.NONE;
     }
 
     static void barred(Resident agent, Body.Bar bar) {

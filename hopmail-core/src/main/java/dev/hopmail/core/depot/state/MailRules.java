@@ -4,6 +4,7 @@ import dev.hopmail.api.Undeliverable;
 import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.core.depot.state.compat.QueueCaps;
 import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.Recall;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.mail.Spawn;
@@ -35,12 +36,11 @@ final class MailRules {
             case Body.Mark mark -> forget(agent, Name.of(mark.sender()), mark.mark());
             case Body.Query query ->
                 rules.events.answered(agent, envelope, query.ticket(), clients.apply(agent, query));
-            case Body.Bar bar -> {
-                agent.lanes().bar(bar.sender(), bar.through());
-                FirstMessage.barred(agent, bar);
-                rules.events.barred(agent, bar);
+            case Body.Bar bar -> bar(agent, bar);
+            case Body.Barred barred -> {
+                RecallRules.finish(rules, agent, barred);
+                rules.events.recalled(agent, barred);
             }
-            case Body.Barred barred -> RecallRules.finish(rules, agent, barred);
             case Body.Crashed word -> BlameRules.crashed(rules, agent, word.crash());
             case Body.AskMark _, Body.Probe _, Body.RoomRequest _, Body.SlowDown _ -> {}
         }
@@ -92,13 +92,35 @@ final class MailRules {
                 if (QueueCaps.refuses(rules, agent, letter.sender())) {
                     yield Body.Verdict.FULL;
                 }
-                Name sender = Name.of(letter.sender());
-                agent.lanes().advance(sender, letter.seq());
-                FirstMessage.saved(agent, sender, letter.seq());
-                rules.save(agent, letter);
+                save(agent, letter);
                 yield Body.Verdict.SAVED;
             }
         };
+    }
+
+    private void save(Resident agent, Entry.Letter letter) {
+        Name sender = Name.of(letter.sender());
+        agent.lanes().advance(sender, letter.seq());
+        FirstMessage.saved(agent, sender, letter.seq());
+        rules.save(agent, letter);
+    }
+
+    /**
+     * The letter that created the agent is never barred. A bar stops short of it, and so the next one brings it. By then
+     * the sender has let go of all earlier mail, which would otherwise pass for saved.
+     */
+    private void bar(Resident agent, Body.Bar asked) {
+        long awaited = FirstMessage.awaitedAmong(agent, asked);
+        Entry.Letter first = asked.first();
+        Body.Bar bar = asked;
+        if (first != null && first.seq() == awaited) {
+            save(agent, first);
+        } else if (awaited != Lanes.NONE) {
+            bar = asked.before(awaited);
+        }
+        agent.lanes().bar(bar.sender(), bar.through());
+        FirstMessage.barred(agent, bar);
+        rules.events.barred(agent, bar);
     }
 
     private void settle(Resident sender, Body.Response response) {

@@ -4,6 +4,7 @@ import dev.hopmail.core.depot.leader.host.Reviewer;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Recall;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.route.Body;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Asks receivers to bar the mail that an operator has recalled, until each has answered. */
 public final class Recalls implements Reviewer {
@@ -77,7 +79,7 @@ public final class Recalls implements Reviewer {
         int budget = REQUESTS_PER_TICK;
         for (Map.Entry<Resident, Round> each : List.copyOf(rounds.entrySet())) {
             for (Round round = each.getValue(); budget > 0 && !round.left.isEmpty(); budget--) {
-                round.partly |= ask(each.getKey(), round.left.remove());
+                round.partly |= ask(each.getKey(), round.left.remove(), null);
                 round.nextAt = now + (round.partly ? NEXT_PART_NANOS : REPEAT_NANOS);
             }
         }
@@ -97,8 +99,19 @@ public final class Recalls implements Reviewer {
         return sender.outbox().queues().stream().filter(queue -> sender.outbox().recallOf(queue, queue.seq(0)) != null);
     }
 
+    /** The sender's end: that answer has committed. One that stops just short of a creation asks for its letter. */
+    public void answered(Resident sender, Body.Barred barred) {
+        ReceiverQueue queue = sender.outbox().queueFor(barred.receiver());
+        if (queue != null
+                && queue.seq(0) == barred.through() + 1
+                && queue.spawn(0) != null
+                && context.env().levels().current() >= Body.Bar.FIRST_LEVEL) {
+            var _ = ask(sender, queue, queue.get(0).letter());
+        }
+    }
+
     /** Says whether it has left a part of the queue for later. */
-    private boolean ask(Resident sender, ReceiverQueue queue) {
+    private boolean ask(Resident sender, ReceiverQueue queue, Entry.@Nullable Letter first) {
         Recall order = queue.size() == 0 ? null : sender.outbox().recallOf(queue, queue.seq(0));
         if (order == null) {
             return false;
@@ -107,7 +120,7 @@ public final class Recalls implements Reviewer {
         long through = order.discard() ? last : Math.min(last, queue.lastReturnedWith(0));
         List<Long> creations = queue.creations().filter(seq -> seq <= through).toList();
         router.route(Envelope.of(
-                queue.receiver(), 0, new Body.Bar(sender.name, router.placeOf(sender), through, creations)));
+                queue.receiver(), 0, new Body.Bar(sender.name, router.placeOf(sender), through, creations, first)));
         return through < last;
     }
 
