@@ -57,3 +57,24 @@ The median CPU is 17% higher. Most of that is on the hosts, which also allocate 
 | Peak: seconds to settle, of 30 | none; 26.6; 24.5 | **30**; **30**; 29.5 |
 
 The two runs that used all 30 s failed the bench's fifth check. They were not followed until their backlog had drained.
+
+## Followed until they drained
+
+`peak-kill.toml` ran six times with `--until-drained`, scaled down to 12 hosts, on 10 or 12 cores that other work crowded. **Every run drained, and the five checks held.** The first four were of `e09c2fb5`.
+The last two had [a fix](bugs/repeated-letter-gets-no-answer.md). In the last three, agents hopped every 12 s.
+
+| Agents | `--rate-scale` | Warm-up and load, s | Deepest backlog, millions | Applied while draining, thousands a second | Backlog ÷ that rate, s | Settled after, s |
+|---|---|---|---|---|---|---|
+| 75,000 | 0.375 | 15 + 30 | 1.54 | 105 | 15 | 19 |
+| 75,000 | 0.42 | 30 + 40 | 6.26 | 37 | 169 | 170 |
+| 75,000 | 0.25 | 15 + 25 | 1.88 | 31 | 61 | 66 |
+| 30,000 | 0.25 | 10 + 18 | 1.42 | 21 | 68 | 69 |
+| 30,000 | 0.25 | 10 + 18 | 1.34 | 31 | 43 | 43 |
+| 30,000 | 0.25 | 10 + 18 | 0.87 | 53 | 16 | 17 |
+
+So these runs were slow, and none hung: messages were applied in every second until the last. The two at full size were not repeated. They applied least of the five, so they probably had the deepest backlogs.
+
+One wait was needless. The first, third and fourth runs took 2 to 6 s to go quiet after the bulk of their mail. In the latter two, that was letters in outboxes that waited for a probe. The two runs with the fix went quiet within about a second.
+
+One dip is unexplained. For 8 s the fifth run applied only 1,200 to 5,900 messages a second, with little use of its cores, while mail to three depots was held. It recovered by itself.
+The disk was shared, and was not watched. In the sixth run it was, and neither it nor the rate dipped.

@@ -62,12 +62,11 @@ public final class EarlyDelivery {
             PooledEnvelope ahead = null;
             for (PooledEnvelope other = first(stay); other != null; other = after(other)) {
                 if (other.peer().is(mail.peer())) {
-                    if (other.seq() == mail.seq()) {
-                        return true;
-                    }
                     ahead = other;
                 }
             }
+            // A repeat is logged, and so gets an answer of its own. The first copy's may go where nobody waits any
+            // more.
             if (ahead == null ? byLane == Lanes.Verdict.NEXT : mail.seq() > ahead.seq() && mail.prev() <= ahead.seq()) {
                 append(agent, mail);
                 Deliveries.sendEarly(Objects.requireNonNull(stay.host), agent, mail);
