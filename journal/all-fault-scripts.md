@@ -23,6 +23,16 @@ The first pass counted ten scripts as heavy, and the second 56. The second ran a
 `checkpoints-scatter-agents` allows no alert of any kind, and a depot raises `overloaded` once timers have been held for a second. Its burst of 60 MiB took 6.8 s in the failed run, and no agent was moved.
 With four cores of its own it passed three runs of three, whose bursts took 0.9 to 2.7 s. On one core it failed in the same way in one run of two, and 0.4.0 passed both of its two. So it can fail on a starved machine.
 
+## Two scripts on crowded cores
+
+Both ran at `e09c2fb5`, with load averages of over 170. Neither showed a stall or a wrong move, so neither was changed. Both still fail on a starved machine.
+
+| Script | Cores | What happened |
+|---|---|---|
+| `largest-turns-kill-servers`, allowed longer than its 90 s | Four, shared | 48 turns in 88 s, and all 90 in about 153. From the tenth second on, every sample, 3 to 7 s apart, had more, and no writer was over one turn ahead of another. There was no election, and no process ended. The leader's threads waited for a core about ten times as long as they ran |
+| `checkpoints-scatter-agents` | Four, shared | Passed, with bursts of 3.2 to 4.6 s |
+| The same | One, shared | Failed for an `overloaded` alert alone, which ended by itself. Its bursts took 3.5 to 5.7 s, and no agent was moved |
+
 ## Longer runs
 
 Each is one run on that machine, before the freeze.

@@ -69,3 +69,17 @@ The line is at four crashes in which nothing ran for another agent.
 | Tried | What happened |
 |---|---|
 | Run every agent that three crashes have named alone among suspects, to part a killer from a neighbour that is always at work | The killer beside a handler was paused. So were both sound agents of a leaking host (`CrashReportsTest.crashesThatBelongToNoHandlerPauseNeitherOfTwoBusyAgents`), since each crash then finds one alone. The killer beside commands still escaped |
+
+## What is impossible, and what is only open
+
+These are the cases of `KnownBlameIssuesTest`. No small rule was found for any of them.
+
+| Case | Verdict | Why |
+|---|---|---|
+| The only busy agent is paused for its host's leak | Impossible to end while a lone killer is paused | The two give the same reports, as above. A leak that only work feeds also stops whenever the agent waits |
+| A killer that succeeds at its second try, beside a handler that always runs | Open | The reports name both, so they cannot decide. Running each alone can, since a leak then strikes under both and a killer under one. The rule that was tried did not compare the two |
+| The same, beside commands | Open | Its neighbours' commands would have to wait during its turns, and they have deadlines |
+| Two killers on one host that leave no trace | Open | Their waits would have to be kept for the host, so that both rest at once and only one runs next |
+| A command or read that ends hosts and leaves no trace | Open | Its attempts already wait, but nothing records whether the host outlived each wait. That needs a new count in the agent's state |
+
+In the last two no rule can be sure, since a power cut at those moments looks the same. One could only make a wrong pause as unlikely as it is for one handler.
