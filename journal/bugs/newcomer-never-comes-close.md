@@ -12,6 +12,4 @@
 
 **Cost.** Commits that need such a member wait for it.
 
-**What is left.** One that the log outruns still waits for the load to fall (`OutrunNewcomerTest`). Slowing the mail for it was not tried.
-
-**A failed try.** A newcomer that had advanced for 30 s and come no closer was let in, if a majority of the new voters were caught up without it. That test still failed, for a reason that was not found, so the rule was taken out.
+**What was left.** [One that stays further behind](load-keeps-new-member-out.md).

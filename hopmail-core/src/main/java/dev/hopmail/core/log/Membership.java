@@ -21,8 +21,9 @@ record Membership(List<String> voters, List<String> learners, List<String> forme
      * The next membership on the way to the aim, or this one if no step is safe yet.
      *
      * @param caughtUp whether a present member is verified, answering and close behind the leader
+     * @param outrun whether a newcomer has its copy, but comes no closer. It may join a majority that can commit without it
      */
-    Membership stepToward(List<String> aim, Predicate<String> caughtUp) {
+    Membership stepToward(List<String> aim, Predicate<String> caughtUp, Predicate<String> outrun) {
         if (learners.isEmpty() && voters.size() == aim.size() && voters.containsAll(aim)) {
             return this;
         }
@@ -31,7 +32,7 @@ record Membership(List<String> voters, List<String> learners, List<String> forme
         if (!newcomers.equals(learners)) {
             return new Membership(voters, newcomers, former);
         }
-        boolean ready = learners.stream().allMatch(caughtUp)
+        boolean ready = learners.stream().allMatch(caughtUp.or(outrun))
                 && aim.stream().filter(caughtUp).count() > aim.size() / 2;
         return ready ? new Membership(aim, List.of(), voters) : this;
     }
