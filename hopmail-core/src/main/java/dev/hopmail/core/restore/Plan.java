@@ -73,7 +73,10 @@ public final class Plan {
         leftBehind = contents.servers().stream()
                 .filter(server -> old.contains(server.name()))
                 .toList();
-        strays = Stream.of(old, unlistedServers(contents, site.shunned()), Strays.among(site.silent(), site.map()))
+        strays = Stream.of(
+                        old,
+                        unlistedServers(contents, site.shunned()),
+                        site.strays().stream().map(ClusterMap.Server::name).toList())
                 .flatMap(List::stream)
                 .distinct()
                 .toList();

@@ -48,7 +48,7 @@ public final class Restorer {
         plan.requireOneCluster();
         try {
             requireSilent(plan.leftBehind());
-            await(call(plan.servers(), new StagingRequest.Begin(plan.map(), plan.levelNeeded())));
+            begin();
             List<ClusterMap.Group> groups = plan.map().groups();
             for (int i = 0; i < groups.size(); i++) {
                 progress.accept("Sending " + groups.get(i).label() + " (" + (i + 1) + " of " + groups.size() + ")");
@@ -59,7 +59,7 @@ public final class Restorer {
             await(call(bound, new StagingRequest.Draft(era, addresses)));
             progress.accept("Sealing the servers' new folders");
             await(call(plan.servers(), new StagingRequest.Seal(era)));
-            requireStraysSilent();
+            requireSilent(plan.site().strays());
             requireNoNews();
             withdrawUnless(() -> await(call(bound, new StagingRequest.Promise(era))));
         } catch (HopmailException e) {
@@ -67,6 +67,22 @@ public final class Restorer {
                     e.problem(),
                     e.getMessage()
                             + ". The cluster is as it was. Run the restore again, which leaves out servers that are off");
+        }
+    }
+
+    /** A server that is too old for the hold blames the data. */
+    private void begin() {
+        try {
+            await(call(plan.servers(), new StagingRequest.Begin(plan.map(), plan.levelNeeded())));
+        } catch (HopmailException e) {
+            throw plan.levelNeeded() > plan.level()
+                            && String.valueOf(e.getMessage()).contains("cannot read data")
+                    ? new HopmailException(
+                            e.problem(),
+                            e.getMessage() + ". The data is of level " + plan.level()
+                                    + ", but these servers may have forgotten revocations, and only this release can hold"
+                                    + " clients. Take them back after \"hopmail credentials admit --all\"")
+                    : e;
         }
     }
 
@@ -82,14 +98,6 @@ public final class Restorer {
     }
 
     /** One that answers now is not off, and its groups may have acknowledged mail since they were read. */
-    private void requireStraysSilent() {
-        ClusterMap old = plan.site().map();
-        List<String> names = Strays.among(plan.site().silent(), old);
-        requireSilent(old.servers().stream()
-                .filter(server -> names.contains(server.name()))
-                .toList());
-    }
-
     private void requireSilent(List<ClusterMap.Server> strays) {
         for (Call survey : call(strays, new StagingRequest.Survey())) {
             if (answers(survey) || connection.hasHungUpOn(survey.server())) {

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The servers that a restore goes to: those of the newest map that any of them has. */
@@ -40,6 +41,8 @@ public final class Site {
     private final BackupAnswer.@Nullable Raised roster;
 
     private ClusterMap map;
+    /** Another map that may be the later of the two. */
+    private @Nullable ClusterMap rival;
 
     /** Asks the servers of that map, and those that they know of. */
     public Site(Connection connection, ClusterMap known) {
@@ -146,22 +149,26 @@ public final class Site {
             map = restored;
             ask();
         }
-        if (filedIsLater(restored)) {
-            map = filed;
+        if (!filedMayBeLater(restored)) {
+            return;
+        } else if (!filed.servers().containsAll(running())) {
+            rival = filed;
+            return;
         }
+        // A restored cluster's file names no era.
+        rival = filed.era() < map.era() ? map : null;
+        map = filed;
     }
 
     /**
-     * A file's version says nothing. But within an era servers leave only by revocation, so one that the maps have not heard of
-     * came after them. In an earlier era's file it counts only if it answers, since a restore may have dropped it.
+     * A file's version says nothing. But servers leave by revocation, so one that the maps have not heard of
+     * came after them, unless a restore has forgotten it.
      */
-    private boolean filedIsLater(ClusterMap restored) {
+    private boolean filedMayBeLater(ClusterMap restored) {
         Set<String> gone = new HashSet<>(restored.revokedServers());
         gone.addAll(map.revokedServers());
-        return filed.servers().containsAll(running())
-                && filed.servers().stream()
-                        .filter(server -> answers.containsKey(server) || filed.era() >= map.era())
-                        .anyMatch(server -> !map.servers().contains(server) && !gone.contains(server.name()));
+        return filed.servers().stream()
+                .anyMatch(server -> !map.servers().contains(server) && !gone.contains(server.name()));
     }
 
     public ClusterMap map() {
@@ -173,9 +180,24 @@ public final class Site {
         return map.servers().stream().filter(answers::containsKey).toList();
     }
 
-    /** The names of its other servers. */
+    /** The silent servers that may be a majority of some group. */
+    List<ClusterMap.Server> strays() {
+        return Stream.concat(Stream.of(map), Stream.ofNullable(rival))
+                .flatMap(each -> {
+                    List<String> names = Strays.among(silentIn(each), each);
+                    return each.servers().stream().filter(server -> names.contains(server.name()));
+                })
+                .distinct()
+                .toList();
+    }
+
+    /** The names of the other servers of {@link #map}. */
     public List<String> silent() {
-        return map.servers().stream()
+        return silentIn(map);
+    }
+
+    private List<String> silentIn(ClusterMap listing) {
+        return listing.servers().stream()
                 .filter(server -> !answers.containsKey(server))
                 .map(ClusterMap.Server::name)
                 .toList();

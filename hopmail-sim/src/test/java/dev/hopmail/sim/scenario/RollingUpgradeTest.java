@@ -253,7 +253,8 @@ class RollingUpgradeTest {
         MemoryStore store = backUp();
         emptyServers();
 
-        assertThatThrownBy(() -> restore(store)).hasMessageContaining("install this command's release there");
+        assertThatThrownBy(() -> restore(store))
+                .hasMessageContainingAll("install this command's release there", "may have forgotten revocations");
     }
 
     private void emptyServers() {

@@ -11,6 +11,7 @@ import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.restore.Plan;
 import dev.hopmail.core.restore.Restorer;
 import dev.hopmail.core.restore.ServerLogs;
+import dev.hopmail.core.restore.Site;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.core.roster.StagingRequest;
 import dev.hopmail.sim.cluster.SimRestore;
@@ -19,7 +20,11 @@ import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No restore begins an era while servers that it cannot reach could serve the old one. */
 class StrayServersTest {
@@ -188,6 +193,31 @@ class StrayServersTest {
                 .filteredOn(server -> restored.bars(
                         new Identity(Identity.Role.SERVER, server.machine().name())))
                 .containsExactly(servers.getFirst());
+    }
+
+    /** It lists two more servers, to which a group has moved, and names no era. */
+    @ParameterizedTest(name = "lacks a running server: {0}")
+    @ValueSource(booleans = {false, true})
+    void silentServersThatOnlyTheClusterFileKnowsMustBeSwitchedOffFirst(boolean lacksOne) {
+        backup.restore();
+        SimRestore restore = new SimRestore(rig.cluster);
+        ClusterMap map = restore.site().map();
+        List<ClusterMap.Server> servers = new ArrayList<>(map.servers().subList(0, lacksOne ? 8 : 9));
+        List.of("x", "y").forEach(name -> servers.add(new ClusterMap.Server(name, name + ":7400", "north", name)));
+        List<ClusterMap.Group> groups = new ArrayList<>(map.groups());
+        ClusterMap.Group moved = groups.removeLast();
+        groups.add(new ClusterMap.Group(
+                moved.id(), moved.kind(), List.of(servers.getFirst().name(), "x", "y")));
+        ClusterMap filed = map.reseated(servers, groups, map.hosts(), List.of())
+                .inEra(0, List.of())
+                .numbered(1);
+        Plan plan = new Plan(
+                backup.remains(),
+                new Site(restore, filed),
+                new Plan.Order("ops", 0, new SplittableRandom(1), UnaryOperator.identity(), List.of()),
+                _ -> {});
+
+        assertThatThrownBy(restore.restorer(plan)::stage).hasMessageContaining("--switched-off x,y.");
     }
 
     @Test
