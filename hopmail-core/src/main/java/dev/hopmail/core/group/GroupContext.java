@@ -77,7 +77,7 @@ public interface GroupContext<R> {
     /** Runs the action once all that was proposed so far has been applied. Dropped if leadership ends first. */
     void afterCommit(Runnable action);
 
-    /** Runs the action once a quorum has confirmed this leadership. Dropped if it does not. */
+    /** Runs the action once a quorum has confirmed this leadership. Dropped if it does not, or if leadership ends first. */
     void confirm(Runnable action);
 
     /** Whether so much is proposed and not applied that new load should be turned away. */

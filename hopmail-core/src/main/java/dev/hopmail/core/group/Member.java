@@ -80,6 +80,9 @@ public final class Member<R> implements Node, GroupContext<R> {
     // A halted leader is in office, but its service does not lead.
     private boolean inOffice;
     private boolean leading;
+    /** Rises each time that its service starts or stops leading. */
+    private long spell;
+
     private boolean haltNoted;
     private long gatherNanos;
 
@@ -645,7 +648,13 @@ public final class Member<R> implements Node, GroupContext<R> {
 
     @Override
     public void confirm(Runnable action) {
-        log.confirm(action);
+        // A witness or a halt stops the service while the log still leads, and so would still confirm.
+        long asked = spell;
+        log.confirm(() -> {
+            if (spell == asked) {
+                action.run();
+            }
+        });
     }
 
     @Override
@@ -737,6 +746,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     private void serve(boolean serves) {
         boolean served = leading;
         leading = serves;
+        spell++;
         tenure.officeChanged(serves, label());
         batches.abandon();
         hostTraffic.clear();
