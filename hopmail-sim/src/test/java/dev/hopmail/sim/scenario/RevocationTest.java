@@ -20,11 +20,13 @@ import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.roster.RosterFrame;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.core.route.Body;
+import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.Network;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** The simulator's links know nothing of revocation, so each caller here is as one behind a gateway that has not heard. */
@@ -190,6 +192,34 @@ class RevocationTest {
         assertThat(state.get(Rig.COUNT).orElseThrow())
                 .as("turns on sound hosts")
                 .isGreaterThan(100);
+    }
+
+    @Test
+    void aHostWhoseOfferCameBeforeTheLeadersMapGetsItsSession() {
+        rig.create("crew", "host-1");
+        SimServer behind = rig.leaderOf(rig.depotOf("host-1"));
+        Runnable heal = withholdMapsFrom(behind);
+        Runnable rejoin = rig.isolate(behind.machine());
+        revokeLeaver();
+        Runnable deliverMap =
+                rig.network.hold(frame -> frame instanceof RosterFrame.Pulse pulse && pulse.map() != null);
+        heal.run();
+        rejoin.run();
+        rig.runSeconds(3);
+        AtomicBoolean offered = new AtomicBoolean();
+        rig.network.tap((_, to, frame, _) -> {
+            offered.compareAndSet(false, to.equals(behind.machine()) && frame instanceof HostFrame.Offer);
+            return true;
+        });
+        rig.leaderOf(rig.depotOf("host-1")).machine().kill();
+        rig.until(offered::get);
+        rig.runSeconds(0.05);
+        assertThat(behind.map().revoked()).isEmpty();
+        deliverMap.run();
+
+        rig.send("crew", "trip");
+
+        assertThat(rig.awaitDiary("crew", 1)).hasSize(1);
     }
 
     @Test

@@ -428,7 +428,7 @@ public final class DepotLeader implements DepotEvents {
 
     /** A host speaks only for the agents that are seated on it. */
     public void fromHost(Uplinks.Uplink uplink, HostFrame frame) {
-        if (context.mapLacksRevocation()) {
+        if (turnsAway(uplink, frame instanceof HostFrame.Beat)) {
             return;
         }
         obey(uplink, HostFrameGuard.screen(frame, context.env().levels().current(), state.totals));
@@ -507,8 +507,17 @@ public final class DepotLeader implements DepotEvents {
         }
     }
 
+    /** Any host may be the revoked one. It repeats a frame other than a beat only on a new link. */
+    private boolean turnsAway(Uplinks.Uplink uplink, boolean beat) {
+        boolean lacking = context.mapLacksRevocation();
+        if (lacking && !beat) {
+            uplinks.close(uplink);
+        }
+        return lacking;
+    }
+
     private void takeTurn(Uplinks.Uplink uplink, TurnBytes turn) {
-        if (context.mapLacksRevocation()) {
+        if (turnsAway(uplink, false)) {
             return;
         }
         judgeTurn(uplink, turn);
