@@ -6,30 +6,44 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonKey;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonValue;
 import dev.hopmail.api.json.Values;
+import java.net.URI;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.KeyDeserializer;
+import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.util.StdConverter;
 
 /** An enum's labels may differ between its writer and its reader, by a deploy or a locale. */
 class EnumLabelsTest {
     sealed interface Reading {}
 
-    enum Position implements Reading {
+    interface Contact {}
+
+    enum Position implements Reading, Contact {
         OPEN,
         CLOSED {};
 
@@ -308,5 +322,105 @@ class EnumLabelsTest {
                 "{'lenient':'OFF','field':'OFF','keys':{'Off':1},'map':{'a':'OFF'},'converted':'OFF','list':['OFF']}";
         assertThat(new Payload("WithReaders", json.replace('\'', '"').getBytes(UTF_8)).as(WithReaders.class))
                 .isEqualTo(WithReaders.OPEN);
+    }
+
+    enum Keyed {
+        OPEN,
+        CLOSED;
+
+        @JsonKey
+        String key() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+
+        @JsonValue(false)
+        @Override
+        public String toString() {
+            return Position.valueOf(name()).toString();
+        }
+    }
+
+    @JsonSerialize(keyUsing = NameWriter.class)
+    enum Named {
+        OPEN,
+        CLOSED;
+
+        @Override
+        public String toString() {
+            return Position.valueOf(name()).toString();
+        }
+    }
+
+    static final class NameWriter extends ValueSerializer<Object> {
+        @Override
+        public void serialize(Object key, JsonGenerator out, SerializationContext context) {
+            out.writeName(key instanceof Enum<?> constant ? constant.name() : key.toString());
+        }
+    }
+
+    static final class FromNode extends StdConverter<JsonNode, Position> {
+        @Override
+        public Position convert(JsonNode node) {
+            return parse(node.asString());
+        }
+    }
+
+    static final class FromUri extends StdConverter<URI, Position> {
+        @Override
+        public Position convert(URI text) {
+            return parse(text.toString());
+        }
+    }
+
+    record KeyedValue(Keyed value) {}
+
+    record NamedValue(Named value) {}
+
+    record NamedKeys(
+            @JsonSerialize(keyUsing = NameWriter.class) @JsonDeserialize(contentUsing = PositionReader.class)
+            Map<String, Position> map) {}
+
+    record AsList(
+            @JsonSerialize(as = List.class) @JsonDeserialize(contentUsing = PositionReader.class)
+            List<Position> list) {}
+
+    record ViaNode(
+            @JsonDeserialize(converter = FromNode.class) Position value) {}
+
+    record ViaUri(
+            @JsonDeserialize(converter = FromUri.class) @Nullable
+            Position value) {}
+
+    record ViaInterface(
+            @JsonDeserialize(using = PositionReader.class) Contact value) {}
+
+    static Stream<Object> besideAnnotations() {
+        return Stream.of(
+                new KeyedValue(Keyed.OPEN),
+                new NamedValue(Named.OPEN),
+                new NamedKeys(Map.of("a", Position.OPEN)),
+                new AsList(List.of(Position.OPEN)),
+                new ViaNode(Position.OPEN),
+                new ViaUri(Position.OPEN),
+                new ViaInterface(Position.OPEN));
+    }
+
+    @ParameterizedTest
+    @MethodSource("besideAnnotations")
+    void anAnnotationThatDoesNotChooseTheFormKeepsTheMark(Object value) {
+        Payload written = Payload.of(value);
+        relabel("Off", "On");
+
+        assertThat(written.as(value.getClass())).isEqualTo(value);
+        assertThat(Payload.of(value).as(value.getClass())).isEqualTo(value);
+    }
+
+    @Test
+    void aConverterStillGetsTextFromElsewhere() {
+        byte[] json = "{\"value\":\"OFF\"}".getBytes(UTF_8);
+
+        assertThat(new Payload("ViaUri", json).as(ViaUri.class).value()).isEqualTo(Position.CLOSED);
+        assertThat(new Payload("ViaNode", json).as(ViaNode.class).value()).isEqualTo(Position.CLOSED);
+        assertThat(Payload.of(new ViaUri(null)).as(ViaUri.class).value()).isNull();
     }
 }

@@ -31,9 +31,30 @@ import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.jsontype.TypeSerializer;
 import tools.jackson.databind.ser.ValueSerializerModifier;
 import tools.jackson.databind.ser.std.DelegatingSerializer;
+import tools.jackson.databind.util.Converter;
 
 /** An enum whose constants are written as their {@code toString()}. Those that differ from their names get {@link EnumMarks}. */
 final class EnumLabels {
+    enum Place {
+        VALUE,
+        KEY,
+        CONTENT;
+
+        /** Whether that annotation names a writer for what stands here. */
+        boolean hasWriter(@Nullable JsonSerialize named) {
+            return named != null
+                    && switch (this) {
+                        case VALUE -> namesOne(named.using(), named.converter());
+                        case KEY -> namesOne(named.keyUsing(), Converter.None.class);
+                        case CONTENT -> namesOne(named.contentUsing(), named.contentConverter());
+                    };
+        }
+
+        private static boolean namesOne(Class<?> serializer, Class<?> converter) {
+            return serializer != ValueSerializer.None.class || converter != Converter.None.class;
+        }
+    }
+
     private final Map<String, Enum<?>> byName = new LinkedHashMap<>();
     private final Map<String, Enum<?>> byLabel = new HashMap<>();
     private final Map<Enum<?>, Long> marks = new HashMap<>();
@@ -73,20 +94,22 @@ final class EnumLabels {
                 == constants.length;
     }
 
-    /** Gives null for any other type, and for an enum whose annotations choose its form. */
-    static @Nullable EnumLabels of(JavaType declared, boolean hasOwnReader) {
-        Class<?> raw = declared.getRawClass();
+    /** Gives null for any other type, and for an enum whose annotations choose its form in that place. */
+    static @Nullable EnumLabels of(Class<?> raw, Place place, boolean hasOwnReader) {
         // A constant with a body has a class of its own.
         Class<?> type = raw.isAnonymousClass() ? raw.getSuperclass() : raw;
-        return type.isEnum() && !Kinds.inJdk(type) && !choosesItsForm(type) ? new EnumLabels(type, hasOwnReader) : null;
+        return type.isEnum() && !Kinds.inJdk(type) && !choosesItsForm(type, place)
+                ? new EnumLabels(type, hasOwnReader)
+                : null;
     }
 
-    private static boolean choosesItsForm(Class<?> type) {
-        return type.isAnnotationPresent(JsonSerialize.class)
+    private static boolean choosesItsForm(Class<?> type, Place place) {
+        return place.hasWriter(type.getAnnotation(JsonSerialize.class))
                 || Stream.concat(Arrays.stream(type.getDeclaredFields()), Arrays.stream(type.getDeclaredMethods()))
-                        .anyMatch(member -> member.isAnnotationPresent(JsonValue.class)
-                                || member.isAnnotationPresent(JsonKey.class))
-                || Mapping.supertypes(type).anyMatch(EnumLabels::choosesItsForm);
+                        .flatMap(member -> Arrays.stream(member.getAnnotations()))
+                        .anyMatch(each -> (each instanceof JsonValue form && form.value())
+                                || (each instanceof JsonKey key && key.value() && place == Place.KEY))
+                || Mapping.supertypes(type).anyMatch(parent -> choosesItsForm(parent, place));
     }
 
     private List<Enum<?>> marked(String text, LongPredicate present) {
@@ -160,7 +183,11 @@ final class EnumLabels {
         @Override
         public ValueSerializer<?> modifyEnumSerializer(
                 SerializationConfig config, JavaType type, BeanDescription.Supplier bean, ValueSerializer<?> plain) {
-            EnumLabels labels = of(type, false);
+            return marking(type, Place.VALUE, plain);
+        }
+
+        private ValueSerializer<?> marking(JavaType type, Place place, ValueSerializer<?> plain) {
+            EnumLabels labels = of(type.getRawClass(), place, false);
             if (labels == null || labels.marks.isEmpty()) {
                 return plain;
             }
@@ -171,7 +198,7 @@ final class EnumLabels {
         @Override
         public ValueSerializer<?> modifyKeySerializer(
                 SerializationConfig config, JavaType type, BeanDescription.Supplier bean, ValueSerializer<?> plain) {
-            return modifyEnumSerializer(config, type, bean, plain);
+            return marking(type, Place.KEY, plain);
         }
     }
 
@@ -221,14 +248,14 @@ final class EnumLabels {
                 JavaType type,
                 BeanDescription.Supplier bean,
                 ValueDeserializer<?> plain) {
-            EnumLabels labels = of(type, false);
+            EnumLabels labels = of(type.getRawClass(), Place.VALUE, false);
             return labels == null ? plain : labels.new Resolving(plain);
         }
 
         @Override
         public KeyDeserializer modifyKeyDeserializer(
                 DeserializationConfig config, JavaType type, KeyDeserializer plain) {
-            EnumLabels labels = of(type, false);
+            EnumLabels labels = of(type.getRawClass(), Place.KEY, false);
             return labels == null ? plain : labels.before(plain);
         }
     }

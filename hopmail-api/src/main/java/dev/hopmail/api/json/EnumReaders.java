@@ -1,11 +1,16 @@
 package dev.hopmail.api.json;
 
-import java.util.function.Function;
+import dev.hopmail.api.json.EnumLabels.Place;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueDeserializer;
@@ -27,46 +32,49 @@ class EnumReaders extends JacksonAnnotationIntrospector {
 
     @Override
     public @Nullable Object findDeserializer(MapperConfig<?> config, Annotated annotated) {
-        return afterMarks(super.findDeserializer(config, annotated), annotated, type -> type);
+        return afterMarks(super.findDeserializer(config, annotated), annotated, Place.VALUE);
     }
 
     @Override
     public @Nullable Object findKeyDeserializer(MapperConfig<?> config, Annotated annotated) {
-        return afterMarks(
-                super.findKeyDeserializer(config, annotated),
-                annotated,
-                type -> type.isEnumType() ? type : type.getKeyType());
+        return afterMarks(super.findKeyDeserializer(config, annotated), annotated, Place.KEY);
     }
 
     @Override
     public @Nullable Object findContentDeserializer(MapperConfig<?> config, Annotated annotated) {
-        return afterMarks(super.findContentDeserializer(config, annotated), annotated, JavaType::getContentType);
+        return afterMarks(super.findContentDeserializer(config, annotated), annotated, Place.CONTENT);
     }
 
     @Override
     public @Nullable Object findDeserializationConverter(MapperConfig<?> config, Annotated annotated) {
-        return afterMarks(super.findDeserializationConverter(config, annotated), annotated, type -> type);
+        return afterMarks(super.findDeserializationConverter(config, annotated), annotated, Place.VALUE);
     }
 
     @Override
     public @Nullable Object findDeserializationContentConverter(MapperConfig<?> config, AnnotatedMember annotated) {
-        return afterMarks(
-                super.findDeserializationContentConverter(config, annotated), annotated, JavaType::getContentType);
+        return afterMarks(super.findDeserializationContentConverter(config, annotated), annotated, Place.CONTENT);
     }
 
-    /** {@code part} picks what that reader reads from the annotated type. */
-    private static @Nullable Object afterMarks(
-            @Nullable Object named, Annotated annotated, Function<JavaType, @Nullable JavaType> part) {
-        if (!(named instanceof Class<?> readerClass) || annotated.hasAnnotation(JsonSerialize.class)) {
+    private static @Nullable Object afterMarks(@Nullable Object named, Annotated annotated, Place place) {
+        JsonSerialize writers = annotated.getAnnotation(JsonSerialize.class);
+        if (!(named instanceof Class<?> readerClass) || place.hasWriter(writers)) {
             return named;
         }
-        JavaType type = part.apply(
-                annotated instanceof AnnotatedMethod setter && setter.getParameterCount() == 1
-                        ? setter.getParameterType(0)
-                        : annotated.getType());
-        EnumLabels labels = type == null ? null : EnumLabels.of(type, true);
+        JavaType whole = annotated instanceof AnnotatedMethod setter && setter.getParameterCount() == 1
+                ? setter.getParameterType(0)
+                : annotated.getType();
+        JavaType type = whole.isEnumType() || place == Place.VALUE
+                ? whole
+                : Place.VALUE.hasWriter(writers)
+                        ? null
+                        : place == Place.KEY ? whole.getKeyType() : whole.getContentType();
+        EnumLabels labels =
+                type == null ? null : EnumLabels.of(type.getRawClass(), place == Place.KEY ? place : Place.VALUE, true);
         if (labels == null) {
-            return named;
+            boolean mayBeEnum = type != null && type.isInterface() && !Kinds.inJdk(type.getRawClass());
+            return mayBeEnum && ValueDeserializer.class.isAssignableFrom(readerClass)
+                    ? new Reading(null, (ValueDeserializer<?>) ClassUtil.createInstance(readerClass, true))
+                    : named;
         }
         return switch (ClassUtil.createInstance(readerClass, true)) {
             case ValueDeserializer<?> reader -> new Reading(labels, reader);
@@ -78,18 +86,36 @@ class EnumReaders extends JacksonAnnotationIntrospector {
 
     /** Jackson's delegating class refuses a reader that names no type, as a plain one does not. */
     private static final class Reading extends ValueDeserializer<Object> {
-        private final EnumLabels labels;
+        /** Null for an interface, whose enum only its reader knows. */
+        private final @Nullable EnumLabels labels;
+
+        private final Map<Class<?>, Optional<EnumLabels>> met = new ConcurrentHashMap<>();
         private final ValueDeserializer<?> own;
 
-        Reading(EnumLabels labels, ValueDeserializer<?> own) {
+        Reading(@Nullable EnumLabels labels, ValueDeserializer<?> own) {
             this.labels = labels;
             this.own = own;
         }
 
         @Override
         public Object deserialize(JsonParser in, DeserializationContext context) {
+            if (labels == null) {
+                return ofInterface(in, context);
+            }
             Enum<?> constant = labels.read(in, context);
             return constant == null ? own.deserialize(in, context) : constant;
+        }
+
+        private Object ofInterface(JsonParser in, DeserializationContext context) {
+            String text = in.hasToken(JsonToken.VALUE_STRING) ? in.getString() : null;
+            Object value = own.deserialize(in, context);
+            if (text == null || !(value instanceof Enum<?>)) {
+                return value;
+            }
+            return met.computeIfAbsent(
+                            value.getClass(), type -> Optional.ofNullable(EnumLabels.of(type, Place.VALUE, true)))
+                    .<Object>map(known -> known.read(text, context))
+                    .orElse(value);
         }
 
         @Override
@@ -128,21 +154,26 @@ class EnumReaders extends JacksonAnnotationIntrospector {
         }
     }
 
-    private record Converting<T>(EnumLabels labels, Converter<T, ?> own) implements Converter<T, Object> {
+    /** It takes the JSON itself, since the text is lost in some of the types that a converter may take. */
+    private record Converting<T>(EnumLabels labels, Converter<T, ?> own) implements Converter<JsonNode, Object> {
         @Override
-        public Object convert(DeserializationContext context, T value) {
-            Enum<?> constant = value instanceof String text ? labels.read(text, context) : null;
-            return constant == null ? own.convert(context, value) : constant;
+        public @Nullable Object convert(DeserializationContext context, JsonNode json) {
+            Enum<?> constant = json.isString() ? labels.read(json.asString(), context) : null;
+            if (constant != null) {
+                return constant;
+            }
+            T value = context.readTreeAsValue(json, own.getInputType(context.getTypeFactory()));
+            return value == null ? null : own.convert(context, value);
         }
 
         @Override
-        public Object convert(SerializationContext context, T value) {
-            return own.convert(context, value);
+        public Object convert(SerializationContext context, JsonNode json) {
+            throw new UnsupportedOperationException("it only reads");
         }
 
         @Override
         public JavaType getInputType(TypeFactory types) {
-            return own.getInputType(types);
+            return types.constructType(JsonNode.class);
         }
 
         @Override
