@@ -8,7 +8,7 @@
 
 **Fix.** A note beside the folder counts its files. It is synced before a new file's messages are acknowledged, and before a delivered file is deleted, so no crash looks like a loss or hides one.
 If the note is gone too, the broker's session is the witness: to resume one that the folder has never met is a `gap`. The digest covers the whole line.
-A folder that is put back from an older copy of itself is still not noticed.
+A folder that is put back from an older copy of itself [came later](old-state-folder-hides-lost-messages.md).
 
 **Test.** `SidingsTest.aFileThatIsMissing…` and the two after it, `noFlippedBit…`, and `MqttBridgeTest.soIsAFolderThatWasLost`.
 

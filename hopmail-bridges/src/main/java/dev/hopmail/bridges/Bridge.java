@@ -106,7 +106,7 @@ public final class Bridge implements Executor, AutoCloseable {
     /** The unsettled records that the bridge has numbered, by their latest numbers. */
     private final SequencedMap<Long, Sent> numbered = new LinkedHashMap<>();
 
-    /** The last position that this run has saved of those that were new to the broker. */
+    /** The last position that this run has saved. */
     private final Positions saved = new Positions();
 
     private final Acknowledged acknowledged = new Acknowledged();
@@ -218,20 +218,29 @@ public final class Bridge implements Executor, AutoCloseable {
         SourceRecord record =
                 new SourceRecord(agent.fill(inbound), place.position(), place.time(), payload, inbound.traceparent());
         Sent sent = new Sent(++serials, inbound, place, source, record, era, hold, onSettled);
-        if ((place.past() == Place.Past.MAYBE_REPLAYED || place.past() == Place.Past.REPLAYED)
-                && !place.unnumbered()
-                && deadLetters.hasSkipped(source, record.agent(), record.position())) {
-            keep(
-                    DeadLetters.UNKNOWN_AGENT,
-                    true,
-                    sent,
-                    "it was skipped before, when " + record.agent() + " did not exist");
-            finish(hold, onSettled);
+        if (wasSkipped(sent)) {
+            skipAgain(sent);
         } else if (sidings != null && sidings.has(record.agent())) {
             setAside(sent);
         } else {
             start(sent);
         }
+    }
+
+    private boolean wasSkipped(Sent sent) {
+        Place place = sent.place();
+        return (place.past() == Place.Past.MAYBE_REPLAYED || place.past() == Place.Past.REPLAYED)
+                && !place.unnumbered()
+                && deadLetters.hasSkipped(sent.source(), sent.record().agent(), place.position());
+    }
+
+    private void skipAgain(Sent sent) {
+        keep(
+                DeadLetters.UNKNOWN_AGENT,
+                true,
+                sent,
+                "it was skipped before, when " + sent.record().agent() + " did not exist");
+        finish(sent.hold(), sent.onSettled());
     }
 
     private void finish(@Nullable Hold hold, Runnable onSettled) {
@@ -271,7 +280,12 @@ public final class Bridge implements Executor, AutoCloseable {
         Place place = line.place();
         SourceRecord record = new SourceRecord(
                 line.agent(), place.position(), place.time(), inbound.payload(line.kind()), line.traceparent());
-        start(new Sent(++serials, inbound, place, sourceOf(place), record, era, null, onSettled));
+        Sent sent = new Sent(++serials, inbound, place, sourceOf(place), record, era, null, onSettled);
+        if (wasSkipped(sent)) {
+            skipAgain(sent);
+        } else {
+            start(sent);
+        }
     }
 
     private void send(Sent waiting) {
@@ -395,16 +409,16 @@ public final class Bridge implements Executor, AutoCloseable {
         if (receipt.acknowledged() && !unnumbered) {
             acknowledged.add(sent.source(), sent.record());
         }
-        if (problem == Problem.TOO_OLD && isKnownReplay(sent, receipt)) {
+        if (receipt.status() == Receipt.Status.SAVED || isOwnRepeat(sent, receipt)) {
+            saved.put(sent.source(), sent.record().agent(), sent.record().position());
+        } else if (problem == Problem.TOO_OLD && isKnownReplay(sent, receipt)) {
             reportDuplicate(sent, receipt);
         } else if (problem != null) {
             // Another bridge may save a skipped record, once its agent exists.
             boolean mayHaveActed = receipt.status() == Receipt.Status.UNKNOWN || !Source.settles(receipt);
             keep(problem.name().toLowerCase(Locale.ROOT).replace('_', '-'), mayHaveActed, sent, receipt.detail());
-        } else if (receipt.status() == Receipt.Status.DUPLICATE && !isOwnRepeat(sent)) {
+        } else {
             reportDuplicate(sent, receipt);
-        } else if (sent.place().past() == Place.Past.NEW) {
-            saved.put(sent.source(), sent.record().agent(), sent.record().position());
         }
         finish(sent.hold(), sent.onSettled());
         fellowsOf(sent).settled(sent.serial());
@@ -418,10 +432,13 @@ public final class Bridge implements Executor, AutoCloseable {
                         && internals.lacksOnlyRestOfReplay().test(receipt));
     }
 
-    /** The client repeats a call whose answer is late. Its agent cannot have had a position before a lower one. */
-    private boolean isOwnRepeat(Sent sent) {
-        return sent.record().position()
-                > saved.getOr(sent.source(), sent.record().agent(), Long.MAX_VALUE);
+    /** A call that timed out may have been saved. Its agent cannot have had a position before a lower one. */
+    private boolean isOwnRepeat(Sent sent, Receipt receipt) {
+        return (receipt.status() == Receipt.Status.DUPLICATE
+                        || internals.lacksOnlyRestOfReplay().test(receipt))
+                && sent.place().past() != Place.Past.MAYBE_REUSED
+                && sent.record().position()
+                        > saved.getOr(sent.source(), sent.record().agent(), Long.MAX_VALUE);
     }
 
     private void keep(String code, boolean mayHaveActed, Sent sent, String detail) {

@@ -41,19 +41,34 @@ final class DeadLetters implements AutoCloseable {
             byte @Nullable [] base64) {}
 
     private final Path path;
-    private final FileOutputStream file;
     private final Warnings warnings;
     /** The highest position that the file lists for lack of its agent. */
     private final Positions skipped = new Positions();
 
     private long readBytes;
-    private boolean unsynced;
+    /** Open only from a write to its sync, so that an operator can move the file away. */
+    private @Nullable FileOutputStream unsynced;
 
     DeadLetters(Path path, Warnings warnings) throws IOException {
         this.path = path;
-        this.file = new FileOutputStream(path.toFile(), true);
         this.warnings = warnings;
+        open().close();
         catchUp();
+    }
+
+    private FileOutputStream open() throws IOException {
+        if (Files.notExists(path)) {
+            new FileOutputStream(path.toFile(), true).close();
+            Notebook.syncNames(path.toRealPath().resolveSibling("."));
+        }
+        return new FileOutputStream(path.toFile(), true);
+    }
+
+    private void append(byte[] bytes) throws IOException {
+        if (unsynced == null) {
+            unsynced = open();
+        }
+        unsynced.write(bytes);
     }
 
     /** For when this bridge takes over from another, which may have written to the same file. */
@@ -100,7 +115,7 @@ final class DeadLetters implements AutoCloseable {
         try (InputStream in = Files.newInputStream(path)) {
             in.skipNBytes(Files.size(path) - 1);
             if (in.read() != '\n') {
-                file.write('\n');
+                append(new byte[] {'\n'});
             }
         }
     }
@@ -126,11 +141,10 @@ final class DeadLetters implements AutoCloseable {
                 Instant.now().toString(), code, mayHaveActed ? "maybe" : "never", origin, detail, mail, content);
         noteSkip(line);
         try {
-            file.write((JsonMapper.shared().writeValueAsString(line) + "\n").getBytes(StandardCharsets.UTF_8));
+            append((JsonMapper.shared().writeValueAsString(line) + "\n").getBytes(StandardCharsets.UTF_8));
         } catch (IOException e) {
             throw failure(e);
         }
-        unsynced = true;
         warnings.add(
                 code,
                 (mayHaveActed ? "Perhaps not delivered: " : "Not delivered: ") + origin + ": " + detail + ". See "
@@ -140,9 +154,9 @@ final class DeadLetters implements AutoCloseable {
     /** Before the broker may forget any record that is here. */
     void sync() {
         try {
-            if (unsynced) {
-                file.getFD().sync();
-                unsynced = false;
+            if (unsynced != null) {
+                unsynced.getFD().sync();
+                close();
             }
         } catch (IOException e) {
             throw failure(e);
@@ -156,6 +170,9 @@ final class DeadLetters implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        file.close();
+        if (unsynced != null) {
+            unsynced.close();
+            unsynced = null;
+        }
     }
 }

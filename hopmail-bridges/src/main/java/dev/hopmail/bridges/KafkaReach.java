@@ -11,9 +11,10 @@ import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 
@@ -26,6 +27,7 @@ final class KafkaReach {
     private final String group;
     private final Map<String, Uuid> topicIds;
     private final SequencedMap<TopicPartition, String> unwritten = new LinkedHashMap<>();
+    private final Map<TopicPartition, KafkaFuture<ListOffsetsResultInfo>> ends = new HashMap<>();
 
     KafkaReach(Notebook notebook, String group, Map<String, Uuid> topicIds) {
         this.notebook = notebook;
@@ -34,37 +36,43 @@ final class KafkaReach {
     }
 
     /**
-     * The notes that are past the stored offsets, and that Kafka can check now. A consumer would wait for a partition that is
-     * down, and for ever for an epoch that Kafka has lost.
+     * The notes of those partitions that can be started now. A consumer would wait for one that is down, and for ever for an
+     * epoch that Kafka has lost, so such a note has none.
      */
-    Map<TopicPartition, OffsetAndMetadata> past(
-            Map<TopicPartition, OffsetAndMetadata> stored, Set<TopicPartition> partitions, Admin admin)
+    Map<TopicPartition, OffsetAndMetadata> ofReady(Set<TopicPartition> partitions, Admin admin)
             throws InterruptedException {
-        Map<TopicPartition, OffsetSpec> asked = new HashMap<>();
-        for (TopicPartition partition : partitions) {
-            OffsetAndMetadata committed = stored.get(partition);
-            if (of(partition).offset() > (committed == null ? 0 : committed.offset())) {
-                asked.put(partition, OffsetSpec.latest());
-            }
-        }
-        if (asked.isEmpty()) {
-            return Map.of();
-        }
         Map<TopicPartition, OffsetAndMetadata> notes = new HashMap<>();
-        ListOffsetsResult ends = admin.listOffsets(asked, new ListOffsetsOptions().timeoutMs(CHECK_MILLIS));
-        for (TopicPartition partition : asked.keySet()) {
-            try {
-                int epoch = KafkaTopics.await(ends.partitionResult(partition))
-                        .leaderEpoch()
-                        .orElse(-1);
-                if (epoch >= of(partition).leaderEpoch().orElseThrow()) {
-                    notes.put(partition, of(partition));
-                }
-            } catch (KafkaException _) {
-                // Its agents judge the replay alone.
+        Map<TopicPartition, OffsetSpec> unasked = new HashMap<>();
+        ends.keySet().retainAll(partitions);
+        for (TopicPartition partition : partitions) {
+            OffsetAndMetadata note = of(partition);
+            KafkaFuture<ListOffsetsResultInfo> end = ends.get(partition);
+            if (note.offset() == 0) {
+                notes.put(partition, note);
+            } else if (end == null || end.isCompletedExceptionally()) {
+                unasked.put(partition, OffsetSpec.latest());
+            } else if (end.isDone()) {
+                ends.remove(partition);
+                notes.put(
+                        partition,
+                        KafkaTopics.await(end)
+                                .leaderEpoch()
+                                .map(epoch -> epoch < note.leaderEpoch().orElseThrow()
+                                        ? new OffsetAndMetadata(note.offset())
+                                        : note)
+                                .orElse(new OffsetAndMetadata(0)));
             }
+        }
+        if (!unasked.isEmpty()) {
+            ListOffsetsResult asked = admin.listOffsets(unasked, new ListOffsetsOptions().timeoutMs(CHECK_MILLIS));
+            unasked.keySet().forEach(partition -> ends.put(partition, asked.partitionResult(partition)));
         }
         return notes;
+    }
+
+    /** For when a cut has been told, so that the next run does not tell it again. */
+    void forget(TopicPartition partition) {
+        unwritten.put(partition, "");
     }
 
     private OffsetAndMetadata of(TopicPartition partition) {

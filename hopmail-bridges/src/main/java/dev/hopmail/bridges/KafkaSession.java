@@ -179,6 +179,7 @@ final class KafkaSession implements ConsumerRebalanceListener {
                 partition.toString(), "Kafka no longer has offset " + offset + ", so the bridge goes on from " + from);
         if (from < offset) {
             // Offsets will come again, and must not be settled by the records that had them before.
+            reach.forget(partition);
             KafkaBookmark safe = progress(partition).safe();
             startAt(
                     partition,
@@ -237,18 +238,21 @@ final class KafkaSession implements ConsumerRebalanceListener {
     }
 
     private void startNewPartitions() throws InterruptedException, IOException {
-        if (unstarted.isEmpty()) {
+        Map<TopicPartition, OffsetAndMetadata> furthest = reach.ofReady(unstarted, admin);
+        if (furthest.isEmpty()) {
             return;
         }
         bridge.deadLetters.catchUp();
-        Map<TopicPartition, OffsetAndMetadata> stored = consumer.committed(Set.copyOf(unstarted));
-        Map<TopicPartition, OffsetAndMetadata> furthest = reach.past(stored, unstarted, admin);
-        for (TopicPartition partition : List.copyOf(unstarted)) {
+        Map<TopicPartition, OffsetAndMetadata> stored = consumer.committed(furthest.keySet());
+        furthest.forEach((partition, reached) -> {
             String id = String.valueOf(topicIds.get(partition.topic()));
             KafkaStart choice = new KafkaStart(bridge, consumer, partition, id, settings.rewindTo());
-            KafkaBookmark start = choice.from(stored.get(partition));
-            startAt(partition, start, choice.unchangedBelow(start, furthest.getOrDefault(partition, start.place())));
-        }
+            KafkaBookmark start = choice.checkedUpTo(choice.from(stored.get(partition)), reached);
+            if (choice.foundCut()) {
+                reach.forget(partition);
+            }
+            startAt(partition, start, choice.unchangedBelow());
+        });
     }
 
     private void startAt(TopicPartition partition, KafkaBookmark start, long unchangedBelow) {

@@ -21,7 +21,8 @@ final class KafkaStart {
     private final TopicPartition partition;
     private final String topicId;
     private final long rewindTo;
-    private long keptBeforeRewind;
+    private long unchangedBelow;
+    private boolean cut;
 
     KafkaStart(
             Bridge bridge,
@@ -62,7 +63,7 @@ final class KafkaStart {
                 gap("Kafka has cut its log back from offset " + mark.place().offset() + " to " + kept
                         + ", and the restored cluster may lack those records");
             }
-            keptBeforeRewind = mark.place().leaderEpoch().isPresent() ? kept : 0;
+            unchangedBelow = mark.place().leaderEpoch().isPresent() ? kept : 0;
             return at(Math.min(kept, rewound()), mark.predatesId())
                     .reusing(mark.reusedFrom(), mark.reusedBelow())
                     .reusing(kept, mark.place().offset());
@@ -88,16 +89,35 @@ final class KafkaStart {
     }
 
     /**
-     * Below which offset the log is still as the group has read it. Only a leader epoch can show that. Ask after {@link #from}.
+     * Tells of a cut among the records that an earlier run read past that start.
      *
-     * @param furthest where an earlier run had got to, past what it could commit
+     * @param furthest where it had got to, with no leader epoch if Kafka has lost that one
      */
-    long unchangedBelow(KafkaBookmark start, OffsetAndMetadata furthest) {
-        boolean further =
-                furthest.offset() > Math.max(keptBeforeRewind, start.place().offset());
-        return further && furthest.leaderEpoch().isPresent()
-                ? Math.max(keptBeforeRewind, keptUpTo(furthest))
-                : keptBeforeRewind;
+    KafkaBookmark checkedUpTo(KafkaBookmark start, OffsetAndMetadata furthest) {
+        long from = Math.max(unchangedBelow, start.place().offset());
+        if (furthest.offset() <= from) {
+            return start;
+        }
+        long kept = from;
+        if (furthest.leaderEpoch().isPresent()) {
+            kept = keptUpTo(furthest);
+            unchangedBelow = Math.max(unchangedBelow, kept);
+        }
+        cut = kept < furthest.offset();
+        if (cut) {
+            gap("Kafka has cut its log back from offset " + furthest.offset() + ", perhaps as far as " + kept
+                    + ", and some of those records may not have been delivered");
+        }
+        return start.reusing(kept, furthest.offset());
+    }
+
+    boolean foundCut() {
+        return cut;
+    }
+
+    /** Below which offset the log is still as the group has read it. Only a leader epoch can show that. */
+    long unchangedBelow() {
+        return unchangedBelow;
     }
 
     private long validated(OffsetAndMetadata place) {
@@ -105,10 +125,10 @@ final class KafkaStart {
         while (true) {
             try {
                 return consumer.position(partition);
-            } catch (LogTruncationException cut) {
+            } catch (LogTruncationException e) {
                 // Another partition's cut is raised again when that one is read.
-                if (cut.partitions().contains(partition)) {
-                    OffsetAndMetadata fork = cut.divergentOffsets().get(partition);
+                if (e.partitions().contains(partition)) {
+                    OffsetAndMetadata fork = e.divergentOffsets().get(partition);
                     return fork == null ? 0 : fork.offset();
                 }
             }

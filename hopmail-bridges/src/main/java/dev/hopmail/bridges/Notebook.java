@@ -7,9 +7,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Function;
 
 /** What a bridge notes for its next run, so that this can tell what was lost in between. No delivery rests on it. */
 final class Notebook {
@@ -35,14 +38,47 @@ final class Notebook {
     }
 
     void put(String key, String value) {
-        if (get(key).equals(value)) {
-            return;
+        if (!get(key).equals(value)) {
+            known.put(key, value);
+            write(key, _ -> value);
         }
-        known.put(key, value);
+    }
+
+    /** Adds a line with the time at which the note's file was made, which no copy of it shares. */
+    void putOriginal(String key, String value) {
+        known.remove(key);
+        write(key, made -> value + "\n" + made);
+    }
+
+    /** For a note from {@link #putOriginal}. */
+    boolean isCopy(String key) {
+        try {
+            return !get(key).endsWith("\n" + timeMade(file(key)));
+        } catch (IOException e) {
+            warn(e);
+            return true;
+        }
+    }
+
+    private static FileTime timeMade(Path file) throws IOException {
+        return Files.readAttributes(file, BasicFileAttributes.class).creationTime();
+    }
+
+    private void write(String key, Function<FileTime, String> text) {
         try {
             Path draft = Files.createTempFile(Files.createDirectories(folder), "draft", "");
-            Files.writeString(draft, value, StandardOpenOption.SYNC);
-            Files.move(draft, file(key), StandardCopyOption.ATOMIC_MOVE);
+            try (FileChannel channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
+                FileTime made = timeMade(draft);
+                Files.writeString(draft, text.apply(made));
+                if (!timeMade(draft).equals(made)) {
+                    // This file system gives the time of the last write instead.
+                    Files.setLastModifiedTime(draft, made);
+                }
+                channel.force(true);
+                Files.move(draft, file(key), StandardCopyOption.ATOMIC_MOVE);
+            } finally {
+                Files.deleteIfExists(draft);
+            }
             syncNames(folder);
         } catch (IOException e) {
             warn(e);

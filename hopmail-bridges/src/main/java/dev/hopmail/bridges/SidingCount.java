@@ -29,7 +29,7 @@ final class SidingCount {
         if (note.isEmpty()) {
             return;
         }
-        List<String> words = List.of(note.split(" "));
+        List<String> words = List.of(note.split("\n", -1)[0].split(" "));
         if (words.size() < 2 || !words.stream().allMatch(word -> word.matches("\\d{1,18}"))) {
             gaps.accept(folder.toString(), "the count of its files of waiting records is damaged");
             return;
@@ -44,6 +44,10 @@ final class SidingCount {
             gaps.accept(
                     folder.toString(),
                     "the folder lacks " + (expected - present) + " of its " + expected + " files of waiting records");
+        } else if (notebook.isCopy(key())) {
+            gaps.accept(
+                    folder.toString(),
+                    "the folder is a copy, so any records that waited in it after it was copied are missing");
         }
     }
 
@@ -65,7 +69,7 @@ final class SidingCount {
                 .filter(number -> number <= highest)
                 .toList();
         files -= leftOut.size();
-        notebook.put(
+        notebook.putOriginal(
                 key(),
                 Stream.concat(Stream.of(files, highest), leftOut.stream())
                         .map(String::valueOf)

@@ -180,6 +180,19 @@ class BridgeTest {
     }
 
     @Test
+    void norIsOneThatStopsShortOfItsAgentsLatest(@TempDir Path home) throws Exception {
+        try (Bridge bridge = bridge(home.resolve("dead"))) {
+            deliver(bridge, "open", 1);
+            answerAll(bridge, Receipt.Status.SAVED, null, "");
+            for (String text : List.of("saved by a call that timed out", "from a restarted counter")) {
+                deliver(bridge, text, new Place("topic", "plain", 50, null, Place.Past.NEW));
+                answerAll(bridge, Receipt.Status.UNKNOWN, Problem.TOO_OLD, text + ": the replay stopped short");
+            }
+        }
+        assertThat(home.resolve("dead")).content().hasLineCount(1).contains("from a restarted counter");
+    }
+
+    @Test
     void aReplayThatIsTooOldIsKeptUnlessThisRunHasDeliveredIt(@TempDir Path home) throws Exception {
         try (Bridge bridge = bridge(home.resolve("dead"))) {
             deliver(bridge, "open", 20);
@@ -270,6 +283,18 @@ class BridgeTest {
             }
         }
         assertThat(Files.readAllLines(file)).hasSize(3).startsWith("{\"ti");
+    }
+
+    @Test
+    void aFileOfDeadLettersThatIsMovedAwayIsMadeAnew(@TempDir Path home) throws Exception {
+        try (Bridge bridge = bridge(home.resolve("dead"))) {
+            bridge.deadLetters.gap("test", "first");
+            Files.move(home.resolve("dead"), home.resolve("rotated"));
+            deliver(bridge, "open", 1);
+            answerAll(bridge, Receipt.Status.REFUSED, Problem.RETIRED, "second");
+        }
+        assertThat(home.resolve("rotated")).content().hasLineCount(1).contains("first");
+        assertThat(home.resolve("dead")).content().hasLineCount(1).contains("second");
     }
 
     private void refuseOften(Bridge bridge) throws Exception {
@@ -441,6 +466,21 @@ class BridgeTest {
             deliver(standby, "new", 2);
         }
         assertThat(sent).containsExactly("new");
+    }
+
+    @Test
+    void aSkippedRecordThatIsStillOnDiskStaysSkipped(@TempDir Path home) throws Exception {
+        try (Bridge bridge = bridge(home.resolve("dead"))) {
+            setAside(bridge);
+        }
+        skip(home.resolve("dead"), 1);
+        sent.clear();
+        try (Bridge bridge = bridge(home.resolve("dead"))) {
+            bridge.openSidings("test", true);
+            saveAll(bridge);
+        }
+        assertThat(sent).containsExactly("b", "c");
+        assertThat(home.resolve("dead.state/waiting-test-0")).isDirectoryNotContaining("glob:**.jsonl");
     }
 
     @Test

@@ -55,8 +55,9 @@ class KafkaStartTest {
         consumer.assign(List.of(PARTITION));
         try (Bridge bridge = new BridgeTest().bridge(deadLetters)) {
             KafkaStart choice = new KafkaStart(bridge, consumer, PARTITION, "id", rewindTo);
-            KafkaBookmark start = choice.from(note == null ? null : new OffsetAndMetadata(100, note));
-            unchangedBelow = choice.unchangedBelow(start, furthest);
+            KafkaBookmark start =
+                    choice.checkedUpTo(choice.from(note == null ? null : new OffsetAndMetadata(100, note)), furthest);
+            unchangedBelow = choice.unchangedBelow();
             return start;
         }
     }
@@ -117,6 +118,18 @@ class KafkaStartTest {
         fork = new OffsetAndMetadata(150);
         start(0, "hopmail id 1 3", null);
         assertThat(unchangedBelow).isEqualTo(150);
+    }
+
+    @Test
+    void anOffsetThatIsHeldBackHidesNoCutOfTheLog() throws IOException {
+        furthest = new OffsetAndMetadata(180, Optional.of(3), "");
+        assertThat(start(0, "hopmail id 1 3", null).isReused(179)).isFalse();
+        assertThat(deadLetters).isEmptyFile();
+        fork = new OffsetAndMetadata(150);
+        assertThat(start(0, "hopmail id 1 3", null)).matches(mark -> mark.isReused(150) && !mark.isReused(149));
+        furthest = new OffsetAndMetadata(180);
+        assertThat(start(0, "hopmail id 1 3", null).isReused(100)).isTrue();
+        assertThat(deadLetters).content().contains("as far as 150", "as far as 100");
     }
 
     @Test

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -194,6 +196,30 @@ class SidingsTest {
         assertThat(deliverAll()).containsExactly(1L);
         restart();
         assertThat(gaps).hasSize(1);
+    }
+
+    @Test
+    void soIsAFolderThatIsPutBackFromACopy() throws Exception {
+        Path note;
+        try (Stream<Path> files = Files.list(home)) {
+            note = files.filter(Files::isRegularFile).findAny().orElseThrow();
+        }
+        byte[] copy = Files.readAllBytes(note);
+        FileTime made = Files.readAttributes(note, BasicFileAttributes.class).creationTime();
+        // A file system's clock moves in steps.
+        while (Files.readAttributes(note, BasicFileAttributes.class)
+                .creationTime()
+                .equals(made)) {
+            add(Past.NEW, settled.size());
+        }
+        close();
+        for (Path file : files()) {
+            Files.delete(file);
+        }
+        Files.write(note, copy);
+        sidings = open();
+        restart();
+        assertThat(gaps).singleElement().asString().contains("is a copy");
     }
 
     @Test
