@@ -2,6 +2,7 @@ package dev.hopmail.core.group;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.flow.Grant;
+import dev.hopmail.core.log.Landmark;
 import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
@@ -310,14 +311,19 @@ final class Leaders {
                 context.gatherNanos(),
                 connected(to),
                 context.landmark().boot(),
-                seen.of(to),
+                testimony(to),
                 service.takenFrom(to),
                 ownStrangers,
                 ownAdmitted);
     }
 
     GroupFrame.Scouting scouting(int to) {
-        return new GroupFrame.Scouting(seen.of(to));
+        return new GroupFrame.Scouting(testimony(to));
+    }
+
+    /** A server whose folder has lost the level may have kept a landmark of a later one. */
+    private Landmark testimony(int group) {
+        return seen.of(group).atLevel(context.env().levels().current());
     }
 
     /** After a commit, since a deposed leader may not know of every parcel, and one may be on its way into the log. */
@@ -327,7 +333,7 @@ final class Leaders {
                 new GroupFrame.Checked(
                         check.boot(),
                         context.topology().map().version(),
-                        seen.of(from.group),
+                        testimony(from.group),
                         service.takenFrom(from.group))));
     }
 }

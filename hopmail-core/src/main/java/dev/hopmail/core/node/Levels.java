@@ -3,7 +3,9 @@ package dev.hopmail.core.node;
 import dev.hopmail.core.codec.Codec;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One process's release, and the cluster's level as far as it knows: the newest format that may be written or sent. Only
@@ -11,11 +13,14 @@ import java.util.function.IntConsumer;
  * Thread-safe.
  */
 public final class Levels {
+    private static final Logger LOG = LoggerFactory.getLogger(Levels.class);
+
     private static final int MOST_REFUSED = 1_000;
 
     private final Release release;
     private final Map<Identity, Release> refused = new LinkedHashMap<>();
-    private IntConsumer save = _ -> {};
+    private IntPredicate save = _ -> true;
+    private volatile boolean unsaved;
     private Era era = Era.NONE;
     private volatile int known;
 
@@ -27,19 +32,30 @@ public final class Levels {
         return release;
     }
 
-    /** Starts from the level that a server's folder names. {@code keep} notes each higher one there before it is used. */
-    public synchronized void resume(int saved, IntConsumer keep) {
+    /**
+     * Starts from the level that a server's folder names. {@code keep} notes each higher one there before it is used, and says
+     * whether it could.
+     */
+    public synchronized void resume(int saved, IntPredicate keep) {
         save = keep;
-        if (known > saved) {
-            keep.accept(known);
-        }
+        unsaved = known > saved && !keep.test(known);
         known = Math.max(known, saved);
+    }
+
+    /** Tries again to note a level that the disk has refused. Until then the folder would let an older release in. */
+    public void saveIfOwed() {
+        if (unsaved) {
+            synchronized (this) {
+                unsaved = unsaved && !save.test(known);
+            }
+        }
     }
 
     /** A restored cluster has its backup's level, whatever its servers had, so a process that leaves an era must be told anew. */
     public synchronized void entered(Era next) {
         if (!era.none()) {
             known = 0;
+            unsaved = false;
         }
         era = next;
     }
@@ -71,7 +87,10 @@ public final class Levels {
     private synchronized void raise(int level) {
         Invariant.atMost("a process works only at its release's levels", level, release.newest());
         if (level > known) {
-            save.accept(level);
+            unsaved = !save.test(level);
+            if (unsaved) {
+                LOG.warn("cannot note level {} in the data folder yet, so start no older release on it", level);
+            }
             known = level;
         }
     }

@@ -49,7 +49,11 @@ final class RosterLink {
         // Until the peer is known to lead, each heartbeat could be answered with a whole map.
         if (leads || !awaitingPulse) {
             awaitingPulse = true;
-            link.send(new RosterFrame.Watch(topology.stamp(), settled, formed, seen.of(ClusterMap.ROSTER)));
+            link.send(new RosterFrame.Watch(
+                    topology.stamp(),
+                    settled,
+                    formed,
+                    seen.of(ClusterMap.ROSTER).atLevel(link.level())));
         }
     }
 

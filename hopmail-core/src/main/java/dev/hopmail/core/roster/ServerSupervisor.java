@@ -150,6 +150,7 @@ public final class ServerSupervisor implements Node {
         roster.beat(topology, settling.poll(topology), formed.poll(running));
         tidied &= left().isEmpty();
         relays.expire();
+        env.levels().saveIfOwed();
         promises.beat();
         env.levels().takeRefused().forEach((who, release) -> roster.send(new RosterFrame.TooOld(who, release)));
         lines.beat(running);

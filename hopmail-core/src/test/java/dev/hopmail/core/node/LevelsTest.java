@@ -30,6 +30,19 @@ class LevelsTest {
     }
 
     @Test
+    void aLevelThatTheDiskRefusesIsOfferedUntilItIsSaved() {
+        List<Integer> offered = new ArrayList<>();
+        levels.resume(LEVEL - 1, level -> offered.add(level) && offered.size() == 3);
+
+        levels.learn(LEVEL);
+        for (int beat = 0; beat < 5; beat++) {
+            levels.saveIfOwed();
+        }
+
+        assertThat(offered).containsExactly(LEVEL, LEVEL, LEVEL);
+    }
+
+    @Test
     void aLevelEndsWithItsEra() {
         Era first = new Era(1, false);
         Era restored = new Era(2, true);

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -54,14 +55,25 @@ public final class LevelFile {
         return new IOException(file + " is damaged; delete it, and it is written again");
     }
 
-    public static void write(Path folder, int level) {
-        String line = "level " + level + " of release " + Release.firstOf(level).name() + "\n";
+    /** Gives false if the disk refuses, since a full one must not end the server. */
+    public static boolean write(Path folder, int level) {
+        Path file = folder.resolve("level");
+        byte[] line = ("level " + level + " of release "
+                        + Release.firstOf(level).name() + "\n")
+                .getBytes(StandardCharsets.UTF_8);
         try {
-            PrivateFiles.replace(folder.resolve("level"), line.getBytes(StandardCharsets.UTF_8));
+            if (Files.exists(file) && Files.size(file) == line.length) {
+                // This needs no room, and one sector is written whole. A full disk still takes entries of the new
+                // level.
+                Files.write(file, line, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+            } else {
+                PrivateFiles.replace(file, line);
+            }
         } catch (IOException e) {
-            // A full disk must not end the server. Its next start learns the level from its log and its peers.
-            LOG.warn("cannot note the cluster's level in {}: {}", folder, e.toString());
+            LOG.debug("cannot note the cluster's level in {}: {}", folder, e.toString());
+            return false;
         }
         LOG.info("The cluster is at level {}", level);
+        return true;
     }
 }

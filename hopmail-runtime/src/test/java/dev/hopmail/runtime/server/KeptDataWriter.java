@@ -98,7 +98,7 @@ class KeptDataWriter {
             FileStorage files = FileStorage.open(
                     folder.data(server.name()), network.credentials().owner(), new DiskFaults());
             network.eras().enter(files.identity().era());
-            network.levels().resume(LevelFile.read(folder.data(server.name())), _ -> {});
+            network.levels().resume(LevelFile.read(folder.data(server.name())), _ -> true);
             RunningMembers members = new RunningMembers(
                     server.name(), network, files, Seen.in(new HashMap<>()), Observer.NONE, Tuning.DEFAULT);
             network.listen(server.address());

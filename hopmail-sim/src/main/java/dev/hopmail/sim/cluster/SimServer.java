@@ -178,7 +178,10 @@ public final class SimServer {
         SimProcess process =
                 machine.boot(cluster.network(), new Identity(Identity.Role.SERVER, machine.name()), folder.era);
         Folder own = folder;
-        process.levels().resume(own.level, level -> own.level = level);
+        process.levels().resume(own.level, level -> {
+            own.level = level;
+            return true;
+        });
         Eras eras = process.eras();
         eras.heard(folder.next);
         long stoppedFor = eras.stopped() ? folder.next.number() : 0;
