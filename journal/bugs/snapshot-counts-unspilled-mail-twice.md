@@ -19,4 +19,4 @@ The test looked only once, after 10 s. Sampled every 10 ms, all of 16 runs passe
 **What is left.** Two ways in which such a server truly passes its budget. Each has an expected failure in that class, and no fix has been tried.
 
 - It was down or far behind while the others took the backlog, and must apply what they committed: 116 MiB in the simulator. It would have to stop applying until its disk has room.
-- A snapshot copies an agent's mail out of the arena in one step, and all that a full disk refused is there: 88 MiB. Refused mail would have to move to held runs as it comes.
+- A snapshot copies an agent's mail out of the arena in one step, and all that a full disk refused is there: about 78 MiB. Refused mail would have to move to held runs as it comes.

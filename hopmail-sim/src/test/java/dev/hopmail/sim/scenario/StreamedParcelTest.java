@@ -358,7 +358,7 @@ class StreamedParcelTest {
         SimServer full = rig.leaderOf(source);
         full.spill().full(true);
         rig.onDisksOf(source, disk -> disk.snapshotEvery(4 * BUDGET));
-        Rig.numbered("more-", 14).forEach(this::writeTo);
+        Rig.numbered("more-", 12).forEach(this::writeTo);
 
         rig.onDisksOf(source, disk -> disk.snapshotEvery(1));
         var _ = rig.sender.send("bystander-" + source, "note");
