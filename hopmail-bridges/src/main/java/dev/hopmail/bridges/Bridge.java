@@ -109,7 +109,7 @@ public final class Bridge implements Executor, AutoCloseable {
     /** The last position that this run has saved. */
     private final Positions saved = new Positions();
 
-    private final Acknowledged acknowledged = new Acknowledged();
+    private final Acknowledged acknowledged = new Acknowledged(warnings);
     private final SourceOrder order = new SourceOrder();
     private final Map<String, Underway<Sent>> underway = new HashMap<>();
     private final Internals internals;
@@ -152,6 +152,9 @@ public final class Bridge implements Executor, AutoCloseable {
                     warnings,
                     resumes ? deadLetters::gap : Bridge::endToReadAgain,
                     this::sendFromDisk);
+            if (resumes) {
+                acknowledged.keepIn(stateFolder().resolve("delivered-" + name));
+            }
         } catch (IOException e) {
             // An earlier run may have left records there, which no later one must pass.
             if (resumes && Files.exists(stateFolder())) {
@@ -182,7 +185,6 @@ public final class Bridge implements Executor, AutoCloseable {
             era = present;
             numbered.clear();
             order.clear();
-            acknowledged.clear();
             underway.clear();
             runSettled();
             if (sidings != null) {
@@ -407,7 +409,7 @@ public final class Bridge implements Executor, AutoCloseable {
             numbered.remove(sent.record().position());
         }
         if (receipt.acknowledged() && !unnumbered) {
-            acknowledged.add(sent.source(), sent.record());
+            acknowledged.add(era, sent.source(), sent.record());
         }
         if (receipt.status() == Receipt.Status.SAVED || isOwnRepeat(sent, receipt)) {
             saved.put(sent.source(), sent.record().agent(), sent.record().position());
@@ -427,7 +429,7 @@ public final class Bridge implements Executor, AutoCloseable {
 
     /** Whether the bridge has the evidence that its agent lacks. */
     private boolean isKnownReplay(Sent sent, Receipt receipt) {
-        return acknowledged.has(sent.source(), sent.record())
+        return acknowledged.has(era, sent.source(), sent.record())
                 || (sent.place().past() == Place.Past.REPLAYED
                         && internals.lacksOnlyRestOfReplay().test(receipt));
     }
@@ -531,6 +533,7 @@ public final class Bridge implements Executor, AutoCloseable {
 
     private void runSettled() {
         deadLetters.sync();
+        acknowledged.write();
         if (sidings != null) {
             sidings.sync();
         }

@@ -205,6 +205,24 @@ class BridgeTest {
     }
 
     @Test
+    void orAnEarlierRunInTheSameEra(@TempDir Path home) throws Exception {
+        for (int run = 0; run < 4; run++) {
+            assertThat(run == 0 ? "" : Files.readString(home.resolve("dead"))).isEmpty();
+            era = run < 3 ? 1 : 2;
+            try (Bridge bridge = bridge(home.resolve("dead"))) {
+                bridge.openSidings("test", true);
+                deliver(bridge, "open", 20);
+                answerAll(
+                        bridge,
+                        run == 0 ? Receipt.Status.SAVED : Receipt.Status.UNKNOWN,
+                        run == 0 ? null : Problem.TOO_OLD,
+                        "");
+            }
+        }
+        assertThat(home.resolve("dead")).content().containsOnlyOnce("too-old");
+    }
+
+    @Test
     void aReplayNeedsNoMoreProofIfItsBrokerVouchesForIt(@TempDir Path home) throws Exception {
         String doubt = "cannot tell whether it had this record";
         try (Bridge bridge = bridge(home.resolve("dead"))) {
