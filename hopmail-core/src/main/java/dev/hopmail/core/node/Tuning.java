@@ -14,7 +14,7 @@ package dev.hopmail.core.node;
  * @param returnAgents how many such agents a depot has before it sends any back
  */
 public record Tuning(
-        int pointerTtlMillis,
+        long pointerTtlMillis,
         int laneIdleMillis,
         int restMillis,
         int chainLimit,

@@ -42,9 +42,30 @@ final class KeptCluster implements AutoCloseable {
             servers.add(ServerProcess.start(
                     network(server.name()),
                     new ServerProcess.Settings(
-                            map, folder.data(server.name()), server.address(), Observer.NONE, Tuning.DEFAULT, null)));
+                            map,
+                            folder.data(server.name()),
+                            server.address(),
+                            Observer.NONE,
+                            keepingPointers(),
+                            null)));
         }
         client = Hopmail.connect(map.seeds(), folder.credentials(ClusterFolder.ADMIN));
+    }
+
+    /** An archive's pointers would otherwise expire before they could be counted. */
+    private static Tuning keepingPointers() {
+        Tuning usual = Tuning.DEFAULT;
+        return new Tuning(
+                Duration.ofDays(36_500).toMillis(),
+                usual.laneIdleMillis(),
+                usual.restMillis(),
+                usual.chainLimit(),
+                usual.hostSilenceMillis(),
+                usual.handlerMillis(),
+                usual.pieceBytes(),
+                usual.batchMicros(),
+                usual.returnMillis(),
+                usual.returnAgents());
     }
 
     private Network network(String name) {

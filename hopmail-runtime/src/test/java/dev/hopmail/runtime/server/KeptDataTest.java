@@ -12,7 +12,6 @@ import dev.hopmail.client.Lane;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.core.call.AuditEntry;
-import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Era;
@@ -166,11 +165,9 @@ class KeptDataTest {
         await("the effect", () -> cluster.diary(prefix + "opener"), "open " + prefix + "breaker");
     }
 
-    /** An old pointer expires as soon as its depot has a leader, so those count too. */
     private static long pointers(ClientNode client) {
         return client.status().join().stream()
-                .mapToLong(member -> member.counters().getOrDefault(Counter.POINTERS_EXPIRED.name(), 0L)
-                        + (member.depot() == null ? 0 : member.depot().pointers()))
+                .mapToLong(member -> member.depot() == null ? 0 : member.depot().pointers())
                 .sum();
     }
 
