@@ -15,6 +15,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +65,7 @@ public final class Network implements AutoCloseable {
     private volatile Set<Identity> revoked = Set.of();
     private volatile List<String> serversToShun = List.of();
     final Set<Identity> revokedButRunning = ConcurrentHashMap.newKeySet();
+    private volatile @Nullable ClusterMap listing;
     private volatile Admissions admissions = Admissions.OPEN;
     private volatile BiConsumer<String, String> onDialFailure = (_, _) -> {};
 
@@ -143,6 +145,7 @@ public final class Network implements AutoCloseable {
 
     /** For a server: refuses whoever that map revokes or holds. */
     public void bar(ClusterMap map) {
+        list(map);
         admissions = new Admissions(map.revoked());
         // A drill revokes the servers in use.
         serversToShun = map.drill() ? List.of() : map.revokedServers();
@@ -150,6 +153,16 @@ public final class Network implements AutoCloseable {
         if (admissions.holdsAny()) {
             loops.forEach(NodeLoop::dropRevoked);
         }
+    }
+
+    /** For a server: takes each newer map, whose servers may dial it. */
+    public void list(ClusterMap map) {
+        listing = map;
+    }
+
+    boolean hasForgotten(Identity peer, Instant issued) {
+        ClusterMap map = listing;
+        return map != null && Forgotten.by(map, peer, issued);
     }
 
     /** Half of the process's files stay free for its other work. */

@@ -7,6 +7,7 @@ import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Release;
+import dev.hopmail.runtime.tls.Authority;
 import dev.hopmail.runtime.tls.Credentials;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
@@ -67,9 +68,9 @@ final class Reception implements TlsConnection.Owner {
     private void decide(Greeting.Hello hello) {
         Identity peer = Credentials.identityOf(connection.peerCertificate());
         if (network.isRevoked(peer)) {
-            // One that is only held must not go on in the era that the restore has ended.
-            boolean ours = hello.cluster().equals(Greeting.clusterOf(network));
-            refuse(network.refusalOf(peer), false, ours ? network.eras().highest() : Era.NONE);
+            bar(hello, network.refusalOf(peer));
+        } else if (network.hasForgotten(peer, Authority.issued(connection.peerCertificate()))) {
+            bar(hello, peer.name() + " is not a server of the restored cluster; add it with: hopmail servers add");
         } else if (Credentials.hasExpired(connection.peerCertificate())) {
             refuse("the certificate of " + peer.name() + " has expired", false);
         } else if (standing == null || hello.version() != Frame.VERSION) {
@@ -91,6 +92,12 @@ final class Reception implements TlsConnection.Owner {
                 refuse(refusal, false);
             }
         }
+    }
+
+    /** One that is only held or forgotten must not go on in the era that the restore has ended. */
+    private void bar(Greeting.Hello hello, String reason) {
+        boolean ours = hello.cluster().equals(Greeting.clusterOf(network));
+        refuse(reason, false, ours ? network.eras().highest() : Era.NONE);
     }
 
     /** Clients do not know whether they have come to a drill, nor does a join token, which has no era. */

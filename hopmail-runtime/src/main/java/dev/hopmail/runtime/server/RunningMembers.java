@@ -117,6 +117,7 @@ final class RunningMembers implements Members {
 
     @Override
     public void update(Topology topology) {
+        network.list(topology.map());
         if (!topology.map().revoked().equals(revoked)) {
             revoked = topology.map().revoked();
             network.bar(topology.map());

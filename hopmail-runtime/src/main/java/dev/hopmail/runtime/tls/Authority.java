@@ -90,6 +90,11 @@ public final class Authority {
         }
     }
 
+    /** By its issuer's clock. */
+    public static Instant issued(X509Certificate certificate) {
+        return certificate.getNotBefore().toInstant().plus(BACKDATING);
+    }
+
     public static boolean isKey(Path file) {
         return file.endsWith(KEY_FILE);
     }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.hopmail.api.Limits;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Restore;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.link.FrameReader;
 import dev.hopmail.core.log.LogFrame;
@@ -17,6 +19,7 @@ import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.runtime.tls.Authority;
 import dev.hopmail.runtime.tls.Credentials;
 import java.io.DataInputStream;
 import java.io.FilterOutputStream;
@@ -277,6 +280,32 @@ final class NetworkTest {
         server.revoke(Set.of(new Identity(Role.HOST, "host-0")));
         host.expectEnd(link);
         assertRefused(host.dial("server-0", address, 7), "host-0 has been revoked");
+    }
+
+    @Test
+    void aRestoredServerRefusesOnlyUnlistedServersFromBeforeTheRestore() throws Exception {
+        Network other = networks.open(Role.SERVER, "server-9");
+        other.onDialFailure((_, cause) -> dialFailures.add(cause));
+        Probe dialler = new Probe(other.loop("steward", Link.SUPERVISOR), false);
+        long issued = Authority.issued(
+                        Credentials.certificateIn(other.credentials().folder()))
+                .toEpochMilli();
+
+        server.list(restored(issued + 1, "server-0"));
+        dialler.expectEnd(dialler.dial("server-0", address, 7));
+        assertThat(dialFailures.take()).contains("server-9 is not a server of the restored cluster");
+
+        for (ClusterMap map : List.of(restored(issued + 1, "server-9"), restored(issued, "server-0"))) {
+            server.list(map);
+            dialler.send(dialler.dial("server-0", address, 7), 1, "");
+            dialler.expect(1);
+        }
+    }
+
+    private static ClusterMap restored(long era, String server) {
+        List<ClusterMap.Server> servers = List.of(new ClusterMap.Server(server, "m:7400", "north", "m"));
+        return new ClusterMap("grid", 1, servers, List.of(), List.of(), List.of(), 0)
+                .after(new Restore(era, 1, 1, Restore.Source.BACKUP));
     }
 
     @Test
