@@ -8,7 +8,7 @@
 
 **Fix.** It is refused if silent servers are a majority of some group, or if new servers take over, until `--switched-off` names those servers. No fix can do without that word, since a server that is off and one that is frozen give the same silence. Nor can the cut-off majority stop by itself: it sees the same as in a partition without a restore, in which it must serve. The era is also announced to the running servers that the restore leaves out.
 A majority that is cut off after the last survey is [another bug](majority-misses-the-announcement.md).
-A take-over also revokes servers that only `--switched-off` names. It cannot know of others, since it reads the same whether or not one was added after the backup. Refusing every server's certificate from before the take-over would need no names. That has not been tried.
+A take-over also revokes servers that only `--switched-off` names. It cannot know of others, since it reads the same whether or not one was added after the backup. The new servers [refuse those by their certificates](forgotten-server-enters-restored-cluster.md).
 
 **Tests.** `StrayServersTest`, `StraysTest`, and the fault script of this name.
 
