@@ -56,6 +56,7 @@ final class ModbusTcp implements Connector {
         if (devices.isEmpty()) {
             throw settings.wrong("coils", "or registers must name at least one device, as in coils.breaker-7 = 12");
         }
+        FirstUse.ofBlockingSockets();
     }
 
     @Override

@@ -46,6 +46,10 @@ final class Webhook implements Connector {
         timeout = settings.timeout();
         tokenFile = settings.text("token_file").map(Path::of);
         tokenFile.ifPresent(file -> readToken(file, problem -> settings.wrong("token_file", problem)));
+        FirstUse.ofHttp();
+        if (url.secure() || readUrl.filter(Endpoint::secure).isPresent()) {
+            FirstUse.ofTls();
+        }
     }
 
     private static String readToken(Path file, Function<String, RuntimeException> wrong) {

@@ -7,11 +7,20 @@ import java.lang.management.ManagementFactory;
 final class OpenFiles {
     private static final int USUAL_LIMIT = 1024;
 
-    // A user's own runtime may lack that module.
-    static final long LIMIT = ModuleLayer.boot().findModule("jdk.management").isPresent()
-                    && ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-            ? system.getMaxFileDescriptorCount()
-            : USUAL_LIMIT;
+    static final long LIMIT = limit();
 
     private OpenFiles() {}
+
+    private static long limit() {
+        try {
+            // A user's own runtime may lack that module.
+            return ModuleLayer.boot().findModule("jdk.management").isPresent()
+                            && ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                    ? system.getMaxFileDescriptorCount()
+                    : USUAL_LIMIT;
+        } catch (LinkageError _) {
+            // Its native library takes a descriptor to load, and there may be none left.
+            return USUAL_LIMIT;
+        }
+    }
 }
