@@ -16,12 +16,14 @@ import dev.hopmail.core.source.SourceLetter;
 import dev.hopmail.core.source.SourceMark;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +39,12 @@ public final class SourceWriters {
         void ended(String source, SourceRecord record, Receipt receipt);
     }
 
+    /** A record that may be saved only once the position {@code after} has been. */
+    public record Following(long after, SourceRecord record) {}
+
     record Key(String source, long era, String agent) {}
+
+    private record Prepared(Key key, SourceEntry entry, boolean admitted) {}
 
     private final Env env;
     private final Carrier carrier;
@@ -107,6 +114,12 @@ public final class SourceWriters {
                 key, _ -> new SourceWriter(env, carrier, key, replayLull, () -> writers.remove(key)));
     }
 
+    private void enqueue(List<Prepared> all) {
+        if (!handOver.test(() -> all.forEach(each -> writer(each.key()).add(each.entry(), room, each.admitted())))) {
+            all.forEach(each -> each.entry().fail(closed()));
+        }
+    }
+
     private boolean admit(String agent, Payload payload, boolean patient) {
         while (!room.admit(agent, payload)) {
             if (!patient || closed || !pause.getAsBoolean()) {
@@ -167,6 +180,23 @@ public final class SourceWriters {
 
         /** Sends a record that may be saved only once that position has been. */
         public CompletableFuture<Receipt> sendAfter(long after, SourceRecord record) {
+            return prepare(after, record, patience != null, one -> enqueue(List.of(one)));
+        }
+
+        /** Sends them all in one step, so that no pause of this thread can end a {@link Replay}. It never waits for room. */
+        public List<CompletableFuture<Receipt>> sendTogether(List<Following> records) {
+            List<Prepared> all = new ArrayList<>();
+            try {
+                return records.stream()
+                        .map(each -> prepare(each.after(), each.record(), false, all::add))
+                        .toList();
+            } finally {
+                enqueue(all);
+            }
+        }
+
+        private CompletableFuture<Receipt> prepare(
+                long after, SourceRecord record, boolean waitsForRoom, Consumer<Prepared> taker) {
             SourceLetter letter;
             try {
                 letter = letterOf(record);
@@ -178,15 +208,13 @@ public final class SourceWriters {
             }
             Key key = new Key(name, era, record.agent());
             CompletableFuture<Receipt> receipt = new CompletableFuture<>();
-            boolean admitted = admit(key.agent(), letter.payload(), patience != null);
+            boolean admitted = admit(key.agent(), letter.payload(), waitsForRoom);
             Runnable freeRoom = admitted ? () -> room.release(key.agent(), letter.payload()) : () -> {};
             SourceEntry entry = new SourceEntry(record, letter, after, createAs, patience, freeRoom, (sent, given) -> {
                 observer.ended(name, sent, given);
                 receipt.complete(given);
             });
-            if (!handOver.test(() -> writer(key).add(entry, room, admitted))) {
-                entry.fail(closed());
-            }
+            taker.accept(new Prepared(key, entry, admitted));
             return receipt;
         }
 

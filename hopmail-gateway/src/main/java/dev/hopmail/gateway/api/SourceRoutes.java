@@ -9,6 +9,7 @@ import dev.hopmail.client.Source;
 import dev.hopmail.client.SourceRecord;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.client.SourceWriters;
+import dev.hopmail.core.client.SourceWriters.Following;
 import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.source.SourceMark;
 import dev.hopmail.gateway.http.Fields;
@@ -51,8 +52,6 @@ final class SourceRoutes {
                     Stream.of("agent", "position", "after", "time"), Payloads.FIELDS.stream())
             .toList();
 
-    private record Posted(long after, SourceRecord record) {}
-
     /** As a {@link Verdict}. {@code retry} says that the record must be sent again before any later one, and {@code provable} that a later request may show it to be a duplicate. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     record RecordReceipt(
@@ -92,14 +91,14 @@ final class SourceRoutes {
                 "messages",
                 "a list of 1 to " + MOST_MESSAGES + " messages, not " + messages.size());
         String traceparent = Traceparent.orNull(call.context().header("traceparent"));
-        List<Posted> posted =
+        List<Following> posted =
                 messages.stream().map(message -> read(message, traceparent)).toList();
         // An invalid record is never sent, so those behind it must wait in its place.
         Map<String, Long> awaited = new HashMap<>();
-        List<CompletableFuture<Receipt>> sent = posted.stream()
+        List<CompletableFuture<Receipt>> sent = source.sendTogether(posted.stream()
                 .map(each ->
-                        source.sendAfter(awaited.merge(each.record().agent(), each.after(), Math::max), each.record()))
-                .toList();
+                        new Following(awaited.merge(each.record().agent(), each.after(), Math::max), each.record()))
+                .toList());
         List<Receipt> receipts = sent.stream().map(CompletableFuture::join).toList();
         List<RecordReceipt> told = IntStream.range(0, receipts.size())
                 .mapToObj(i -> RecordReceipt.of(posted.get(i).record(), receipts.get(i)))
@@ -119,7 +118,7 @@ final class SourceRoutes {
         return !Source.settles(receipt) && receipt.problem() != Problem.WENT_BACK;
     }
 
-    private static Posted read(Fields message, @Nullable String traceparent) {
+    private static Following read(Fields message, @Nullable String traceparent) {
         long position = message.integer("position");
         message.require(
                 position >= 0 && position <= MailRoutes.LAST_NUMBER, "position", "from 0 to " + MailRoutes.LAST_NUMBER);
@@ -129,7 +128,8 @@ final class SourceRoutes {
                 "after",
                 "the lower position of this agent's previous record if that is unsettled and in another request, or else null");
         String agent = Limits.checkName("an agent's", message.text("agent"));
-        return new Posted(after, new SourceRecord(agent, position, time(message), Payloads.read(message), traceparent));
+        return new Following(
+                after, new SourceRecord(agent, position, time(message), Payloads.read(message), traceparent));
     }
 
     private static @Nullable Instant time(Fields message) {
