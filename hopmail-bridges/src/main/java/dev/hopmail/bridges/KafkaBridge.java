@@ -41,7 +41,7 @@ public final class KafkaBridge {
             Map<String, String> properties,
             @Nullable Instant rewindTo,
             boolean acceptsCompaction) {
-        Map<String, Object> config(int partitions) {
+        Map<String, Object> config(String addresses, int partitions) {
             // A poll unpacks all its records, and each paused partition keeps its last fetch.
             Map<String, Object> config = new HashMap<>(Map.of(
                     "isolation.level",
@@ -58,7 +58,7 @@ public final class KafkaBridge {
             }
             config.putAll(properties);
             config.putAll(FIXED);
-            config.put("bootstrap.servers", brokers);
+            config.put("bootstrap.servers", addresses);
             config.put("group.id", group);
             return config;
         }
@@ -66,6 +66,7 @@ public final class KafkaBridge {
 
     private final Bridge bridge;
     private final Settings settings;
+    private final KafkaBrokers brokers;
     private final Map<TopicPartition, Long> waitingBytes = new HashMap<>();
     private final Function<Map<String, Object>, Admin> admins;
     private final Function<Map<String, Object>, Consumer<byte[], byte[]>> consumers;
@@ -88,6 +89,7 @@ public final class KafkaBridge {
         this.consumers = consumers;
         this.bridge = bridge;
         this.settings = settings;
+        brokers = new KafkaBrokers(settings.brokers());
     }
 
     /** Runs until its thread is interrupted. It fails if the topics cannot be read at first, and later waits for them. */
@@ -117,20 +119,22 @@ public final class KafkaBridge {
     }
 
     private void serve(Runnable onReady) throws IOException, InterruptedException {
-        try (Admin admin = admins.apply(settings.config(0))) {
+        try (Admin admin = admins.apply(settings.config(brokers.addresses(), 0))) {
             KafkaTopics topics = KafkaTopics.read(admin, settings.topics());
+            brokers.note(topics);
             for (String topic : settings.topics()) {
                 check(admin, topic, topics.ids().get(topic));
             }
             if (topics.ids().isEmpty()) {
                 return;
             }
-            try (Consumer<byte[], byte[]> consumer = consumers.apply(settings.config(topics.partitions()))) {
+            try (Consumer<byte[], byte[]> consumer =
+                    consumers.apply(settings.config(brokers.addresses(), topics.partitions()))) {
                 if (!ready) {
                     ready = true;
                     onReady.run();
                 }
-                new KafkaSession(bridge, settings, admin, consumer, topics.ids(), waitingBytes).serve();
+                new KafkaSession(bridge, settings, brokers, admin, consumer, topics.ids(), waitingBytes).serve();
             }
         }
     }

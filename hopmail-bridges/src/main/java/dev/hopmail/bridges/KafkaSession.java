@@ -33,6 +33,7 @@ final class KafkaSession implements ConsumerRebalanceListener {
 
     private final Bridge bridge;
     private final KafkaBridge.Settings settings;
+    private final KafkaBrokers brokers;
     private final Admin admin;
     private final Consumer<byte[], byte[]> consumer;
     private final Map<String, Uuid> topicIds;
@@ -48,12 +49,14 @@ final class KafkaSession implements ConsumerRebalanceListener {
     KafkaSession(
             Bridge bridge,
             KafkaBridge.Settings settings,
+            KafkaBrokers brokers,
             Admin admin,
             Consumer<byte[], byte[]> consumer,
             Map<String, Uuid> topicIds,
             Map<TopicPartition, Long> waitingBytes) {
         this.bridge = bridge;
         this.settings = settings;
+        this.brokers = brokers;
         this.admin = admin;
         this.consumer = consumer;
         this.topicIds = topicIds;
@@ -81,7 +84,9 @@ final class KafkaSession implements ConsumerRebalanceListener {
         Round round = new Round();
         round.poll();
         if (round.broughtNews || System.nanoTime() - topicsCheckedAt > TOPIC_CHECK_NANOS) {
-            if (!KafkaTopics.read(admin, settings.topics()).ids().equals(topicIds)) {
+            KafkaTopics topics = KafkaTopics.read(admin, settings.topics());
+            brokers.note(topics);
+            if (!topics.ids().equals(topicIds)) {
                 return false;
             }
             topicsCheckedAt = System.nanoTime();

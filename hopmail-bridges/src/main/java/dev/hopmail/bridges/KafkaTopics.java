@@ -4,24 +4,28 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
-/** Those of a bridge's topics that exist, and how many partitions they have in all. */
-record KafkaTopics(Map<String, Uuid> ids, int partitions) {
+/** Those of a bridge's topics that exist, how many partitions they have in all, and their live brokers' addresses. */
+record KafkaTopics(Map<String, Uuid> ids, int partitions, Set<String> brokers) {
     private static final int DESCRIBE_MILLIS = 15_000;
 
     static KafkaTopics read(Admin admin, List<String> names) throws InterruptedException, IOException {
         Map<String, Uuid> ids = new HashMap<>();
         int partitions = 0;
+        Set<String> brokers = new TreeSet<>();
         for (var answer : admin.describeTopics(names, new DescribeTopicsOptions().timeoutMs(DESCRIBE_MILLIS))
                 .topicNameValues()
                 .values()) {
@@ -33,11 +37,20 @@ record KafkaTopics(Map<String, Uuid> ids, int partitions) {
                 }
                 ids.put(topic.name(), topic.topicId());
                 partitions += topic.partitions().size();
+                topic.partitions().stream()
+                        .flatMap(partition -> partition.replicas().stream())
+                        .filter(broker -> !broker.isEmpty())
+                        .distinct()
+                        .forEach(broker -> brokers.add(address(broker)));
             } catch (UnknownTopicOrPartitionException _) {
                 // It must not stop the others.
             }
         }
-        return new KafkaTopics(ids, partitions);
+        return new KafkaTopics(ids, partitions, brokers);
+    }
+
+    private static String address(Node broker) {
+        return (broker.host().contains(":") ? "[" + broker.host() + "]" : broker.host()) + ":" + broker.port();
     }
 
     static boolean isCompacted(Admin admin, String topic) throws InterruptedException {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -16,7 +17,9 @@ import org.apache.kafka.clients.admin.DescribeTopicsResult;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -31,6 +34,7 @@ class KafkaClientsTest {
     /** Each runs as one admin client is made. */
     private final Queue<Runnable> connections = new ArrayDeque<>(List.<Runnable>of(() -> {}));
 
+    private final List<Object> bootstraps = new ArrayList<>();
     private final Path deadLetters;
     private boolean revoked;
 
@@ -46,9 +50,12 @@ class KafkaClientsTest {
         deadLetters = home.resolve("dead");
     }
 
-    private Admin admin(Uuid id) {
+    private Admin admin(Map<String, Object> config, Uuid id) {
+        bootstraps.add(config.get("bootstrap.servers"));
+        List<Node> replicas = List.of(new Node(1, "kafka-2", 9092), new Node(2, "::1", 9093), new Node(3, "", -1));
+        var partitions = List.of(new TopicPartitionInfo(0, replicas.getFirst(), replicas, replicas));
         connections.remove().run();
-        var topic = KafkaFuture.completedFuture(new TopicDescription("alarms", false, List.of(), Set.of(), id));
+        var topic = KafkaFuture.completedFuture(new TopicDescription("alarms", false, partitions, Set.of(), id));
         var described = new DescribeTopicsResult(null, Map.of("alarms", topic)) {};
         return (Admin) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {Admin.class}, (_, _, _) -> described);
@@ -63,7 +70,7 @@ class KafkaClientsTest {
     private Throwable run(Bridge bridge, Uuid topicId) {
         var settings = new KafkaBridge.Settings("played", List.of("alarms"), "hopmail", Map.of(), null, true);
         return catchThrowable(
-                () -> new KafkaBridge(bridge, settings, _ -> admin(topicId), _ -> consumer).run(() -> {}));
+                () -> new KafkaBridge(bridge, settings, config -> admin(config, topicId), _ -> consumer).run(() -> {}));
     }
 
     private static Runnable throwing(RuntimeException failure) {
@@ -84,6 +91,14 @@ class KafkaClientsTest {
         connections.add(throwing(new ConfigException("No resolvable bootstrap urls")));
         connections.add(throwing(end));
         assertThat(run(Uuid.ONE_UUID)).isSameAs(end);
+    }
+
+    @Test
+    void newClientsKnowTheBrokersThatTheOldOnesHeardOf() throws IOException {
+        consumer.schedulePollTask(throwing(new TimeoutException()));
+        connections.add(throwing(end));
+        assertThat(run(Uuid.ONE_UUID)).isSameAs(end);
+        assertThat(bootstraps).containsExactly("played", "played,[::1]:9093,kafka-2:9092");
     }
 
     @Test
