@@ -76,7 +76,8 @@ public final class MqttBridge {
         this.bridge = bridge;
         this.broker = broker;
         this.settings = settings;
-        topicsKey = "mqtt " + broker + " " + broker.clientId();
+        // No note names the broker, whose replacement may have another address.
+        topicsKey = "mqtt topics " + broker.clientId();
     }
 
     /** Whether two different filters match a common topic. */
@@ -125,7 +126,7 @@ public final class MqttBridge {
     }
 
     private void noteEra() {
-        String key = topicsKey + " era";
+        String key = "mqtt era " + broker.clientId();
         String era = Long.toString(bridge.era());
         if (!List.of("", era).contains(bridge.notebook.get(key))) {
             bridge.deadLetters.gap(

@@ -35,7 +35,7 @@ class BridgeTest {
     private final List<String> addressees = new ArrayList<>();
     private final List<String> settled = new ArrayList<>();
     private final List<String> released = new ArrayList<>();
-    private long era = 1;
+    long era = 1;
     private int level = Bridge.SIDINGS_LEVEL;
     private Source.Patience patience = (_, _) -> true;
     private @Nullable Object keeper;

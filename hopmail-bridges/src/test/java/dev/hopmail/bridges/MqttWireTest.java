@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -34,18 +35,23 @@ class MqttWireTest {
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final CountDownLatch ready = new CountDownLatch(1);
     private final Path deadLetters;
+    private final Future<?> firstRun;
 
     MqttWireTest(@TempDir Path home) throws IOException {
         deadLetters = home.resolve("dead");
         broker.setSoTimeout(60_000);
-        var _ = threads.submit(() -> {
-            try (Bridge bridge = new BridgeTest().bridge(deadLetters)) {
+        firstRun = start("127.0.0.1", new BridgeTest(), ready);
+    }
+
+    private Future<?> start(String host, BridgeTest cluster, CountDownLatch started) {
+        return threads.submit(() -> {
+            try (Bridge bridge = cluster.bridge(deadLetters)) {
                 var login = new MqttBroker.Login(null, null, null, null, null);
                 new MqttBridge(
                                 bridge,
-                                new MqttBroker("127.0.0.1:" + broker.getLocalPort(), "hopmail", login),
+                                new MqttBroker(host + ":" + broker.getLocalPort(), "hopmail", login),
                                 new MqttBridge.Settings(List.of("t"), "{topic}", null, null))
-                        .run(ready::countDown);
+                        .run(started::countDown);
                 return true;
             }
         });
@@ -134,6 +140,29 @@ class MqttWireTest {
         }
         accept().close();
         assertThat(deadLetters).content().containsOnlyOnce("gap");
+    }
+
+    @Test
+    void aLostSessionAndARestoreAreGapsAtAnotherAddressToo() throws Exception {
+        try (Socket line = accept()) {
+            welcomeAfresh(line, ready);
+            firstRun.cancel(true);
+        }
+        assertThat(deadLetters).isEmptyFile();
+        BridgeTest restored = new BridgeTest();
+        restored.era++;
+        CountDownLatch readyAgain = new CountDownLatch(1);
+        var _ = start("localhost", restored, readyAgain);
+        try (Socket line = accept()) {
+            welcomeAfresh(line, readyAgain);
+            assertThat(deadLetters).content().contains("has lost this session", "was restored");
+        }
+    }
+
+    private static void welcomeAfresh(Socket line, CountDownLatch started) throws Exception {
+        write(line, "2003000000");
+        write(line, "9004" + await(line, SUBSCRIBE).substring(0, 4) + "0001");
+        assertThat(started.await(1, TimeUnit.MINUTES)).isTrue();
     }
 
     @Test
