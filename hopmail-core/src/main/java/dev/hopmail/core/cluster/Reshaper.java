@@ -147,7 +147,8 @@ public final class Reshaper {
         }
         for (String member : members) {
             if (!up.contains(member)) {
-                throw new IllegalArgumentException(member + " is not running; start or replace it first");
+                throw new IllegalArgumentException(
+                        member + " is not running, or cannot write to its disk; start, mend or replace it first");
             }
         }
         members.sort(Comparator.comparing(member -> !atHome(member, group)));
@@ -189,8 +190,9 @@ public final class Reshaper {
                         .thenComparing(server -> unfit.contains(server.name()) || isSpare(server))
                         .thenComparingInt(server -> load(server.name()))
                         .thenComparing(spreader.evenestBeside(others)))
-                .orElseThrow(() -> new IllegalArgumentException("only " + members.size() + " running servers can hold "
-                        + group.label() + "; add more with: hopmail servers add"))
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "only " + members.size() + " running servers with working disks can hold " + group.label()
+                                + "; add more with: hopmail servers add"))
                 .name();
     }
 

@@ -112,7 +112,8 @@ final class HostChanges {
             // A log is founded only by all of its members together.
             throw new HopmailException(
                     Problem.CONFLICT,
-                    "a new district needs " + size + " running depot servers, and there are " + depotServers.size());
+                    "a new district needs " + size + " running depot servers whose disks work, and there are "
+                            + depotServers.size());
         }
         int id = nextId(groups);
         added.add(new Group(id, Kind.DEPOT, new Spreader(groups, map.hosts()).choose(depotServers, size, region)));

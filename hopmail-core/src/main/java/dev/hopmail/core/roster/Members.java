@@ -24,6 +24,9 @@ public interface Members {
     /** Deletes the data of groups that are not running. */
     void deleteStrays();
 
+    /** Whether the server cannot write its log, so that a member started now would do nothing. */
+    boolean diskFails();
+
     /** Asks a running member for its log's status. The answer may come on any thread, or never. */
     default void status(int group, Consumer<LogStatus> answer) {
         visit(group, member -> answer.accept(member.logStatus()));

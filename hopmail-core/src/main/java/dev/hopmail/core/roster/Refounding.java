@@ -72,7 +72,7 @@ final class Refounding {
     }
 
     private boolean replace(Group depot, Server lost) {
-        Set<String> up = watchers.up();
+        Set<String> up = watchers.working();
         for (Server heir : heirs(depot, lost, up)) {
             try {
                 List<String> founders = servers.moved(depot, lost, heir).members();

@@ -265,17 +265,18 @@ public final class Roster implements Service<RosterRecord> {
                         .remove(
                                 remove.name(),
                                 remove.heir().isEmpty() ? List.of() : List.of(remove.heir()),
-                                watchers.up());
-            case RosterRequest.SetGroupSize set -> Reshaping.setSize(decision, set.size(), watchers.up());
-            case RosterRequest.SetNear set -> Reshaping.setNear(decision, set, watchers.up());
+                                watchers.working());
+            case RosterRequest.SetGroupSize set -> Reshaping.setSize(decision, set.size(), watchers.working());
+            case RosterRequest.SetNear set -> Reshaping.setNear(decision, set, watchers.working());
             case RosterRequest.AddHosts add ->
-                new HostChanges(decision, watchers.up()).add(add.hosts(), add.newDistrict());
-            case RosterRequest.RemoveHosts remove -> new HostChanges(decision, watchers.up()).remove(remove.hosts());
+                new HostChanges(decision, watchers.working()).add(add.hosts(), add.newDistrict());
+            case RosterRequest.RemoveHosts remove ->
+                new HostChanges(decision, watchers.working()).remove(remove.hosts());
             case RosterRequest.MoveHosts move ->
-                new HostChanges(decision, watchers.up()).move(move.hosts(), move.depot());
+                new HostChanges(decision, watchers.working()).move(move.hosts(), move.depot());
             case RosterRequest.SetBalancing set -> Balancer.set(decision, set.on());
             case RosterRequest.Drain drain ->
-                new HostChanges(decision, watchers.up()).drain(drain.hosts(), drain.draining());
+                new HostChanges(decision, watchers.working()).drain(drain.hosts(), drain.draining());
             case RosterRequest.AssignDevices assign -> new DeviceChanges(decision).assign(assign);
             case RosterRequest.UnassignDevices unassign -> new DeviceChanges(decision).unassign(unassign.devices());
             case RosterRequest.Allow allow -> new AccessChanges(decision).allow(allow.grant(), allow.allowed());
@@ -417,7 +418,7 @@ public final class Roster implements Service<RosterRecord> {
         } else if (frame instanceof DistrictFrame.Work report && context.leading()) {
             balancer.heard(link.peerGroup(), report);
         } else if (frame instanceof DistrictFrame.Stuck stuck && context.leading() && state.founded()) {
-            decideAlone(decision -> balancer.callOff(decision, watchers.up(), stuck));
+            decideAlone(decision -> balancer.callOff(decision, watchers.working(), stuck));
         } else if (frame instanceof RosterFrame.Relay relay && context.leading()) {
             relayed(
                     relay.caller().name(),
@@ -534,7 +535,7 @@ public final class Roster implements Service<RosterRecord> {
                     false, state.version(), state.founded() ? state.maps().since(watch.have()) : null));
             return;
         }
-        watchers.heard(link, watch.have());
+        watchers.heard(link, watch);
         upgrades.reported(state, link.peer(), link.peerRelease());
         watchers.formed.addAll(watch.formed());
         link.send(new RosterFrame.Pulse(true, state.version(), null));
@@ -596,7 +597,7 @@ public final class Roster implements Service<RosterRecord> {
         if (!moved.isEmpty()) {
             Map<String, Long> versions = Map.copyOf(moved);
             moved.clear();
-            decideAlone(decision -> new HostChanges(decision, watchers.up()).finishMoves(versions));
+            decideAlone(decision -> new HostChanges(decision, watchers.working()).finishMoves(versions));
         }
         if (context.env().nanos() - reviewedNanos < REVIEW_NANOS || !watchers.complete() || deciding) {
             return;
@@ -604,14 +605,14 @@ public final class Roster implements Service<RosterRecord> {
         reviewedNanos = context.env().nanos();
         weak.due(map)
                 .forEach((server, groups) -> groups.forEach(
-                        group -> decideAlone(decision -> weak.move(decision, server, group, watchers.up()))));
-        if (reshaping.due(map, watchers.up(), reviewedNanos)) {
-            decideAlone(decision -> Reshaping.startMoves(decision, watchers.up(), weak.unfit(decision)));
+                        group -> decideAlone(decision -> weak.move(decision, server, group, watchers.working()))));
+        if (reshaping.due(map, watchers.working(), reviewedNanos)) {
+            decideAlone(decision -> Reshaping.startMoves(decision, watchers.working(), weak.unfit(decision)));
         }
         enqueue(new Task(
                 SELF,
                 decision -> {
-                    balancer.review(decision, watchers.up());
+                    balancer.review(decision, watchers.working());
                     return () -> DONE;
                 },
                 _ -> {},
@@ -620,12 +621,13 @@ public final class Roster implements Service<RosterRecord> {
             decideAlone(decision -> new Refounding(decision, watchers).replaceOneFounder());
         }
         if (!state.owed.isEmpty()) {
-            decideAlone(decision -> new Shares(decision).moveOne(watchers.up()));
+            decideAlone(decision -> new Shares(decision).moveOne(watchers.working()));
         }
         for (ClusterMap.Server server : map.servers()) {
             if (map.replaceAfterSeconds() > 0
                     && watchers.silentNanos(server.name()) > map.replaceAfterSeconds() * 1_000_000_000L) {
-                decideAlone(decision -> new ServerChanges(decision).replaceWithSpare(server.name(), watchers.up()));
+                decideAlone(
+                        decision -> new ServerChanges(decision).replaceWithSpare(server.name(), watchers.working()));
             }
         }
     }

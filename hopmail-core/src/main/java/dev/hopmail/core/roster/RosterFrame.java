@@ -20,10 +20,18 @@ public sealed interface RosterFrame extends Frame {
      *
      * @param settled groups that it leads, and whose logs have committed exactly the members in the map that it has
      * @param formed groups of which it has any log
+     * @param diskFails whether its members have stopped until its disk works again
      */
     @Tag(110)
-    record Watch(MapStamp have, List<Integer> settled, List<Integer> formed, Landmark seen)
-            implements RosterFrame, Control, Testimony {}
+    record Watch(
+            MapStamp have,
+            List<Integer> settled,
+            List<Integer> formed,
+            Landmark seen,
+            @Since(Watch.DISK_LEVEL) boolean diskFails)
+            implements RosterFrame, Control, Testimony {
+        static final int DISK_LEVEL = 7;
+    }
 
     /**
      * The answer to a heartbeat, which the roster's leader also sends unasked when the map changes.

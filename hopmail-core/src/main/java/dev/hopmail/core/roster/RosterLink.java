@@ -22,6 +22,7 @@ final class RosterLink {
     private final Env env;
     private final String server;
     private final Seen seen;
+    private final Members members;
     private @Nullable Link link;
     private boolean leads;
     private boolean awaitingPulse;
@@ -31,7 +32,8 @@ final class RosterLink {
     private long leaderVersion;
     private int attempt;
 
-    RosterLink(Env env, String server, Seen seen) {
+    RosterLink(Env env, String server, Seen seen, Members members) {
+        this.members = members;
         this.seen = seen;
         this.env = env;
         this.server = server;
@@ -53,7 +55,8 @@ final class RosterLink {
                     topology.stamp(),
                     settled,
                     formed,
-                    seen.of(ClusterMap.ROSTER).atLevel(link.level())));
+                    seen.of(ClusterMap.ROSTER).atLevel(link.level()),
+                    members.diskFails() && env.levels().current() >= RosterFrame.Watch.DISK_LEVEL));
         }
     }
 

@@ -53,7 +53,7 @@ final class ServerChanges {
      * Moves a server's groups to others.
      *
      * @param heirs the servers to take them. A group that none of these can join goes to any that is up
-     * @param up the servers that the roster hears
+     * @param up the servers that the roster hears, and whose disks work
      */
     void remove(String name, List<String> heirs, Set<String> up) {
         if (map.retiring().contains(name) || map.revoked().contains(RosterState.revocationOfServer(name))) {
@@ -136,8 +136,8 @@ final class ServerChanges {
                                 .thenComparingInt(server -> rules.misplaced(group.id(), replacing(group, old, server))))
                         .orElseThrow(() -> new HopmailException(
                                 Problem.CONFLICT,
-                                "no other running server can take " + name + "'s place in " + group.label()
-                                        + "; add one with: hopmail servers add"));
+                                "no other running server with a working disk can take " + name + "'s place in "
+                                        + group.label() + "; add one with: hopmail servers add"));
                 spreader.joined(heir.name(), others.stream().map(Server::name).toList());
                 moved.add(moved(group, old, heir));
             }
@@ -172,7 +172,9 @@ final class ServerChanges {
         }
         if (!up.contains(name)) {
             throw new HopmailException(
-                    Problem.CONFLICT, name + " is not running, or cannot reach the roster; start it first");
+                    Problem.CONFLICT,
+                    name
+                            + " is not running, cannot reach the roster, or cannot write to its disk; start or mend it first");
         }
         return heir;
     }

@@ -75,7 +75,7 @@ public final class ServerSupervisor implements Node {
                 .among(topology.map().servers().stream()
                         .map(ClusterMap.Server::name)
                         .toList());
-        roster = new RosterLink(env, server, seen);
+        roster = new RosterLink(env, server, seen, members);
         settling = new Settling(env, server, members);
         formed = new FormedGroups(env, members);
         relays = new Relays(env, roster);
@@ -143,7 +143,7 @@ public final class ServerSupervisor implements Node {
     }
 
     private void askForMap(Link link) {
-        link.send(new RosterFrame.Watch(topology.stamp(), List.of(), List.of(), Landmark.NONE));
+        link.send(new RosterFrame.Watch(topology.stamp(), List.of(), List.of(), Landmark.NONE, false));
     }
 
     private void beat() {

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The supervisors that follow the roster's leader: which map each has, and when each was last heard. */
@@ -45,6 +46,7 @@ final class Watchers {
 
         long namedVersion;
         boolean open = true;
+        boolean diskFails;
 
         Watcher(Link link) {
             this.link = link;
@@ -57,10 +59,12 @@ final class Watchers {
         pushedNanos = sinceNanos - PUSH_GAP_NANOS;
     }
 
-    void heard(Link link, MapStamp have) {
+    void heard(Link link, RosterFrame.Watch watch) {
+        MapStamp have = watch.have();
         Watcher watcher = byServer.compute(
                 link.peer().name(), (_, old) -> old != null && old.link.equals(link) ? old : new Watcher(link));
         watcher.heardNanos = env.nanos();
+        watcher.diskFails = watch.diskFails();
         watcher.namedVersion = have.version();
         // A heartbeat may have crossed the map on its way, so only a lasting lag means that the map was lost.
         boolean lost = env.nanos() - watcher.sentNanos > RESEND_NANOS && link.backlogBytes() == 0;
@@ -128,8 +132,18 @@ final class Watchers {
     }
 
     Set<String> up() {
+        return upAnd(_ -> true);
+    }
+
+    /** The servers that can hold a member. One that its disk has stopped still beats, but is no more use to a group than a dead one. */
+    Set<String> working() {
+        return upAnd(watcher -> !watcher.diskFails);
+    }
+
+    private Set<String> upAnd(Predicate<Watcher> wanted) {
         return byServer.entrySet().stream()
                 .filter(entry -> entry.getValue().open && silentNanos(entry.getKey()) < UP_NANOS)
+                .filter(entry -> wanted.test(entry.getValue()))
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
     }

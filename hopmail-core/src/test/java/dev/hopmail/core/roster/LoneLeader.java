@@ -24,8 +24,10 @@ import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -37,6 +39,7 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
     private static final int PATIENCE_SECONDS = 9;
 
     final Roster roster;
+    final Set<String> fullDisks = new HashSet<>();
     private final Topology seed;
     private final Map<String, Wire> stewards = new TreeMap<>();
     private final ArrayDeque<Runnable> due = new ArrayDeque<>();
@@ -94,7 +97,9 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
 
     void beat(String server, List<Integer> settled, long have) {
         roster.receive(
-                stewards.get(server), new RosterFrame.Watch(new MapStamp(have, 0), settled, formed, Landmark.NONE));
+                stewards.get(server),
+                new RosterFrame.Watch(
+                        new MapStamp(have, 0), settled, formed, Landmark.NONE, fullDisks.contains(server)));
         commit();
     }
 

@@ -207,6 +207,26 @@ class RosterTest {
     }
 
     @Test
+    void aSpareWithAFullDiskGetsNoGroupUntilItsDiskWorks() {
+        leader.fullDisks.add("spare");
+        addSpare("spare", "north", "d");
+        giveShare("spare", "north", "d");
+        leader.pass(10);
+        leader.down("server-0");
+        leader.pass(100);
+
+        assertThat(groupsOn("spare")).isEmpty();
+        assertThat(refusal(leader.ask(new RosterRequest.RemoveServer("server-0", "spare"))))
+                .contains("cannot write to its disk");
+        assertThat(refusal(leader.ask(new RosterRequest.RemoveServer("server-0", ""))))
+                .contains("no other running server with a working disk");
+
+        leader.fullDisks.clear();
+        leader.pass(3);
+        assertThat(leader.map().groups()).allMatch(group -> group.members().contains("spare"));
+    }
+
+    @Test
     void noGroupIsCrowdedWhileTheDeadServersRegionHasAnotherThatRuns() {
         addSpare("wrongRegion", "east", "e");
         addSpare("besideHosts", "north", "x");

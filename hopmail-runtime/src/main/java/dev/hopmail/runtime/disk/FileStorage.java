@@ -125,6 +125,11 @@ public final class FileStorage implements Closeable {
         return folder.identity();
     }
 
+    /** Whether its log cannot be written now. */
+    public boolean fails() {
+        return !writer.fault().isEmpty();
+    }
+
     /** Whether no log here has an entry or a snapshot. */
     public boolean blank() {
         return damage.isEmpty()

@@ -151,6 +151,11 @@ final class RunningMembers implements Members {
     }
 
     @Override
+    public boolean diskFails() {
+        return storage.fails();
+    }
+
+    @Override
     public void visit(int group, Consumer<Member<?>> visitor) {
         Running each = running.get(group);
         if (each != null) {

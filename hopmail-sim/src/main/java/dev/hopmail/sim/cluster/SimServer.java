@@ -325,6 +325,12 @@ public final class SimServer {
         }
 
         @Override
+        public boolean diskFails() {
+            return folder.disks().values().stream()
+                    .anyMatch(disk -> !disk.fault().isEmpty());
+        }
+
+        @Override
         public void visit(int group, Consumer<Member<?>> visitor) {
             Running found = running.get(group);
             if (found != null) {
