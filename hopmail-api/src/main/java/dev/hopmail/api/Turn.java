@@ -23,7 +23,10 @@ public interface Turn {
     /** Rises with each change of host. A restore takes it back, with the rest of the agent. */
     long incarnation();
 
-    /** The time at the start of the turn: the host's wall clock, kept within a second of most of its depot's servers. */
+    /**
+     * The time at the start of the turn: the host's wall clock, kept within a second of most of its depot's servers. If
+     * that has gone back since this turn's timer fell due, it is no earlier than {@link Timer#due}.
+     */
     Instant now();
 
     /** Reads a value, including this turn's own writes. */

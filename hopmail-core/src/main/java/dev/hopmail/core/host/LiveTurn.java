@@ -82,7 +82,9 @@ final class LiveTurn implements Turn {
         this.actions = actions;
         this.workshop = workshop;
         this.memory = guest.memory;
-        this.micros = workshop.clock().micros();
+        long now = workshop.clock().micros();
+        // The clock may have gone back since it showed that the timer was due.
+        this.micros = step.timer == null ? now : Math.max(now, step.timer.dueMicros());
         this.undo = job.undoable ? new Undo(memory) : null;
     }
 
