@@ -140,6 +140,30 @@ class SourcesTest {
         assertThat(heard()).isEqualTo(100);
     }
 
+    @Test
+    void soAreTheOthersVeryEventsThoughOneHasDiffered() {
+        report("host-1", 0, 100, "trip");
+        report("host-2", 0, 1, "close");
+        assertThat(report("host-2", 1, 5, "trip")).allMatch(SourcesTest::mayHaveActed);
+        assertThat(heard()).isEqualTo(101);
+    }
+
+    @Test
+    void ofTwoDevicesWithNoTimesOnlyTheOneThatLagsIsRefused() {
+        reportUntimed("host-1", 0, 100, "trip");
+        assertThat(reportUntimed("host-2", 0, 1, "close")).allMatch(Receipt::acknowledged);
+        assertRefusedBelow(100, reportUntimed("host-2", 1, 200, "trip"));
+        assertRefusedBelow(200, reportUntimed("host-1", 100, 300, "trip"));
+        assertRefusedBelow(300, reportUntimed("host-2", 200, 300, "trip"));
+        assertThat(heard()).isEqualTo(301);
+    }
+
+    private static void assertRefusedBelow(long number, List<Receipt> receipts) {
+        assertThat(receipts)
+                .allMatch(receipt ->
+                        receipt.number() < number ? mayHaveActed(receipt) : receipt.status() == Receipt.Status.SAVED);
+    }
+
     private static boolean mayHaveActed(Receipt receipt) {
         return receipt.status() == Receipt.Status.UNKNOWN && receipt.problem() == Problem.TOO_OLD;
     }
@@ -204,6 +228,17 @@ class SourcesTest {
         report("host-2", 0, 12, "trip");
         assertThat(report("host-1", 10, 12, "trip")).allMatch(SourcesTest::mayHaveActed);
         assertThat(heard()).isEqualTo(22);
+    }
+
+    @Test
+    void norOneThatGoesOnThereWithTheVeryNextNumber() {
+        report("host-1", 0, 10, "first boot");
+        clockAhead = 500;
+        report("host-2", 0, 10, "second boot");
+        report("host-1", 10, 11, "second boot");
+        report("host-2", 11, 200, "second boot");
+        assertThat(report("host-1", 100, 110, "second boot")).allMatch(SourcesTest::mayHaveActed);
+        assertThat(heard()).isEqualTo(210);
     }
 
     @Test
