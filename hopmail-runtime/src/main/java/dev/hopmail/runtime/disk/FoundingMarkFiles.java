@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
@@ -43,6 +44,26 @@ public final class FoundingMarkFiles {
 
     public FoundingMark of(int group, Eras eras) {
         return FoundingMark.of(group, eras, marks, (_, era) -> Thread.startVirtualThread(() -> write(group, era)));
+    }
+
+    /** Given all groups by the roster's word. Any other was a former cluster's, and its number may be given out again. */
+    public void keepOnly(Set<Integer> groups) {
+        if (marks.keySet().retainAll(groups)) {
+            Thread.startVirtualThread(this::deleteForgotten);
+        }
+    }
+
+    private synchronized void deleteForgotten() {
+        try {
+            for (Path file : Disk.list(folder)) {
+                Matcher name = NAME.matcher(String.valueOf(file.getFileName()));
+                if (name.matches() && !marks.containsKey(Integer.valueOf(name.group(1)))) {
+                    Files.delete(file);
+                }
+            }
+        } catch (IOException e) {
+            LOG.warn("cannot delete a former cluster's marks from {}: {}", folder, e.toString());
+        }
     }
 
     /** A folder that takes no writes must not stop the server. Its next start tries again. */

@@ -32,7 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A server's members, over its one store. All share a thread while they are light, but for the roster, which takes long steps. */
@@ -47,7 +47,8 @@ final class RunningMembers implements Members {
     private final SpillFolder spill;
     private final Map<Integer, Running> running = new HashMap<>();
     private Map<String, List<String>> firstDevices = Map.of();
-    private IntFunction<FoundingMark> marks = _ -> FoundingMark.NONE;
+    private @Nullable FoundingMarkFiles marks;
+    private List<ClusterMap.Group> groups = List.of();
     private @Nullable List<String> revoked;
     private Consumer<SpillDamage> onDamage = Halt::because;
 
@@ -76,7 +77,7 @@ final class RunningMembers implements Members {
 
     /** Before any member starts. */
     void markIn(FoundingMarkFiles files) {
-        marks = group -> files.of(group, network.eras());
+        marks = files;
     }
 
     @Override
@@ -91,8 +92,8 @@ final class RunningMembers implements Members {
                 : network.sharingLoop(thread, group.id());
         SpillFolder.Share spilled = spill.share(group.id(), group.kind() == ClusterMap.Kind.DEPOT);
         loop.spillTo(spilled);
-        ReplicatedLog.Factory log =
-                Raft.factory(disk, server, group.founders(), LogTuning.DEFAULT, marks.apply(group.id()));
+        FoundingMark mark = marks == null ? FoundingMark.NONE : marks.of(group.id(), network.eras());
+        ReplicatedLog.Factory log = Raft.factory(disk, server, group.founders(), LogTuning.DEFAULT, mark);
         Member<?> member = switch (group.kind()) {
             case ROSTER ->
                 new Member<RosterRecord>(
@@ -117,6 +118,7 @@ final class RunningMembers implements Members {
 
     @Override
     public void update(Topology topology) {
+        groups = topology.map().groups();
         network.list(topology.map());
         if (!topology.map().revoked().equals(revoked)) {
             revoked = topology.map().revoked();
@@ -148,6 +150,9 @@ final class RunningMembers implements Members {
         List.copyOf(storage.groups()).stream()
                 .filter(group -> !running.containsKey(group))
                 .forEach(storage::delete);
+        if (marks != null) {
+            marks.keepOnly(groups.stream().map(ClusterMap.Group::id).collect(Collectors.toSet()));
+        }
     }
 
     @Override
