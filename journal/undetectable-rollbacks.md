@@ -74,7 +74,7 @@ Every running machine has the same bits in both, its founding marks included. In
 
 - If D was added to the map after the images, the second run is a plain power cut from which every group has returned. It must serve, and there is nobody to wait for. So no rule ends the case.
 - If D is in the imaged map, a home could wait for it. That [was the rule once](witnesses.md), and a district that never started then stopped all creations after every power cut.
-  `SilentDepotTest.oneThatHasNeverStartedHoldsUpOnlyItsOwnAgents` demands service there, and the two expected failures beside it are first runs.
+  `SilentDepotTest.oneThatHasNeverStartedHoldsUpOnlyItsOwnAgents` demands service there, and the two expected failures beside it are first runs. Waiting would cost only time, so this case is listed as a bug.
 - The same goes for waiting for a roster that had not formed in the images. It narrows the case only until that roster, which may have gone back too, answers.
 
 ## What a witness can tell afterwards

@@ -8,6 +8,6 @@
 
 **Fix.** The file is overwritten in place, which needs none. If that fails too, the supervisor tries again at each beat.
 
-**Test.** `LevelsTest.aLevelThatTheDiskRefusesIsOfferedUntilItIsSaved`, and the fault script of this name.
+**Test.** `LevelsTest.aLevelThatTheDiskRefusesIsOfferedUntilItIsSaved`, `LevelFileTest`, and the fault script of this name.
 
 **Cost.** None is known. A server that ends while its disk refuses even that write notes the level at its next start.

@@ -11,6 +11,7 @@ import dev.hopmail.core.backup.Backup;
 import dev.hopmail.core.backup.BackupJob;
 import dev.hopmail.core.backup.MemoryStore;
 import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
@@ -21,6 +22,7 @@ import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.restore.Remains;
+import dev.hopmail.core.restore.Restorer;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.core.roster.StagingRequest;
@@ -255,6 +257,31 @@ class RollingUpgradeTest {
 
         assertThatThrownBy(() -> restore(store))
                 .hasMessageContainingAll("install this command's release there", "may have forgotten revocations");
+    }
+
+    @KnownIssue
+    void aMajorityThatIsCutOffJustBeforeARestoreIsAnnouncedStopsServing() {
+        upgradeAllBut();
+        Remains remains = Remains.of(Backup.open(backUp()));
+        SimRestore restore = new SimRestore(rig.cluster);
+        Restorer restorer = restore.restorer(restore.plan(remains));
+        restorer.stage();
+        List<SimMachine> majority = List.of(machine("server-2"), machine("server-3"));
+        var _ = rig.network.partition(
+                majority,
+                rig.cluster.machines().stream()
+                        .filter(each -> !majority.contains(each))
+                        .toList(),
+                true);
+        rig.network.tap((_, to, frame, _) -> !(frame instanceof CallFrame.Call && majority.contains(to)));
+
+        assertThat(restorer.announce()).containsExactlyInAnyOrder("server-2", "server-3");
+        restore.end();
+        rig.runSeconds(20);
+
+        ExpectedFailure.rightBehaviour(() -> assertThat(rig.cluster.servers())
+                .flatMap(server -> server.members().values())
+                .noneMatch(running -> running.member().leading()));
     }
 
     private void emptyServers() {
