@@ -1,5 +1,6 @@
 package dev.hopmail.core.log;
 
+import dev.hopmail.core.store.Footprint;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,7 @@ final class EntryArrays {
     private static final int MOST_SPARE_BYTES = 12 << 20;
 
     private final List<ArrayDeque<byte[]>> spare = new ArrayList<>();
-    private int spareBytes;
+    private long spareBytes;
 
     EntryArrays() {
         for (int bits = LEAST_BITS; bits <= MOST_BITS; bits++) {
@@ -33,16 +34,16 @@ final class EntryArrays {
         if (array == null) {
             return new byte[1 << bits];
         }
-        spareBytes -= array.length;
+        spareBytes -= footprint(array);
         return array;
     }
 
     /** One from {@link #take} that no thread will read again. */
     void giveBack(byte[] array) {
         int bits = bitsFor(array.length);
-        if (bits <= MOST_BITS && spareBytes + array.length <= MOST_SPARE_BYTES) {
+        if (bits <= MOST_BITS && spareBytes + footprint(array) <= MOST_SPARE_BYTES) {
             spare.get(bits - LEAST_BITS).addFirst(array);
-            spareBytes += array.length;
+            spareBytes += footprint(array);
         }
     }
 
@@ -50,9 +51,14 @@ final class EntryArrays {
     void trim() {
         for (ArrayDeque<byte[]> size : spare) {
             for (int left = Math.ceilDiv(size.size(), 4); left > 0; left--) {
-                spareBytes -= size.removeLast().length;
+                spareBytes -= footprint(size.removeLast());
             }
         }
+    }
+
+    /** The heap that it takes, which for a full entry is twice its length. */
+    static long footprint(byte[] array) {
+        return array.length + Footprint.padding(array.length);
     }
 
     private static int bitsFor(int bytes) {

@@ -68,8 +68,10 @@ final class EntryCache {
         ring[slot(index, ring)] = null;
     }
 
-    private static int footprint(LogEntry entry) {
-        return entry.bytes() + entry.data().array().length - entry.data().length();
+    private static long footprint(LogEntry entry) {
+        return entry.bytes()
+                + EntryArrays.footprint(entry.data().array())
+                - entry.data().length();
     }
 
     private static int slot(long index, @Nullable LogEntry[] ring) {
