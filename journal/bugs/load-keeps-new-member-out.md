@@ -8,7 +8,7 @@ On real processes, with a spare's line a little thinner than the load, it had no
 **Cause.** A newcomer had to come within 5 to 10 s of the log's end. One that is no quicker than the log keeps the distance that its first copy took.
 
 **Fix.** The leader follows it in rounds, each of which ends when it holds what the log had as that round began. If a round is not a quarter shorter than the last, the newcomer may vote,
-provided that it is verified and most of the new voters are close without it. One that gains faster waits until it is close, as before. One whose disk hangs ends no round.
+provided that it is verified, most of the new voters are close without it, and [the group gets no weaker](replacement-ends-before-it-is-safe.md). One that gains faster waits until it is close, as before. One whose disk hangs ends no round.
 
 **Tests.** `LateNewcomerTest`, and `faults/log/load-keeps-new-member-out`, whose replacement took 57 s.
 

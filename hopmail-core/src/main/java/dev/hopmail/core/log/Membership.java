@@ -21,7 +21,7 @@ record Membership(List<String> voters, List<String> learners, List<String> forme
      * The next membership on the way to the aim, or this one if no step is safe yet.
      *
      * @param caughtUp whether a present member is verified, answering and close behind the leader
-     * @param outrun whether a newcomer has its copy, but comes no closer. It may join a majority that can commit without it
+     * @param outrun whether a newcomer has its copy, but comes no closer. It may join a majority that can commit without it, if that leaves the group no weaker
      */
     Membership stepToward(List<String> aim, Predicate<String> caughtUp, Predicate<String> outrun) {
         if (learners.isEmpty() && voters.size() == aim.size() && voters.containsAll(aim)) {
@@ -32,8 +32,14 @@ record Membership(List<String> voters, List<String> learners, List<String> forme
         if (!newcomers.equals(learners)) {
             return new Membership(voters, newcomers, former);
         }
-        boolean ready = learners.stream().allMatch(caughtUp.or(outrun))
-                && aim.stream().filter(caughtUp).count() > aim.size() / 2;
+        long spare = spare(aim, caughtUp);
+        boolean ready = spare >= 0
+                && learners.stream().allMatch(spare >= spare(voters, caughtUp) ? caughtUp.or(outrun) : caughtUp);
         return ready ? new Membership(aim, List.of(), voters) : this;
+    }
+
+    /** How many of those could fail before commits had to wait for one that is behind. */
+    private static long spare(List<String> members, Predicate<String> caughtUp) {
+        return members.stream().filter(caughtUp).count() - (members.size() / 2 + 1);
     }
 }

@@ -37,6 +37,11 @@ class LateNewcomerTest {
         group.aimFor(List.of("s0", "s1", "s3"));
     }
 
+    private void joinInPlaceOfALostOne(double pace) {
+        group.member(2).kill();
+        join(pace);
+    }
+
     private boolean joinsWithin(int seconds) {
         for (int second = 0; second < seconds && !votes(); second++) {
             load(1);
@@ -51,14 +56,24 @@ class LateNewcomerTest {
     @ParameterizedTest
     @ValueSource(doubles = {1, 0.7})
     void oneThatComesNoCloserVotesWhileTheLoadLasts(double pace) {
-        join(pace);
+        joinInPlaceOfALostOne(pace);
 
+        assertThat(joinsWithin(900)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {1, 0.7})
+    void butNotInPlaceOfASoundOneUntilThatIsSwitchedOff(double pace) {
+        join(pace);
+        assertThat(joinsWithin(900)).isFalse();
+
+        group.member(2).kill();
         assertThat(joinsWithin(900)).isTrue();
     }
 
     @Test
     void oneThatGainsOnTheLogVotesOnlyOnceItIsClose() {
-        join(1.6);
+        joinInPlaceOfALostOne(1.6);
 
         assertThat(joinsWithin(900)).isTrue();
         assertThat(group.leader().log.lastIndex() - newcomer.log.syncedIndex()).isLessThan(12_000 / ENTRY_MILLIS);
@@ -66,7 +81,7 @@ class LateNewcomerTest {
 
     @Test
     void oneWhoseDiskHangsOnTheWayDoesNot() {
-        join(1);
+        joinInPlaceOfALostOne(1);
         load(30);
         newcomer.disk.writeDelay(_ -> 1_000_000 * MILLI);
 
