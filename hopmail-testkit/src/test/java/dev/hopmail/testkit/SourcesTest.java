@@ -222,6 +222,19 @@ class SourcesTest {
     }
 
     @Test
+    void norDoesOneThatThenGoesBackAndForth() {
+        report("host-1", 0, 10, "first boot");
+        clockAhead = 500;
+        report("host-2", 0, 40, "second boot");
+        report("host-1", 40, 45, "second boot");
+        report("host-2", 45, 50, "second boot");
+        report("host-1", 50, 120, "second boot");
+        long before = heard();
+        assertThat(report("host-2", 90, 95, "second boot")).allMatch(SourcesTest::mayHaveActed);
+        assertThat(heard()).isEqualTo(before);
+    }
+
+    @Test
     void norDoesOneThatRepeatsTheVeryNextNumberThere() {
         report("host-1", 0, 10, "trip");
         clockAhead = 500;
