@@ -124,3 +124,57 @@ The other two are caught now. The new fault scripts were not tried in this way.
 |---|---|---|
 | A listing reads the map again if a parcel has gone to an unused depot | The server that it asked had the new map | In `aClientThatLastSaw…` that server has none |
 | The bridge keeps a record new when it comes from disk | Only the files' half had a test | `BridgeTest.aNewRecordFromDisk…` |
+
+## From `737afd97` to `eac77ffd`
+
+A fourth model, which wrote none of these changes, read them. Nobody else has read its repairs.
+
+| Test | Verdict | What passes that did not |
+|---|---|---|
+| The revert `e09c2fb5` | Was weaker, mended | It deleted a case of `HinderedMoveTest`, and made one of `ShortAlertsTest` an expected failure. Both are back unchanged, with their fixes |
+| `delete_disk`, in the scripts' rigs | As strict | A new folder can no longer get the old inode by chance. `second-upgrade-in-place-waits` has that case on purpose |
+| `delete_disk`, `SimServer.swapFolder`, `aGroupWhoseDisksWereAllEmptied…` | As strict, but narrow | They drop founding marks too, which keeps each old scenario. So no seed meets an emptied folder with its marks. Only `FoundingMarkTest`, the record check and two scripts do |
+| `KeptDataTest` | Stricter in its count, narrower in reach | Both pointers must exist, where an expired one counted too. Nothing now lets an archive's pointers expire |
+| `SourcesTest.devicesThatOnlyShareAName…` | **Weaker**, with the rule | Its second device's clock was moved, since its events were the first's very own. The old input is back as `soAreTheOthersVeryEvents…`, with the new answer |
+| `SourcesTest.devicesWithNoTimesThatHaveOnceDiffered…`, deleted | **Weaker**, with the rule | Of its 600 events 301 are saved. The same input is back as `ofTwoDevicesWithNoTimes…`, which is exact about each receipt |
+| `StrayServersTest.soDoesOne…` | Stricter at level 7, was weaker at 6, mended | Nothing checked any more that the command names a cut-off majority. An expected failure in `RollingUpgradeTest` does so now, before its last assertion |
+| `StrayServersTest.aMajorityThatIsOnlyCutOff…` | **Weaker** | Its expected assertion runs the simulator, so a checker's failure would count as the known one |
+| `TwoLostFoundersTest`, deleted | As strict | The other expected failure adds no spare, but is refused for the same cause, that no running server has the depot's log |
+| `LateNewcomerTest`, `load-keeps-new-member-out`, new in this range | **Weaker**, with the rule | The old server is now killed first. A sound one's replacement need not end under that load, and a new case demands that it does not |
+| `StreamedParcelTest.soDoesOneWhoseSnapshot…`, new in this range | As strict | Its backlog went from 14 receivers to 12. It still shows the bug, with 76 MiB against 64 |
+| `FirstMessageTest.nobodyWaitsForOneThatWasRecalled`, replaced | Stricter, by the new rule | Other mail must still arrive, and what comes back is now checked |
+| `Disaster` | As strict | An announcement in doubt leads to the same wait and retry as an unheard one did |
+| `faults/run-all` | As strict | A known symptom may follow another script's name, since some scripts run another |
+| `added-hosts-miss-emptied-servers`, `restore-admits-revoked-host`, `full-disks-miss-the-level`, `RecalledCourierTest`, `RollingUpgradeTest`, former expected failures | Stricter | Nothing |
+| `timed-out-messages…`, `restore-overlooks-silent-later-servers`, two mutants, the bridges' and the roster's fixtures | As strict | They have a new variant or signature, and their old load. `faults/run-all` never gives `--restored` |
+
+### Fixes that were taken out
+
+Thirty-three parts of fixes were taken out, one at a time, and the tests of 31 failed. Among those are the alert `not-admitted`, and the mutants `emptied-servers-found-again` and `power-cut-forgets-depots`.
+Fault scripts were not tried in this way.
+
+| Not caught, or with no test on every commit | Now |
+|---|---|
+| Two devices must each have counted beside the other, and by their times | `SourcesTest.norOneThatGoesOnThere…` fails without either condition |
+| The level is written in place | `LevelFileTest`, which fails without that |
+| A promise outlasts a real process | `PromiseFilesTest`, which fails without that |
+| A real server is given its founding marks | `emptied-servers-wait-for-a-restore` runs on every commit. It passed three runs of three, in 63 to 114 s on crowded cores |
+| A server that has missed the level shows no later landmark | Still only its script, which does not run on every commit. The bug was a crash |
+
+### Entries that became limits in this range
+
+| Entry | Its proof |
+|---|---|
+| A home that goes back to images | Sound only for a depot that was added after the images. In both tests the map lists the depot, and waiting for it would cost only time. Those are a bug again |
+| A majority that misses the announcement at level 6 | It had none, and no test. It is a bug again, with an expected failure |
+| A counter that starts again at a standby makes dead letters | Sound: a forgotten event and a new one can look the same, and one of them would be doubled |
+| One device that passes for two after two restarts | Sound only if two devices of one name must both be served. It is a bug again, with a script |
+
+Each entry under Bugs names a test that exists. All those in the simulator showed their bugs, as did seven scripts.
+
+These leftovers are in their bugs' files, but have no entry and no test:
+
+- [A group with no leader keeps no count of hosts](bugs/emptied-servers-serve-again.md).
+- [A Kafka bridge on another machine misses a cut](bugs/held-offset-hides-cut-kafka-log.md) among records whose offset was held back.
+- [An interface's reader can pick another enum](bugs/labels-change-enum-beside-annotation.md).
+- [A recall takes back a creation's message](bugs/recalled-creation-makes-its-agent.md) until the upgrade is finalised.

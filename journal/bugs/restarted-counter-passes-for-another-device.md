@@ -13,6 +13,7 @@ by the events' own times, had one between. They must also differ under some posi
 **Not taken.** Judging devices with no times by the order of arrival. A host that wakes with a backlog from before the restart sends just what a second device would, so one of the two runs must be wrong. A dead letter can be mended, and a double cannot.
 
 **What it rests on.** One device could still imitate two if it restarted twice, and each time resumed at another host with exactly the number after that host's last, having sent this agent nothing under the numbers before.
+On real processes 210 events then took effect 211 times, so `twice-restarted-counter-passes-for-two-devices` is expected to fail. Never taking two sources for two devices would end it, at the cost of more dead letters.
 
 **Test.** `SourcesTest`, from `aRestartedCounterDoubles…` to `aDeviceThatHasCountedBeside…`, and `restarted-counter-passes-for-another-device`.
 `devicesWithNoTimesThatHaveOnceDiffered…` is gone, since it demanded the double. In `devicesThatOnlyShareAName…` the second device no longer sends the first's very events.
