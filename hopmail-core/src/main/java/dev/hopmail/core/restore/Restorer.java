@@ -61,7 +61,11 @@ public final class Restorer {
             await(call(plan.servers(), new StagingRequest.Seal(era)));
             requireSilent(plan.site().strays());
             requireNoNews();
-            withdrawUnless(() -> await(call(bound, new StagingRequest.Promise(era))));
+            withdrawUnless(() -> {
+                await(call(bound, new StagingRequest.Promise(era)));
+                // Only now does the roster stand still.
+                requireNoNews();
+            });
         } catch (HopmailException e) {
             throw new HopmailException(
                     e.problem(),
@@ -115,7 +119,7 @@ public final class Restorer {
         }
     }
 
-    /** The old era has served all this while. Each server must still be in reach, and must have revoked nobody meanwhile. */
+    /** The old era has served all this while. Each server must still be in reach, and know of no new revocation or server. */
     private void requireNoNews() {
         List<Call> surveys = call(plan.site().running(), new StagingRequest.Survey());
         await(surveys);
@@ -123,9 +127,15 @@ public final class Restorer {
         // A removal that was under way may have ended, and the plan revokes that server anyway.
         known.addAll(plan.map().revoked());
         for (Call survey : surveys) {
-            if (!known.containsAll(
-                    ((RosterAnswer.Standing) survey.answer().join()).map().revoked())) {
+            ClusterMap now = ((RosterAnswer.Standing) survey.answer().join()).map();
+            if (!known.containsAll(now.revoked())) {
                 throw new HopmailException(Problem.CONFLICT, "someone has been revoked since the restore began");
+            }
+            for (ClusterMap.Server server : now.servers()) {
+                if (!plan.site().knows(server.name())) {
+                    throw new HopmailException(
+                            Problem.CONFLICT, server.name() + " has been added since the restore began");
+                }
             }
         }
     }
@@ -176,11 +186,7 @@ public final class Restorer {
                 new StagingRequest.Announce(era)));
         Stream.concat(waiting.stream(), unheard.stream())
                 .forEach(server -> progress.accept(server + " did not answer, and will hear of it from the others"));
-        List<String> silent =
-                Stream.concat(unheard.stream(), site.silent().stream()).toList();
-        return Strays.among(silent, site.map()).stream()
-                .filter(unheard::contains)
-                .toList();
+        return Strays.mayServe(unheard.size() + site.unreached().size(), site.map()) ? unheard : List.of();
     }
 
     private List<String> silentOf(List<Call> calls) {

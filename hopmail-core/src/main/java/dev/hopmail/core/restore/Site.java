@@ -6,6 +6,7 @@ import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.BackupAnswer;
 import dev.hopmail.core.call.BackupRequest;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.log.Pedigree;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.roster.RosterAnswer;
@@ -40,9 +41,12 @@ public final class Site {
     /** What the roster's leader has said of its log, or null if the roster does not serve. */
     private final BackupAnswer.@Nullable Raised roster;
 
+    /** The servers of every map that it has heard, by name. */
+    private final Map<String, ClusterMap.Server> listed = new LinkedHashMap<>();
+
+    private final Set<String> departed = new HashSet<>();
+
     private ClusterMap map;
-    /** Another map that may be the later of the two. */
-    private @Nullable ClusterMap rival;
 
     /** Asks the servers of that map, and those that they know of. */
     public Site(Connection connection, ClusterMap known) {
@@ -50,8 +54,14 @@ public final class Site {
         this.filed = known;
         this.map = known;
         revoked.addAll(known.revoked());
+        list(known);
         ask();
         roster = askRoster();
+    }
+
+    private void list(ClusterMap heard) {
+        heard.servers().forEach(server -> listed.putIfAbsent(server.name(), server));
+        departed.addAll(heard.revokedServers());
     }
 
     private void ask() {
@@ -71,6 +81,7 @@ public final class Site {
             RosterAnswer.Standing standing = (RosterAnswer.Standing) connection.await(call);
             answers.put(server, standing);
             revoked.addAll(standing.map().revoked());
+            list(standing.map());
             standing.map().hosts().forEach(host -> rewired.merge(host.name(), host.rewired(), Math::max));
             map = Collections.max(List.of(map, standing.map()), OLDEST_FIRST);
         } catch (HopmailException e) {
@@ -145,19 +156,16 @@ public final class Site {
 
     /** Servers that have lost their disks know only their cluster files. If they are that map's, it says who else is. */
     void learnFrom(ClusterMap restored) {
-        if (!Collections.disjoint(restored.servers(), map.servers()) && OLDEST_FIRST.compare(restored, map) > 0) {
-            map = restored;
-            ask();
+        if (!Collections.disjoint(restored.servers(), map.servers())) {
+            list(restored);
+            if (OLDEST_FIRST.compare(restored, map) > 0) {
+                map = restored;
+                ask();
+            }
         }
-        if (!filedMayBeLater(restored)) {
-            return;
-        } else if (!filed.servers().containsAll(running())) {
-            rival = filed;
-            return;
+        if (filedMayBeLater(restored) && filed.servers().containsAll(running())) {
+            map = filed;
         }
-        // A restored cluster's file names no era.
-        rival = filed.era() < map.era() ? map : null;
-        map = filed;
     }
 
     /**
@@ -180,24 +188,31 @@ public final class Site {
         return map.servers().stream().filter(answers::containsKey).toList();
     }
 
-    /** The silent servers that may be a majority of some group. */
-    List<ClusterMap.Server> strays() {
-        return Stream.concat(Stream.of(map), Stream.ofNullable(rival))
-                .flatMap(each -> {
-                    List<String> names = Strays.among(silentIn(each), each);
-                    return each.servers().stream().filter(server -> names.contains(server.name()));
-                })
-                .distinct()
+    /** The servers that some map lists, and that a restore neither reaches nor knows to have left. */
+    List<ClusterMap.Server> unreached() {
+        Topology topology = new Topology(map);
+        return Stream.concat(
+                        map.servers().stream().filter(server -> !answers.containsKey(server)),
+                        listed.values().stream()
+                                .filter(server ->
+                                        topology.server(server.name()) == null && !departed.contains(server.name())))
                 .toList();
     }
 
-    /** The names of the other servers of {@link #map}. */
-    public List<String> silent() {
-        return silentIn(map);
+    /** All that are {@link #unreached}, if they are enough to serve a group. */
+    List<ClusterMap.Server> strays() {
+        List<ClusterMap.Server> unreached = unreached();
+        return Strays.mayServe(unreached.size(), map) ? unreached : List.of();
     }
 
-    private List<String> silentIn(ClusterMap listing) {
-        return listing.servers().stream()
+    /** Whether any map that it has heard lists that server. */
+    boolean knows(String server) {
+        return listed.containsKey(server);
+    }
+
+    /** The names of the servers of {@link #map} that have not answered. */
+    public List<String> silent() {
+        return map.servers().stream()
                 .filter(server -> !answers.containsKey(server))
                 .map(ClusterMap.Server::name)
                 .toList();

@@ -2,7 +2,6 @@ package dev.hopmail.core.restore;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Quorums;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 
@@ -13,23 +12,14 @@ import java.util.List;
 final class Strays {
     private Strays() {}
 
-    /** Those of the silent servers that make up a majority of one of the map's groups. */
-    static List<String> among(Collection<String> silent, ClusterMap map) {
-        return map.groups().stream()
-                .filter(group -> mayBeMajority(silent, group))
-                .flatMap(group -> silent.stream().filter(group::runsOn))
-                .distinct()
-                .toList();
-    }
-
-    /** The map does not say which of those that join or leave have a vote just now, so at worst only the silent ones do. */
-    private static boolean mayBeMajority(Collection<String> silent, ClusterMap.Group group) {
-        long strays = silent.stream().filter(group::runsOn).count();
-        long reached = group.members().stream()
-                .filter(member -> !silent.contains(member) && !group.joining().contains(member))
-                .count();
-        int fewestVoters = Math.min(Quorums.LEAST_SIZE, group.members().size());
-        return strays >= Quorums.majority((int) Math.max(strays + reached, fewestVoters));
+    /**
+     * Whether that many servers may be a majority of some group. Which groups they have does not count: no map is sure to
+     * have the latest moves, and more can be made while a restore runs.
+     */
+    static boolean mayServe(int unreached, ClusterMap map) {
+        int fewestVoters =
+                map.groups().stream().mapToInt(group -> group.members().size()).reduce(Quorums.LEAST_SIZE, Math::min);
+        return unreached >= Quorums.majority(fewestVoters);
     }
 
     /** The data's servers, if new ones take over from them. New servers know only their cluster file, and no old one dials them. */

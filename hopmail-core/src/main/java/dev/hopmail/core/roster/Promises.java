@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The command begins the era only once all have promised, and only at a server that still <b>waits</b> for it. A server
  * that has lost the command never waits again, and asks the others. It serves on once none of them waits, or one is not bound.
+ * One that takes the announcement syncs that before it tells anyone, and never says that it does not wait.
  */
 final class Promises {
     private static final Logger LOG = LoggerFactory.getLogger(Promises.class);
@@ -58,6 +59,10 @@ final class Promises {
     private StagingRequest.@Nullable Draft draft;
 
     private CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
+    /** The era whose announcement it has taken, or 0. Even a write that failed may have noted it, so it is never given up. */
+    private long redeemed;
+
+    private CompletableFuture<?> noting = CompletableFuture.completedFuture(null);
 
     /** Before the server's members start. */
     Promises(Env env, String server, StagingArea area) {
@@ -69,7 +74,12 @@ final class Promises {
                 given.put(era, new Given(others, null, env.nanos()));
             }
         });
-        env.eras().promised(!given.isEmpty());
+        for (long era : area.redeemed()) {
+            if (era > env.eras().own().number()) {
+                redeemed = Math.max(redeemed, era);
+            }
+        }
+        env.eras().promised(redeemed != 0 || !given.isEmpty());
     }
 
     void draft(StagingRequest.Draft terms, Consumer<Answer> reply) {
@@ -83,7 +93,10 @@ final class Promises {
     }
 
     void give(long era, Link command, Consumer<Answer> reply) {
-        if (draft == null || draft.era() != era || era <= env.eras().highest().number()) {
+        if (draft == null
+                || draft.era() != era
+                || redeemed != 0
+                || era <= env.eras().highest().number()) {
             reply.accept(Staging.interrupted(server));
             return;
         } else if (!given.containsKey(era)) {
@@ -100,16 +113,31 @@ final class Promises {
 
     void redeem(long era, Consumer<Answer> reply) {
         Given promise = given.get(era);
-        if (env.eras().highest().number() >= era || (promise != null && promise.command != null)) {
+        if (env.eras().highest().number() >= era) {
             reply.accept(new ServerAnswer.Done());
-            env.eras().heard(new Era(era, true));
+        } else if (redeemed == era || (redeemed == 0 && promise != null && promise.command != null)) {
+            redeemed = era;
+            noteRedeemed(reply);
         } else {
             reply.accept(new ServerAnswer.Refused(Problem.CONFLICT, server + " has given up waiting for this restore"));
         }
     }
 
+    private void noteRedeemed(Consumer<Answer> reply) {
+        noting = area.redeem(redeemed);
+        Staging.answerAfter(env, server, noting, answer -> {
+            reply.accept(answer);
+            if (answer instanceof ServerAnswer.Done) {
+                env.eras().heard(new Era(redeemed, true));
+            }
+        });
+    }
+
     /** Only once that era can no longer begin. */
     void end(long era) {
+        if (redeemed != 0) {
+            return;
+        }
         if (draft != null && draft.era() == era) {
             draft = null;
         }
@@ -125,7 +153,7 @@ final class Promises {
     /** Another server has lost the command. One that has heard of a new era says so by ending the link. */
     void asked(Link link, long era) {
         Given promise = given.get(era);
-        if (env.eras().superseded()) {
+        if (redeemed != 0 || env.eras().superseded()) {
             return;
         } else if (promise == null) {
             end(era);
@@ -143,7 +171,12 @@ final class Promises {
     }
 
     void beat() {
-        if (given.isEmpty() || env.eras().superseded()) {
+        if (env.eras().superseded()) {
+            return;
+        } else if (redeemed != 0) {
+            if (noting.isDone()) {
+                noteRedeemed(_ -> {});
+            }
             return;
         }
         new TreeMap<>(given).forEach((era, promise) -> {

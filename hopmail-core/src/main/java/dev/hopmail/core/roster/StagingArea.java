@@ -3,6 +3,7 @@ package dev.hopmail.core.roster;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.Snapshot;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -29,6 +30,12 @@ public interface StagingArea {
     CompletableFuture<?> promise(long era);
 
     void forgetPromise(long era);
+
+    /** Durably turns that promise into a note that its era has begun. It needs no room, and bears repeating. */
+    CompletableFuture<?> redeem(long era);
+
+    /** The eras so noted. Like {@link #promises}, it is for a server's start. */
+    Set<Long> redeemed();
 
     /** Those that the folder has, by era. It blocks, and is for a server's start. */
     Map<Long, Map<String, String>> promises();

@@ -21,9 +21,8 @@ class StraysTest {
                 .movingTo(List.of("a", "b", "c", "d", "e"));
         var map = new ClusterMap("grid", 9, List.of(), List.of(growing), List.of(), List.of(), 0);
 
-        assertThat(Strays.among(List.of("a", "b"), map)).containsExactly("a", "b");
-        assertThat(List.of(List.of("a"), List.of("a", "d"), List.of("d", "e")))
-                .allMatch(silent -> Strays.among(silent, map).isEmpty());
+        assertThat(Strays.mayServe(2, map)).isTrue();
+        assertThat(Strays.mayServe(1, map)).isFalse();
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -109,11 +110,29 @@ public final class StagedFolder implements StagingArea {
     }
 
     @Override
+    public CompletableFuture<?> redeem(long era) {
+        return beside(() -> PromiseFiles.redeem(data, era));
+    }
+
+    @Override
+    public Set<Long> redeemed() {
+        return read(PromiseFiles::redeemed);
+    }
+
+    @Override
     public Map<Long, Map<String, String>> promises() {
+        return read(PromiseFiles::read);
+    }
+
+    private interface Reader<T> {
+        T read(Path data) throws IOException;
+    }
+
+    private <T> T read(Reader<T> reader) {
         try {
             // After the writes that the server's last supervisor has asked for.
             CompletableFuture.runAsync(() -> {}, thread).join();
-            return PromiseFiles.read(data);
+            return reader.read(data);
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
         }

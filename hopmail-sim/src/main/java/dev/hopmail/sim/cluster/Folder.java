@@ -11,8 +11,10 @@ import dev.hopmail.sim.world.World;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,8 @@ public final class Folder implements MapStore {
     final Map<Long, Folder> staged = new TreeMap<>();
     /** What its server has promised to restores, by era. */
     final Map<Long, Map<String, String>> promises = new TreeMap<>();
+    /** The eras whose announcement its server has taken. */
+    final Set<Long> redeemed = new TreeSet<>();
 
     Folder(World world, int snapshotBytes) {
         this.world = world;
@@ -87,6 +91,7 @@ public final class Folder implements MapStore {
         copy.next = next;
         copy.level = level;
         copy.promises.putAll(promises);
+        copy.redeemed.addAll(redeemed);
         copy.left.putAll(left);
         copy.seen.putAll(seen);
         disks.forEach((group, disk) -> copy.disks.put(group, how.apply(disk)));

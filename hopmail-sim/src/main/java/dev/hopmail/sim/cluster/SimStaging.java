@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** The folder that a restore stages on one server. It is lost with the process unless it has been sealed. */
@@ -80,6 +81,19 @@ final class SimStaging implements StagingArea {
     @Override
     public Map<Long, Map<String, String>> promises() {
         return server.folder().promises;
+    }
+
+    @Override
+    public CompletableFuture<?> redeem(long era) {
+        return step(() -> {
+            server.folder().promises.remove(era);
+            server.folder().redeemed.add(era);
+        });
+    }
+
+    @Override
+    public Set<Long> redeemed() {
+        return server.folder().redeemed;
     }
 
     private CompletableFuture<?> step(Runnable action) {

@@ -2,8 +2,10 @@ package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Identity;
@@ -195,7 +197,7 @@ class StrayServersTest {
                 .containsExactly(servers.getFirst());
     }
 
-    /** It lists two more servers, to which a group has moved, and names no era. */
+    /** It lists two more servers, but not the groups that have moved to them since, and names no era. */
     @ParameterizedTest(name = "lacks a running server: {0}")
     @ValueSource(booleans = {false, true})
     void silentServersThatOnlyTheClusterFileKnowsMustBeSwitchedOffFirst(boolean lacksOne) {
@@ -204,11 +206,7 @@ class StrayServersTest {
         ClusterMap map = restore.site().map();
         List<ClusterMap.Server> servers = new ArrayList<>(map.servers().subList(0, lacksOne ? 8 : 9));
         List.of("x", "y").forEach(name -> servers.add(new ClusterMap.Server(name, name + ":7400", "north", name)));
-        List<ClusterMap.Group> groups = new ArrayList<>(map.groups());
-        ClusterMap.Group moved = groups.removeLast();
-        groups.add(new ClusterMap.Group(
-                moved.id(), moved.kind(), List.of(servers.getFirst().name(), "x", "y")));
-        ClusterMap filed = map.reseated(servers, groups, map.hosts(), List.of())
+        ClusterMap filed = map.reseated(servers, map.groups(), map.hosts(), List.of())
                 .inEra(0, List.of())
                 .numbered(1);
         Plan plan = new Plan(
@@ -218,6 +216,61 @@ class StrayServersTest {
                 _ -> {});
 
         assertThatThrownBy(restore.restorer(plan)::stage).hasMessageContaining("--switched-off x,y.");
+    }
+
+    private void addServer(String name) {
+        var server = new ClusterMap.Server(name, name + ":7400", "north", name);
+        rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.AddServer(server)));
+        rig.runSeconds(2);
+    }
+
+    @Test
+    void silentServersWithoutGroupsMayYetTakeSomeAndMustBeSwitchedOffFirst() {
+        addServer("x");
+        addServer("y");
+
+        assertThatThrownBy(backup::restore).hasMessageContaining("--switched-off x,y.");
+    }
+
+    @Test
+    void aServerThatIsAddedDuringTheRestoreStopsIt() {
+        SimRestore restore = new SimRestore(rig.cluster);
+        Restorer restorer = restorerOf(restore);
+        addServer("x");
+
+        assertThatThrownBy(restorer::stage).hasMessageContaining("x has been added since the restore began");
+        restore.end();
+
+        expectTheOldEraToServe(restore.site().map().era());
+        assertThat(backup.restore().servers()).hasSize(9);
+    }
+
+    @Test
+    void serversThatAreKilledAsTheyConfirmTheAnnouncementGoOnWithIt() {
+        SimRestore restore = new SimRestore(rig.cluster);
+        Plan plan = restore.plan(backup.remains());
+        Restorer restorer = restore.restorer(plan);
+        restorer.stage();
+        List<SimMachine> servers =
+                rig.cluster.servers().stream().map(SimServer::machine).toList();
+        rig.network.tap((from, _, frame, _) -> {
+            if (frame instanceof CallFrame.Return answer
+                    && answer.answer() instanceof ServerAnswer.Done
+                    && servers.contains(from)
+                    && silent.isEmpty()) {
+                silent.addAll(servers);
+                rig.cluster.world().after(0, () -> servers.forEach(SimMachine::kill));
+            }
+            return true;
+        });
+        var _ = catchThrowable(restorer::announce);
+        restore.end();
+        servers.forEach(rig.cluster::restart);
+        rig.runSeconds(20);
+
+        assertThat(rig.cluster.servers())
+                .extracting(server -> server.era().number())
+                .containsOnly(plan.map().era());
     }
 
     @Test
