@@ -22,6 +22,9 @@ Moreover a full entry has just over 1 MiB, and so takes a region of 2 MiB, which
 **Not fixed.** With 12 depots and 340 MiB, the server that catches up still ends, with 238 MiB in log caches. A server's groups should share one limit, which would have to cover
 unsynced entries and so change the followers' windows. That was not tried. The copies of a large turn are as they were.
 
+A smaller try gave each group's synced entries and spare arrays a share of an eighth of the heap. The script passed four runs of four with it, but also three of three without it, so it shows a race and proved nothing.
+With `depots=24` a server still ended. That change was dropped.
+
 **Test.** `EntryArraysTest`. The script is expected to fail.
 
 **Cost.** With full entries the cache holds half as many, so a follower that lags is served from disk sooner. Not measured.
