@@ -30,4 +30,18 @@ class PromiseFilesTest {
         second.forgetPromise(5);
         assertThat(second.promises()).isEmpty();
     }
+
+    @Test
+    void anEraThatHasBegunIsNoPromiseThatCouldBeGivenUp() {
+        StagedFolder first = newProcess();
+        first.draftPromise(OTHERS).join();
+        first.promise(5).join();
+        assertThat(newProcess().redeemed()).isEmpty();
+
+        first.redeem(5).join();
+        first.redeem(5).join();
+
+        assertThat(newProcess().redeemed()).containsExactly(5L);
+        assertThat(newProcess().promises()).isEmpty();
+    }
 }

@@ -68,6 +68,10 @@ class StrayServersTest {
 
     private void expectTheOldEraToEnd(Plan plan) {
         rig.runSeconds(20);
+        assertNoOldLeader(plan);
+    }
+
+    private void assertNoOldLeader(Plan plan) {
         assertThat(rig.cluster.servers())
                 .filteredOn(server -> server.era().number() < plan.map().era())
                 .flatMap(server -> server.members().values())
@@ -86,7 +90,8 @@ class StrayServersTest {
         restorer.stage();
         restorer.announce();
 
-        ExpectedFailure.rightBehaviour(() -> expectTheOldEraToEnd(plan));
+        rig.runSeconds(20);
+        ExpectedFailure.rightBehaviour(() -> assertNoOldLeader(plan));
     }
 
     @Test
@@ -98,7 +103,7 @@ class StrayServersTest {
         silence(2);
         rig.network.tap((_, to, frame, _) -> !(frame instanceof CallFrame.Call && silent.contains(to)));
         cutOffTheSilent();
-        restorer.announce();
+        assertThat(restorer.announce()).isEmpty();
         restore.end();
 
         expectTheOldEraToEnd(plan);
