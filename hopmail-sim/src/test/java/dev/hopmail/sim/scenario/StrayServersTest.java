@@ -23,6 +23,7 @@ import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -248,6 +249,30 @@ class StrayServersTest {
 
         expectTheOldEraToServe(restore.site().map().era());
         assertThat(backup.restore().servers()).hasSize(9);
+    }
+
+    @Test
+    void soDoesOneThatIsAddedJustBeforeThePromises() {
+        SimRestore restore = new SimRestore(rig.cluster);
+        Restorer restorer = restorerOf(restore);
+        CompletableFuture<Void> asked = new CompletableFuture<>();
+        Runnable deliver = rig.network.hold(frame -> {
+            if (frame instanceof CallFrame.Call call && call.request() instanceof StagingRequest.Promise) {
+                asked.complete(null);
+                return true;
+            }
+            return false;
+        });
+        var _ = asked.thenRun(() -> {
+            var server = new ClusterMap.Server("x", "x:7400", "north", "x");
+            var _ = rig.client.call(ClusterMap.ROSTER, new RosterRequest.AddServer(server));
+            rig.world.after(500 * World.MILLI, deliver);
+        });
+
+        assertThatThrownBy(restorer::stage).hasMessageContaining("x has been added since the restore began");
+        restore.end();
+
+        expectTheOldEraToServe(restore.site().map().era());
     }
 
     @Test
