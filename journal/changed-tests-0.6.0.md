@@ -125,7 +125,7 @@ The other two are caught now. The new fault scripts were not tried in this way.
 | A listing reads the map again if a parcel has gone to an unused depot | The server that it asked had the new map | In `aClientThatLastSaw…` that server has none |
 | The bridge keeps a record new when it comes from disk | Only the files' half had a test | `BridgeTest.aNewRecordFromDisk…` |
 
-## From `737afd97` to `eac77ffd`
+## From `737afd97` to `d084a5ab`
 
 A fourth model, which wrote none of these changes, read them. Nobody else has read its repairs.
 
@@ -133,12 +133,14 @@ A fourth model, which wrote none of these changes, read them. Nobody else has re
 |---|---|---|
 | The revert `e09c2fb5` | Was weaker, mended | It deleted a case of `HinderedMoveTest`, and made one of `ShortAlertsTest` an expected failure. Both are back unchanged, with their fixes |
 | `delete_disk`, in the scripts' rigs | As strict | A new folder can no longer get the old inode by chance. `second-upgrade-in-place-waits` has that case on purpose |
-| `delete_disk`, `SimServer.swapFolder`, `aGroupWhoseDisksWereAllEmptied…` | As strict, but narrow | They drop founding marks too, which keeps each old scenario. So no seed meets an emptied folder with its marks. Only `FoundingMarkTest`, the record check and two scripts do |
+| `delete_disk`, `SimServer.swapFolder`, `aGroupWhoseDisksWereAllEmptied…` | As strict, but narrow | They drop founding marks too, which keeps each old scenario. So no seed meets an emptied folder with its marks. Only `FoundingMarkTest`, the record check and a few scripts do |
 | `KeptDataTest` | Stricter in its count, narrower in reach | Both pointers must exist, where an expired one counted too. Nothing now lets an archive's pointers expire |
 | `SourcesTest.devicesThatOnlyShareAName…` | **Weaker**, with the rule | Its second device's clock was moved, since its events were the first's very own. The old input is back as `soAreTheOthersVeryEvents…`, with the new answer |
 | `SourcesTest.devicesWithNoTimesThatHaveOnceDiffered…`, deleted | **Weaker**, with the rule | Of its 600 events 301 are saved. The same input is back as `ofTwoDevicesWithNoTimes…`, which is exact about each receipt |
 | `StrayServersTest.soDoesOne…` | Stricter at level 7, was weaker at 6, mended | Nothing checked any more that the command names a cut-off majority. An expected failure in `RollingUpgradeTest` does so now, before its last assertion |
-| `StrayServersTest.aMajorityThatIsOnlyCutOff…` | **Weaker** | Its expected assertion runs the simulator, so a checker's failure would count as the known one |
+| `StrayServersTest.aMajorityThatIsOnlyCutOff…` | Was weaker, mended | Its expected assertion ran the simulator, so a checker's failure would have counted as the known one |
+| `StrayServersTest.silentServersThatOnlyTheClusterFileKnows…`, `StraysTest` | Stricter, by the new rule | Nothing. Any two silent servers must now stop a restore, whatever their groups |
+| `majority-misses-the-announcement`, new in this range | As strict | Its setup is shared now, and also waits until the command is held |
 | `TwoLostFoundersTest`, deleted | As strict | The other expected failure adds no spare, but is refused for the same cause, that no running server has the depot's log |
 | `LateNewcomerTest`, `load-keeps-new-member-out`, new in this range | **Weaker**, with the rule | The old server is now killed first. A sound one's replacement need not end under that load, and a new case demands that it does not |
 | `StreamedParcelTest.soDoesOneWhoseSnapshot…`, new in this range | As strict | Its backlog went from 14 receivers to 12. It still shows the bug, with 76 MiB against 64 |
@@ -150,12 +152,13 @@ A fourth model, which wrote none of these changes, read them. Nobody else has re
 
 ### Fixes that were taken out
 
-Thirty-three parts of fixes were taken out, one at a time, and the tests of 31 failed. Among those are the alert `not-admitted`, and the mutants `emptied-servers-found-again` and `power-cut-forgets-depots`.
+Forty-one parts of fixes were taken out, one at a time, and the tests of 38 failed. Among those are the alert `not-admitted`, and the mutants `emptied-servers-found-again` and `power-cut-forgets-depots`.
 Fault scripts were not tried in this way.
 
 | Not caught, or with no test on every commit | Now |
 |---|---|
 | Two devices must each have counted beside the other, and by their times | `SourcesTest.norOneThatGoesOnThere…` fails without either condition |
+| A restore reads the maps again after the promises | `StrayServersTest.soDoesOneThatIsAddedJust…` fails without that |
 | The level is written in place | `LevelFileTest`, which fails without that |
 | A promise outlasts a real process | `PromiseFilesTest`, which fails without that |
 | A real server is given its founding marks | `emptied-servers-wait-for-a-restore` runs on every commit. It passed three runs of three, in 63 to 114 s on crowded cores |
@@ -170,7 +173,8 @@ Fault scripts were not tried in this way.
 | A counter that starts again at a standby makes dead letters | Sound: a forgotten event and a new one can look the same, and one of them would be doubled |
 | One device that passes for two after two restarts | Sound only if two devices of one name must both be served. It is a bug again, with a script |
 
-Each entry under Bugs names a test that exists. All those in the simulator showed their bugs, as did seven scripts.
+Each entry under Bugs names a test that exists. All those in the simulator showed their bugs, as did eight of the nine scripts, in one run each.
+`log-caches-of-many-depots-end-server` passed, and its entry now says that it fails only in some runs.
 
 These leftovers are in their bugs' files, but have no entry and no test:
 

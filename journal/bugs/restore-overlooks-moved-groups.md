@@ -11,7 +11,7 @@ This was the fifth flaw in that rule, so it was replaced.
 **Fix.** Seats no longer count. Any two servers can be a majority, so if more than one is out of reach, all of those must be named. That counts each server that any map lists and none revokes.
 The servers' maps are read once more after their promises, and a server that has been added meanwhile stops the restore.
 
-**Tests.** `StrayServersTest`: `silentServersThatOnlyTheClusterFileKnowsMustBeSwitchedOffFirst`, `silentServersWithoutGroupsMayYetTakeSomeAndMustBeSwitchedOffFirst` and `aServerThatIsAddedDuringTheRestoreStopsIt`.
+**Tests.** `StrayServersTest`: `silentServersThatOnlyTheClusterFileKnowsMustBeSwitchedOffFirst`, `silentServersWithoutGroupsMayYetTakeSomeAndMustBeSwitchedOffFirst`, `aServerThatIsAddedDuringTheRestoreStopsIt` and `soDoesOneThatIsAddedJustBeforeThePromises`.
 The fault scripts `restore-overlooks-shares-taken-since-the-file` and `restore-overlooks-moves-made-meanwhile`.
 
 **Cost.** `--switched-off` is also needed for two silent servers that share no group. The cluster stands still for one more round trip.
