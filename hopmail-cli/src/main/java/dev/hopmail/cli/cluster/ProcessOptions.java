@@ -97,8 +97,9 @@ final class ProcessOptions {
         try {
             Object[] values = new Object[parts.length];
             for (int i = 0; i < parts.length; i++) {
-                values[i] = tuning.getOrDefault(
-                        keys.get(i), (Integer) parts[i].getAccessor().invoke(Tuning.DEFAULT));
+                values[i] = tuning.containsKey(keys.get(i))
+                        ? tuning.get(keys.get(i))
+                        : parts[i].getAccessor().invoke(Tuning.DEFAULT);
             }
             return (Tuning) Tuning.class.getConstructors()[0].newInstance(values);
         } catch (ReflectiveOperationException e) {
