@@ -22,8 +22,10 @@ record Membership(List<String> voters, List<String> learners, List<String> forme
      *
      * @param caughtUp whether a present member is verified, answering and close behind the leader
      * @param outrun whether a newcomer has its copy, but comes no closer. It may join a majority that can commit without it, if that leaves the group no weaker
+     * @param present whether a voter has been heard lately, so that a pause or a restart does not pass for its loss
      */
-    Membership stepToward(List<String> aim, Predicate<String> caughtUp, Predicate<String> outrun) {
+    Membership stepToward(
+            List<String> aim, Predicate<String> caughtUp, Predicate<String> outrun, Predicate<String> present) {
         if (learners.isEmpty() && voters.size() == aim.size() && voters.containsAll(aim)) {
             return this;
         }
@@ -34,7 +36,7 @@ record Membership(List<String> voters, List<String> learners, List<String> forme
         }
         long spare = spare(aim, caughtUp);
         boolean ready = spare >= 0
-                && learners.stream().allMatch(spare >= spare(voters, caughtUp) ? caughtUp.or(outrun) : caughtUp);
+                && learners.stream().allMatch(spare >= spare(voters, present) ? caughtUp.or(outrun) : caughtUp);
         return ready ? new Membership(aim, List.of(), voters) : this;
     }
 

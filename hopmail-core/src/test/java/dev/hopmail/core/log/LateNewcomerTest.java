@@ -72,6 +72,15 @@ class LateNewcomerTest {
     }
 
     @Test
+    void norOfOneThatOnlyPauses() {
+        join(0.7);
+        for (int pauses = 0; pauses < 60; pauses++) {
+            group.member(2).pause(2_000 * MILLI);
+            assertThat(joinsWithin(15)).isFalse();
+        }
+    }
+
+    @Test
     void oneThatGainsOnTheLogVotesOnlyOnceItIsClose() {
         joinInPlaceOfALostOne(1.6);
 
