@@ -6,8 +6,8 @@
 
 **Cause.** Any such annotation was taken to choose the form of the constant, wherever that stood. A converter got the marks only for a `String`.
 
-**Fix.** The form is judged for each place: a value, a key or a container's content. A converter's input is read as JSON first. What an interface's reader gives is checked against the marks of that enum.
+**Fix.** The form is judged for each place: a value, a key or a container's content. A converter's input is read as JSON first, [unless it is an enum](enum-converter-overflows-stack.md).
 
 **Test.** `EnumLabelsTest.anAnnotationThatDoesNotChooseTheForm…`, and `labels-change-enum-beside-annotation`.
 
-**Cost.** Such values gain marks. An interface's reader is still called first, so it must take the old label for some constant of the same enum.
+**Cost.** Such values gain marks. An interface's reader [still goes by the label](labels-change-enum-behind-interface.md).

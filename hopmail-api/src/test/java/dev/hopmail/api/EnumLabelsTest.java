@@ -41,9 +41,7 @@ import tools.jackson.databind.util.StdConverter;
 class EnumLabelsTest {
     sealed interface Reading {}
 
-    interface Contact {}
-
-    enum Position implements Reading, Contact {
+    enum Position implements Reading {
         OPEN,
         CLOSED {};
 
@@ -391,8 +389,33 @@ class EnumLabelsTest {
             @JsonDeserialize(converter = FromUri.class) @Nullable
             Position value) {}
 
-    record ViaInterface(
-            @JsonDeserialize(using = PositionReader.class) Contact value) {}
+    static final class Same extends StdConverter<Position, Position> {
+        @Override
+        public Position convert(Position read) {
+            return read;
+        }
+    }
+
+    record ViaItself(
+            @JsonDeserialize(converter = Same.class) Position value) {}
+
+    @JsonDeserialize(converter = SameConverted.class)
+    enum Converted {
+        OPEN,
+        CLOSED;
+
+        @Override
+        public String toString() {
+            return Position.valueOf(name()).toString();
+        }
+    }
+
+    static final class SameConverted extends StdConverter<Converted, Converted> {
+        @Override
+        public Converted convert(Converted read) {
+            return read;
+        }
+    }
 
     static Stream<Object> besideAnnotations() {
         return Stream.of(
@@ -402,7 +425,8 @@ class EnumLabelsTest {
                 new AsList(List.of(Position.OPEN)),
                 new ViaNode(Position.OPEN),
                 new ViaUri(Position.OPEN),
-                new ViaInterface(Position.OPEN));
+                new ViaItself(Position.OPEN),
+                Converted.OPEN);
     }
 
     @ParameterizedTest

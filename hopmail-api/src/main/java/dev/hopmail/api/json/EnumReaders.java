@@ -1,12 +1,8 @@
 package dev.hopmail.api.json;
 
 import dev.hopmail.api.json.EnumLabels.Place;
-import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
@@ -32,30 +28,32 @@ class EnumReaders extends JacksonAnnotationIntrospector {
 
     @Override
     public @Nullable Object findDeserializer(MapperConfig<?> config, Annotated annotated) {
-        return afterMarks(super.findDeserializer(config, annotated), annotated, Place.VALUE);
+        return afterMarks(config, super.findDeserializer(config, annotated), annotated, Place.VALUE);
     }
 
     @Override
     public @Nullable Object findKeyDeserializer(MapperConfig<?> config, Annotated annotated) {
-        return afterMarks(super.findKeyDeserializer(config, annotated), annotated, Place.KEY);
+        return afterMarks(config, super.findKeyDeserializer(config, annotated), annotated, Place.KEY);
     }
 
     @Override
     public @Nullable Object findContentDeserializer(MapperConfig<?> config, Annotated annotated) {
-        return afterMarks(super.findContentDeserializer(config, annotated), annotated, Place.CONTENT);
+        return afterMarks(config, super.findContentDeserializer(config, annotated), annotated, Place.CONTENT);
     }
 
     @Override
     public @Nullable Object findDeserializationConverter(MapperConfig<?> config, Annotated annotated) {
-        return afterMarks(super.findDeserializationConverter(config, annotated), annotated, Place.VALUE);
+        return afterMarks(config, super.findDeserializationConverter(config, annotated), annotated, Place.VALUE);
     }
 
     @Override
     public @Nullable Object findDeserializationContentConverter(MapperConfig<?> config, AnnotatedMember annotated) {
-        return afterMarks(super.findDeserializationContentConverter(config, annotated), annotated, Place.CONTENT);
+        return afterMarks(
+                config, super.findDeserializationContentConverter(config, annotated), annotated, Place.CONTENT);
     }
 
-    private static @Nullable Object afterMarks(@Nullable Object named, Annotated annotated, Place place) {
+    private static @Nullable Object afterMarks(
+            MapperConfig<?> config, @Nullable Object named, Annotated annotated, Place place) {
         JsonSerialize writers = annotated.getAnnotation(JsonSerialize.class);
         if (!(named instanceof Class<?> readerClass) || place.hasWriter(writers)) {
             return named;
@@ -71,14 +69,14 @@ class EnumReaders extends JacksonAnnotationIntrospector {
         EnumLabels labels =
                 type == null ? null : EnumLabels.of(type.getRawClass(), place == Place.KEY ? place : Place.VALUE, true);
         if (labels == null) {
-            boolean mayBeEnum = type != null && type.isInterface() && !Kinds.inJdk(type.getRawClass());
-            return mayBeEnum && ValueDeserializer.class.isAssignableFrom(readerClass)
-                    ? new Reading(null, (ValueDeserializer<?>) ClassUtil.createInstance(readerClass, true))
-                    : named;
+            return named;
         }
         return switch (ClassUtil.createInstance(readerClass, true)) {
             case ValueDeserializer<?> reader -> new Reading(labels, reader);
             case KeyDeserializer reader -> labels.before(reader);
+            // An enum's reader heeds the marks itself, and the converter must get what it reads.
+            case Converter<?, ?> converter
+            when converter.getInputType(config.getTypeFactory()).isEnumType() -> named;
             case Converter<?, ?> converter -> new Converting<>(labels, converter);
             default -> named;
         };
@@ -86,36 +84,18 @@ class EnumReaders extends JacksonAnnotationIntrospector {
 
     /** Jackson's delegating class refuses a reader that names no type, as a plain one does not. */
     private static final class Reading extends ValueDeserializer<Object> {
-        /** Null for an interface, whose enum only its reader knows. */
-        private final @Nullable EnumLabels labels;
-
-        private final Map<Class<?>, Optional<EnumLabels>> met = new ConcurrentHashMap<>();
+        private final EnumLabels labels;
         private final ValueDeserializer<?> own;
 
-        Reading(@Nullable EnumLabels labels, ValueDeserializer<?> own) {
+        Reading(EnumLabels labels, ValueDeserializer<?> own) {
             this.labels = labels;
             this.own = own;
         }
 
         @Override
         public Object deserialize(JsonParser in, DeserializationContext context) {
-            if (labels == null) {
-                return ofInterface(in, context);
-            }
             Enum<?> constant = labels.read(in, context);
             return constant == null ? own.deserialize(in, context) : constant;
-        }
-
-        private Object ofInterface(JsonParser in, DeserializationContext context) {
-            String text = in.hasToken(JsonToken.VALUE_STRING) ? in.getString() : null;
-            Object value = own.deserialize(in, context);
-            if (text == null || !(value instanceof Enum<?>)) {
-                return value;
-            }
-            return met.computeIfAbsent(
-                            value.getClass(), type -> Optional.ofNullable(EnumLabels.of(type, Place.VALUE, true)))
-                    .<Object>map(known -> known.read(text, context))
-                    .orElse(value);
         }
 
         @Override
