@@ -180,5 +180,4 @@ These leftovers are in their bugs' files, but have no entry and no test:
 
 - [A group with no leader keeps no count of hosts](bugs/emptied-servers-serve-again.md).
 - [A Kafka bridge on another machine misses a cut](bugs/held-offset-hides-cut-kafka-log.md) among records whose offset was held back.
-- [An interface's reader can pick another enum](bugs/labels-change-enum-beside-annotation.md).
 - [A recall takes back a creation's message](bugs/recalled-creation-makes-its-agent.md) until the upgrade is finalised.
