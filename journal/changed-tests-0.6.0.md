@@ -179,5 +179,4 @@ Each entry under Bugs names a test that exists. All those in the simulator showe
 These leftovers are in their bugs' files, but have no entry and no test:
 
 - [A group with no leader keeps no count of hosts](bugs/emptied-servers-serve-again.md).
-- [A Kafka bridge on another machine misses a cut](bugs/held-offset-hides-cut-kafka-log.md) among records whose offset was held back.
 - [A recall takes back a creation's message](bugs/recalled-creation-makes-its-agent.md) until the upgrade is finalised.

@@ -10,4 +10,4 @@
 
 **Test.** `KafkaStartTest.anOffsetThatIsHeldBack…`, and `held-offset-hides-cut-kafka-log`.
 
-**Cost.** A cut may be reported twice. The note is in `FILE.state`, so a bridge on another machine lacks it.
+**Cost.** A cut may be reported twice. The note is in `FILE.state`, so a bridge on another machine lacks it, and misses the cut: `kafka-bridge-elsewhere-misses-a-cut` is expected to fail. No fix for that was tried.

@@ -26,6 +26,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -68,10 +69,15 @@ public final class Bridge implements Executor, AutoCloseable {
     /**
      * What a bridge needs of its client beyond the public interface.
      *
-     * @param level the cluster's
+     * @param level the cluster's, as far as the client has heard
+     * @param updateLevel brings that up to the roster's, and says whether it could
      * @param lacksOnlyRestOfReplay whether a record that is too old fits all that its agent keeps
      */
-    public record Internals(Withdrawal withdrawal, IntSupplier level, Predicate<Receipt> lacksOnlyRestOfReplay) {}
+    public record Internals(
+            Withdrawal withdrawal,
+            IntSupplier level,
+            BooleanSupplier updateLevel,
+            Predicate<Receipt> lacksOnlyRestOfReplay) {}
 
     private record Sent(
             long serial,
@@ -149,6 +155,7 @@ public final class Bridge implements Executor, AutoCloseable {
             sidings = Sidings.open(
                     stateFolder().resolve("waiting-" + name),
                     resumes,
+                    this::mayHaveKeptOnlyCopies,
                     warnings,
                     resumes ? deadLetters::gap : Bridge::endToReadAgain,
                     this::sendFromDisk);
@@ -170,7 +177,15 @@ public final class Bridge implements Executor, AutoCloseable {
                 new IOException(file + ": " + loss + "; start the bridge again, and it reads them from the broker"));
     }
 
-    boolean mayKeepOnlyCopies() {
+    /**
+     * Whether any run may have begun to keep some in this era. A restore is a gap of its own. The server that this client
+     * has met may have missed the finalising, so only the roster's word rules it out.
+     */
+    boolean mayHaveKeptOnlyCopies() {
+        return mayKeepOnlyCopies() || !internals.updateLevel().getAsBoolean() || mayKeepOnlyCopies();
+    }
+
+    private boolean mayKeepOnlyCopies() {
         return internals.level().getAsInt() >= SIDINGS_LEVEL;
     }
 

@@ -138,7 +138,7 @@ public final class MqttBridge {
 
     private void noteSession(boolean resumed) {
         String key = "mqtt session " + broker.clientId();
-        if (resumed && bridge.mayKeepOnlyCopies() && bridge.notebook.get(key).isEmpty()) {
+        if (resumed && bridge.notebook.get(key).isEmpty() && bridge.mayHaveKeptOnlyCopies()) {
             bridge.deadLetters.gap(
                     broker.toString(),
                     "this session is older than " + bridge.stateFolder()

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -24,7 +25,7 @@ final class SidingCount {
     }
 
     /** Tells of the files that an earlier run left and that were not found. */
-    void check(List<Siding> found, BiConsumer<String, String> gaps) {
+    void check(List<Siding> found, BooleanSupplier mayHaveBeenUsed, BiConsumer<String, String> gaps) {
         String note = notebook.get(key());
         if (note.isEmpty()) {
             return;
@@ -44,7 +45,7 @@ final class SidingCount {
             gaps.accept(
                     folder.toString(),
                     "the folder lacks " + (expected - present) + " of its " + expected + " files of waiting records");
-        } else if (notebook.isCopy(key())) {
+        } else if (notebook.isCopy(key()) && (!found.isEmpty() || mayHaveBeenUsed.getAsBoolean())) {
             gaps.accept(
                     folder.toString(),
                     "the folder is a copy, so any records that waited in it after it was copied are missing");

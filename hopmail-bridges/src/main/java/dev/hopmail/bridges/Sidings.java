@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,12 +79,14 @@ final class Sidings implements AutoCloseable {
      *
      * @param resumes whether what an earlier run left there is sent, and not dropped. Nothing may pass that, so it then
      *     waits for the very first folder
+     * @param mayHaveBeenUsed false if no agent can have begun to wait there, so that an empty copy lacks nothing
      * @param gaps as {@link Siding#read} has it
      * @param send is given what to run once the record is settled
      */
     static Sidings open(
             Path prefix,
             boolean resumes,
+            BooleanSupplier mayHaveBeenUsed,
             Warnings warnings,
             BiConsumer<String, String> gaps,
             BiConsumer<Siding.Line, Runnable> send)
@@ -101,7 +104,7 @@ final class Sidings implements AutoCloseable {
             if (locked) {
                 Sidings sidings = new Sidings(folder, lock, resumes, warnings, gaps, send);
                 Notebook.syncNames(folder.resolve(".."));
-                sidings.takeOver();
+                sidings.takeOver(mayHaveBeenUsed);
                 return sidings;
             }
             lock.close();
@@ -116,7 +119,7 @@ final class Sidings implements AutoCloseable {
         }
     }
 
-    private void takeOver() throws IOException {
+    private void takeOver(BooleanSupplier mayHaveBeenUsed) throws IOException {
         List<Siding> found = new ArrayList<>();
         try (Stream<Path> files = Files.list(folder)) {
             for (Path path : files.filter(file -> file.toString().endsWith(SUFFIX))
@@ -125,7 +128,7 @@ final class Sidings implements AutoCloseable {
                 found.add(Siding.found(folder, path));
             }
         }
-        count.check(found, gaps);
+        count.check(found, mayHaveBeenUsed, gaps);
         List<Siding> spent = new ArrayList<>();
         for (Siding siding : found) {
             lastNumber = siding.number;

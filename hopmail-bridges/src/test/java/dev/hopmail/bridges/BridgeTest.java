@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,7 @@ class BridgeTest {
     private final List<String> released = new ArrayList<>();
     long era = 1;
     private int level = Bridge.SIDINGS_LEVEL;
+    private BooleanSupplier updateLevel = () -> true;
     private Source.Patience patience = (_, _) -> true;
     private @Nullable Object keeper;
 
@@ -73,6 +75,7 @@ class BridgeTest {
                                 .filter(i -> addressees.get(i).equals(name))
                                 .forEach(i -> receipts.get(i).complete(FULL)),
                         () -> level,
+                        () -> updateLevel.getAsBoolean(),
                         receipt -> receipt.detail().contains("stopped short")),
                 new Bridge.Settings("scada", "{topic}", null, null, false, deadLetters));
     }
@@ -262,6 +265,21 @@ class BridgeTest {
     }
 
     @Test
+    void onlyTheRosterRulesOutThatAnEarlierRunKeptSome(@TempDir Path home) throws Exception {
+        level--;
+        try (Bridge bridge = bridge(home.resolve("dead"))) {
+            assertThat(bridge.mayHaveKeptOnlyCopies()).isFalse();
+            updateLevel = () -> false;
+            assertThat(bridge.mayHaveKeptOnlyCopies()).isTrue();
+            updateLevel = () -> {
+                level++;
+                return true;
+            };
+            assertThat(bridge.mayHaveKeptOnlyCopies()).isTrue();
+        }
+    }
+
+    @Test
     void theWaitsOfManyStuckAgentsDoNotAddUp(@TempDir Path home) throws Exception {
         try (Bridge bridge = bridge(home.resolve("dead"))) {
             bridge.openSidings("test", true);
@@ -426,8 +444,8 @@ class BridgeTest {
     @Test
     void aLaterTurnLeavesOutWhatIsSettled(@TempDir Path home) throws Exception {
         List<Runnable> ends = new ArrayList<>();
-        try (Sidings sidings =
-                Sidings.open(home.resolve("waiting"), true, new Warnings(), (_, _) -> {}, (line, onSettled) -> {
+        try (Sidings sidings = Sidings.open(
+                home.resolve("waiting"), true, () -> true, new Warnings(), (_, _) -> {}, (line, onSettled) -> {
                     sent.add(line.origin());
                     ends.add(onSettled);
                 })) {

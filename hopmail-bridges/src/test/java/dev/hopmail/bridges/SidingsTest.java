@@ -25,6 +25,7 @@ class SidingsTest {
     private final List<String> gaps = new ArrayList<>();
     private final List<Long> settled = new ArrayList<>();
     private final Path home;
+    private boolean finalised = true;
     private Sidings sidings;
 
     SidingsTest(@TempDir Path home) throws Exception {
@@ -34,7 +35,12 @@ class SidingsTest {
 
     private Sidings open() throws Exception {
         return Sidings.open(
-                home.resolve("waiting"), true, new Warnings(), (_, detail) -> gaps.add(detail), (line, onSettled) -> {
+                home.resolve("waiting"),
+                true,
+                () -> finalised,
+                new Warnings(),
+                (_, detail) -> gaps.add(detail),
+                (line, onSettled) -> {
                     sent.add(line.place());
                     onSettled.run();
                 });
@@ -77,6 +83,17 @@ class SidingsTest {
                     .sorted()
                     .toList();
         }
+    }
+
+    private Path note() throws IOException {
+        try (Stream<Path> files = Files.list(home)) {
+            return files.filter(Files::isRegularFile).findAny().orElseThrow();
+        }
+    }
+
+    private void restartWithNoteOfAnotherFile() throws Exception {
+        Files.writeString(note(), Files.readString(note()).replaceFirst("\n.*", "\n" + FileTime.fromMillis(0)));
+        restart();
     }
 
     private void restart() throws Exception {
@@ -200,10 +217,7 @@ class SidingsTest {
 
     @Test
     void soIsAFolderThatIsPutBackFromACopy() throws Exception {
-        Path note;
-        try (Stream<Path> files = Files.list(home)) {
-            note = files.filter(Files::isRegularFile).findAny().orElseThrow();
-        }
+        Path note = note();
         byte[] copy = Files.readAllBytes(note);
         FileTime made = Files.readAttributes(note, BasicFileAttributes.class).creationTime();
         // A file system's clock moves in steps.
@@ -219,6 +233,23 @@ class SidingsTest {
         Files.write(note, copy);
         sidings = open();
         restart();
+        assertThat(gaps).singleElement().asString().contains("is a copy");
+    }
+
+    @Test
+    void butNotBeforeAnythingCanWaitThere() throws Exception {
+        finalised = false;
+        restartWithNoteOfAnotherFile();
+        finalised = true;
+        restart();
+        assertThat(gaps).isEmpty();
+    }
+
+    @Test
+    void unlessItsFilesHaveOutlastedARestore() throws Exception {
+        add(Past.NEW, 0);
+        finalised = false;
+        restartWithNoteOfAnotherFile();
         assertThat(gaps).singleElement().asString().contains("is a copy");
     }
 

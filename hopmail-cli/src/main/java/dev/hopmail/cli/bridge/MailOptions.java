@@ -72,6 +72,9 @@ final class MailOptions {
                         new Bridge.Internals(
                                 client.ownSources()::withdraw,
                                 client.env().levels()::current,
+                                () -> client.confirmedTopology()
+                                        .handle((_, failure) -> failure == null)
+                                        .join(),
                                 SourceWriters::lacksOnlyRestOfReplay),
                         new Bridge.Settings(
                                 connection.identity().name(), agent, kind, createAs, skipsUnknown, deadLetters));
