@@ -82,6 +82,11 @@ final class Promises {
         env.eras().promised(redeemed != 0 || !given.isEmpty());
     }
 
+    /** The highest era that it is bound by or has begun, or 0. */
+    long highest() {
+        return given.keySet().stream().reduce(redeemed, Math::max);
+    }
+
     void draft(StagingRequest.Draft terms, Consumer<Answer> reply) {
         if (!terms.equals(draft)) {
             draft = terms;
@@ -96,6 +101,7 @@ final class Promises {
         if (draft == null
                 || draft.era() != era
                 || redeemed != 0
+                || era < highest()
                 || era <= env.eras().highest().number()) {
             reply.accept(Staging.interrupted(server));
             return;

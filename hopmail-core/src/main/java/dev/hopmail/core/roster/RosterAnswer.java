@@ -158,7 +158,7 @@ public sealed interface RosterAnswer extends Answer {
     /**
      * What a server tells a restore.
      *
-     * @param highestEra that it is in, has been shown, or has been asked to stage
+     * @param highestEra that it is in, has been shown, has been asked to stage, or has promised
      * @param promises whether it can give a {@link StagingRequest.Promise}
      */
     @Tag(110)

@@ -26,6 +26,7 @@ final class Staging {
     private final String server;
     private final StagingArea area;
     private final Promises promises;
+    private final long sealedBeforeStart;
     /** The members of each group whose snapshot is not yet whole here. */
     private final Map<Integer, List<String>> awaited = new TreeMap<>();
     /** How many pieces of each group it has taken. */
@@ -41,6 +42,7 @@ final class Staging {
         this.server = server;
         this.area = area;
         this.promises = promises;
+        sealedBeforeStart = area.highestSealed();
     }
 
     void call(Link link, StagingRequest request, ClusterMap current, Consumer<Answer> reply) {
@@ -72,8 +74,11 @@ final class Staging {
                 && !env.eras().superseded();
     }
 
+    /** A dead restore may have begun its era at a server that is off, which would end any lower one when it returns. */
     private long highestEra() {
-        return Math.max(era, Math.max(env.eras().own().number(), env.eras().highestShown()));
+        long ofRestores = Math.max(Math.max(era, sealedBeforeStart), promises.highest());
+        return Math.max(
+                ofRestores, Math.max(env.eras().own().number(), env.eras().highestShown()));
     }
 
     private void begin(ClusterMap map, Consumer<Answer> reply) {

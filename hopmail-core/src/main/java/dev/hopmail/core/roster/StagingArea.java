@@ -23,6 +23,9 @@ public interface StagingArea {
     /** Durably marks the folder as complete. */
     CompletableFuture<?> seal();
 
+    /** The highest era that has a complete folder, or 0. Like {@link #promises}, it is for a server's start. */
+    long highestSealed();
+
     /** Writes the next promise, with the addresses of the other servers by name. It binds nobody yet. */
     CompletableFuture<?> draftPromise(Map<String, String> others);
 

@@ -173,6 +173,14 @@ public final class EraFolders {
         }
     }
 
+    /** The highest era that is {@linkplain #ready ready}, or 0. */
+    static long highestReady(Path data) throws IOException {
+        return Disk.list(data).stream()
+                .mapToLong(EraFolders::stagedEra)
+                .filter(era -> ready(data, era))
+                .reduce(0, Math::max);
+    }
+
     /** 0 unless it is a staged folder. */
     private static long stagedEra(Path part) {
         String name = nameOf(part);

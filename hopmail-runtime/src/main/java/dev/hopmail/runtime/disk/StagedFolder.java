@@ -94,6 +94,11 @@ public final class StagedFolder implements StagingArea {
     }
 
     @Override
+    public long highestSealed() {
+        return read(EraFolders::highestReady);
+    }
+
+    @Override
     public CompletableFuture<?> draftPromise(Map<String, String> others) {
         return beside(() -> PromiseFiles.draft(data, others));
     }

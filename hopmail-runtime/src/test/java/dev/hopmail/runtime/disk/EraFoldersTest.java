@@ -65,6 +65,15 @@ class EraFoldersTest {
     }
 
     @Test
+    void aCompleteFolderCountsAfterAStart() throws IOException {
+        assertThat(EraFolders.highestReady(data)).isZero();
+        Files.createFile(staged.resolve(EraFolders.MARK));
+        reopen();
+
+        assertThat(EraFolders.highestReady(data)).isEqualTo(NEW.number());
+    }
+
+    @Test
     void anEmptySwitchKeepsTheOldDataAndWhatAnEarlierOneKept() throws IOException {
         Files.writeString(Files.createDirectories(kept.resolve("wal")).resolve("1.log"), "earlier");
         EraFolders.stageEmpty(data, NEW.number());

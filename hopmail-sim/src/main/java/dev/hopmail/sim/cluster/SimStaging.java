@@ -64,6 +64,11 @@ final class SimStaging implements StagingArea {
     }
 
     @Override
+    public long highestSealed() {
+        return server.folder().staged.keySet().stream().reduce(0L, Math::max);
+    }
+
+    @Override
     public CompletableFuture<?> draftPromise(Map<String, String> others) {
         return step(() -> draft = others);
     }

@@ -9,6 +9,7 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.restore.Plan;
 import dev.hopmail.core.restore.Restorer;
@@ -22,8 +23,10 @@ import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -301,6 +304,63 @@ class StrayServersTest {
         assertThat(rig.cluster.servers())
                 .extracting(server -> server.era().number())
                 .containsOnly(plan.map().era());
+    }
+
+    private Plan planWithFastClock(SimRestore restore) {
+        long micros = rig.cluster.servers().getFirst().machine().micros() + TimeUnit.HOURS.toMicros(1);
+        return new Plan(
+                backup.remains(),
+                restore.site(),
+                new Plan.Order("ops", micros, new SplittableRandom(1), UnaryOperator.identity(), List.of()),
+                _ -> {});
+    }
+
+    @Test
+    void aRestoreThatOnlyALostServerHasBegunDoesNotReturnOverTheNext() {
+        SimRestore dead = new SimRestore(rig.cluster);
+        Restorer restorer = dead.restorer(planWithFastClock(dead));
+        restorer.stage();
+        List<SimMachine> rest = new ArrayList<>(
+                rig.cluster.servers().stream().map(SimServer::machine).toList());
+        SimMachine lost = rest.removeFirst();
+        rest.forEach(SimMachine::kill);
+        silent.add(lost);
+        rig.network.tap((from, _, frame, _) -> {
+            if (silent.contains(from)
+                    && frame instanceof CallFrame.Return answer
+                    && answer.answer() instanceof ServerAnswer.Done) {
+                rig.cluster.world().after(0, lost::kill);
+            }
+            return !silent.contains(from);
+        });
+        var _ = catchThrowable(restorer::announce);
+        dead.end();
+        silent.clear();
+        assertThat(lost.up()).isFalse();
+        rest.forEach(rig.cluster::restart);
+        rig.runSeconds(5);
+
+        long next = backup.restore().map().era();
+        rig.cluster.restart(lost);
+        rig.runSeconds(20);
+
+        assertThat(rig.cluster.servers())
+                .extracting(server -> server.era().number())
+                .containsOnly(next);
+    }
+
+    @Test
+    void aServerThatHasPromisedAnEraPromisesNoLowerOne() {
+        SimRestore restore = new SimRestore(rig.cluster);
+        Plan plan = planWithFastClock(restore);
+        restore.restorer(plan).stage();
+        ClusterMap.Server server = plan.servers().getFirst();
+        long lower = plan.map().era() - 1;
+        restore.await(restore.call(server, Link.SUPERVISOR, new StagingRequest.Draft(lower, Map.of())));
+
+        assertThatThrownBy(
+                        () -> restore.await(restore.call(server, Link.SUPERVISOR, new StagingRequest.Promise(lower))))
+                .hasMessageContaining("another restore has begun there");
     }
 
     @Test
