@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -98,8 +99,8 @@ final class ProcessOptions {
             Object[] values = new Object[parts.length];
             for (int i = 0; i < parts.length; i++) {
                 values[i] = tuning.containsKey(keys.get(i))
-                        ? tuning.get(keys.get(i))
-                        : parts[i].getAccessor().invoke(Tuning.DEFAULT);
+                        ? Objects.requireNonNull(tuning.get(keys.get(i)))
+                        : Objects.requireNonNull(parts[i].getAccessor().invoke(Tuning.DEFAULT));
             }
             return (Tuning) Tuning.class.getConstructors()[0].newInstance(values);
         } catch (ReflectiveOperationException e) {
