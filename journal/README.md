@@ -103,6 +103,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | **Correctness** | [One file for each bug that was fixed](bugs) |
 | | [What the fixes cost together](cost-of-fixes.md) |
 | | [What the fixes of 0.6.0 cost](cost-of-fixes-0.6.0.md) |
+| | [Leads that are still open in 0.6.0](leads-0.6.0.md) |
 | | [Rollbacks that nothing can detect](undetectable-rollbacks.md) |
 | | [Waiting for an operator](waiting-for-an-operator.md) |
 | | [What a host's key can still do](host-key.md) |

@@ -176,7 +176,4 @@ Fault scripts were not tried in this way.
 Each entry under Bugs names a test that exists. All those in the simulator showed their bugs, as did eight of the nine scripts, in one run each.
 `log-caches-of-many-depots-end-server` passed, and its entry now says that it fails only in some runs.
 
-These leftovers are in their bugs' files, but have no entry and no test:
-
-- [A group with no leader keeps no count of hosts](bugs/emptied-servers-serve-again.md).
-- [A recall takes back a creation's message](bugs/recalled-creation-makes-its-agent.md) until the upgrade is finalised.
+The leftovers that have no entry and no test are among [the open leads](leads-0.6.0.md).

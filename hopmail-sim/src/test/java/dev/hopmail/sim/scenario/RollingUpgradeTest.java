@@ -26,6 +26,8 @@ import dev.hopmail.core.restore.Restorer;
 import dev.hopmail.core.roster.RosterAnswer;
 import dev.hopmail.core.roster.RosterRequest;
 import dev.hopmail.core.roster.StagingRequest;
+import dev.hopmail.core.route.Body;
+import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Actions;
 import dev.hopmail.core.uplink.HostFrame;
@@ -282,6 +284,29 @@ class RollingUpgradeTest {
         ExpectedFailure.rightBehaviour(() -> assertThat(rig.cluster.servers())
                 .flatMap(server -> server.members().values())
                 .noneMatch(running -> running.member().leading()));
+    }
+
+    @KnownIssue
+    void aRecallLeavesAMessageThatHasMadeItsAgent() {
+        upgradeAllBut();
+        rig.create("creator", "host-3");
+        rig.on("write", (turn, _) -> turn.send("newborn", "early"));
+        rig.on("create", (turn, _) -> turn.create("newborn", Rig.TYPE, "host-1", "first"));
+        rig.send("creator", "write");
+        rig.runSeconds(1);
+        var _ = rig.drop(frame -> frame instanceof Envelope envelope
+                && envelope.body() instanceof Body.Mail mail
+                && mail.sender().equals("creator")
+                && mail.spawn() == null
+                && envelope.seek() != 0);
+        rig.send("creator", "create");
+        rig.runSeconds(3);
+
+        rig.await(rig.client.recall("creator", "newborn", false));
+        rig.send("newborn", "other");
+        List<String> diary = rig.awaitDiary("newborn", 1);
+
+        ExpectedFailure.rightBehaviour(() -> assertThat(diary).containsExactly("first", "other"));
     }
 
     private void emptyServers() {
