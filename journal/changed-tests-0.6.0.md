@@ -177,3 +177,12 @@ Each entry under Bugs names a test that exists. All those in the simulator showe
 `log-caches-of-many-depots-end-server` passed, and its entry now says that it fails only in some runs.
 
 The leftovers that have no entry and no test are among [the open leads](leads-0.6.0.md).
+
+## Two last changes
+
+A model that wrote neither judged them by reading, and ran neither.
+
+| Test | Verdict | What passes that did not |
+|---|---|---|
+| `backup-killed-or-damaged`, which now counts `.trail` files | As strict | A backup with a trail beside its snapshot, as the format has it. Any other extra file still fails. Each trail gets all four harms, so one that no manifest lists fails too, except with `--control`. Nothing makes a run have a trail, so a fast one tests none |
+| `EnumLabelsTest`, without `ViaInterface` since `c85dabea` | **Weaker**, with a fix that was undone | An interface's reader that gives another constant after a change of labels. That is [a known issue](bugs/labels-change-enum-behind-interface.md) again. Its script is expected to fail, and CI's turn leaves it out. The two new cases are of converters, and do not replace it |

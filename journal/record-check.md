@@ -205,3 +205,38 @@ Groups of six were not run, nor was every fault without overload.
 
 In an earlier run on three cores, a host was found dead just after a pause of about 118 s, and its log was not kept. Seed 11 on `78e303fb`, patched to pause four hosts that long while a server was added and removed, passed with no death.
 The cause is unknown. `verify` now gives such a process's exit status.
+
+## The last runs of 0.6.0
+
+A model that had written none of the system made these six runs, and repeated none. Each had 200 s of faults and eight cores of a busy machine, and caught all 95 plants.
+No run showed lost, doubled or reordered mail, a wrong outcome or a late agent.
+
+| Seed | Commit | Layout | Episodes | Acknowledged | Faults | Result |
+|---|---|---|---|---|---|---|
+| 92701 | `2358ac17` | `default` | `swap_host`, `kill_majority`, `rolling_restart`, `kill_all`, `mid_hop`, `trust_disk`, `calm`, `black_hole`, `long_outage`, `empty_disk`, `flood` | 89,678 | 66 | Passed |
+| 92702 | `2358ac17` | `upgrade` | `upgrade_half`, `replace_server`, `take_back`, `twin_host`, `upgrade_all`, `stop_leader`, `finalise`, `spare_takes_over`, `drain`, `late_copy` | 95,645 | 57 | Passed |
+| 92703 | `2358ac17` | `wide` | `old_disk`, `term_host`, `black_hole`, `trust_disk`, `damaged_disk`, `twin_host`, `late_order`, `isolate`, `empty_disk`, `silent_kill`, `kill_leader`, `handler_exits`, `long_outage`, `kill_majority` | 76,479 | 63 | Passed |
+| 92704 | `2358ac17` | `four` | `silent_kill`, `canary_deploy`, `damaged_disk`, `lag`, `stop_all`, `grow_shrink`, `flap`, `flood`, `twin_host`, `clock_jump` | 75,092 | 68 | **Failed** E23. All else held |
+| 92705 | `2358ac17` | `district1` | `spare_takes_over`, `kill_all`, `replace_server`, `rolling_restart`, `long_outage`, `kill_leader`, `bridge`, `term_host`, `drain`, `late_order`, `canary_deploy` | 87,395 | 66 | Passed |
+| 92706 | `2358ac17` | `short` | `replace_server`, `handler_exits`, `clock_jump`, `grow_shrink`, `canary_deploy`, `kill_leader`, `silent_kill`, `move_hosts`, `kill_majority`, `kill_all`, `trust_disk` | 87,530 | 72 | Passed |
+
+### Seed 92704
+
+In `clock_jump` the four servers were 130, 25, 25 and 0 s ahead, and the hosts were right. Two reads expired 9.8 s early, and a command that had 600 ms expired 327 ms early.
+All three deadlines were counted from their turns. By its code, `EffectDispatcher.mayHaveTimeLeft` holds no read, and no command with under 2 s left.
+
+That is within [the assumption about deadlines](../docs/promises.md#what-they-assume). But at that commit the known issue said that such a deadline needs a jump of every clock, and the manual named neither exception.
+
+### What they judged
+
+| Promises | Occasion |
+|---|---|
+| The requirements' four, and all of the manual's on messages, agents, devices, reads, history and admin requests | Every run, within [the check's limits](../faults/record-check/README.md#what-it-does-not-judge) |
+| Chasing, and crashes in mid-hop | Every run has hops while hosts die. Only 92701 aimed kills at a hop |
+| Upgrades can go back | 92702, from 0.5.0 |
+| A drained host is safe | 92702 and 92705 |
+| Timers are on time; a host leaves only when drained | 92701 |
+| Clocks that jump expire nothing early | 92704 and 92706 |
+| The fleet's size and rate, a region's drain, limits, near quorums, lost regions, and the loss of unsynced writes | None. The check has no layout or episode for them |
+
+The lines K1, K6 and K19 counted nothing in any run. No run dealt `one_way`, `deploy`, `broken_deploy`, `one_down`, `starve`, `power_cut`, `backlog`, and none had the layout `five`.
