@@ -226,6 +226,7 @@ In `clock_jump` the four servers were 130, 25, 25 and 0 s ahead, and the hosts w
 All three deadlines were counted from their turns. By its code, `EffectDispatcher.mayHaveTimeLeft` holds no read, and no command with under 2 s left.
 
 That is within [the assumption about deadlines](../docs/promises.md#what-they-assume). But at that commit the known issue said that such a deadline needs a jump of every clock, and the manual named neither exception.
+It is not fixed. Two tries at a simulator test, with a deadline of 2 s and all servers 120 s ahead for about a second, did not show it.
 
 ### What they judged
 
