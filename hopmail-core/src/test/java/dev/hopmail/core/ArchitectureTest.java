@@ -85,6 +85,28 @@ final class ArchitectureTest {
                 .check(CORE);
     }
 
+    @Test
+    void theRostersStateKnowsNothingOfItsLeader() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("..roster.state..", "..roster.protocol..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("..core.roster", "..roster.placement..")
+                .check(CORE);
+    }
+
+    @Test
+    void hostsClientsDepotsAndSupervisorsKnowOnlyTheRostersProtocol() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("..core.host..", "..core.client..", "..core.depot..", "..core.supervisor..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("..core.roster", "..roster.state..", "..roster.placement..")
+                .check(CORE);
+    }
+
     private static void forbid(String members) {
         noClasses()
                 .should()

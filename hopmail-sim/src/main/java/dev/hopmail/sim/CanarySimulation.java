@@ -4,7 +4,7 @@ import dev.hopmail.client.CanaryPlan;
 import dev.hopmail.client.CanaryStatus.State;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.Canary;
-import dev.hopmail.core.roster.RosterFrame;
+import dev.hopmail.core.roster.protocol.RosterFrame;
 import dev.hopmail.sim.check.CanaryContained;
 import dev.hopmail.sim.check.Violation;
 import dev.hopmail.sim.cluster.SimCanaries;

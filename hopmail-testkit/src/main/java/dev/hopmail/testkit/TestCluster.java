@@ -27,7 +27,7 @@ import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.log.LogTuning;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
-import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.cluster.Shape;
 import dev.hopmail.sim.cluster.SimCanaries;

@@ -5,7 +5,7 @@ import dev.hopmail.client.FeedInfo;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.feed.Feed;
-import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

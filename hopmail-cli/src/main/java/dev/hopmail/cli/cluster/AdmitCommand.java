@@ -2,7 +2,7 @@ package dev.hopmail.cli.cluster;
 
 import dev.hopmail.core.cluster.Admissions;
 import dev.hopmail.core.cluster.Names;
-import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.runtime.operate.Operator;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,7 @@ package dev.hopmail.cli.cluster;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.lock.Lock;
 import dev.hopmail.core.lock.Target;
-import dev.hopmail.core.roster.RosterAnswer;
+import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.runtime.operate.Operator;
 import java.util.List;
 import java.util.stream.Stream;

@@ -2,8 +2,8 @@ package dev.hopmail.cli.cluster;
 
 import dev.hopmail.cli.Table;
 import dev.hopmail.core.node.Release;
-import dev.hopmail.core.roster.RosterAnswer;
-import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.protocol.RosterAnswer;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.runtime.operate.Operator;
 import dev.hopmail.runtime.operate.Upgrades;
 import java.util.ArrayList;

@@ -20,7 +20,7 @@ import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
-import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.route.Hints;
 import dev.hopmail.core.route.Place;
 import java.util.LinkedHashMap;

@@ -26,7 +26,7 @@ import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.FrameBytes;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
-import dev.hopmail.core.roster.MapCheck;
+import dev.hopmail.core.roster.protocol.MapCheck;
 import dev.hopmail.core.route.Bulletins;
 import dev.hopmail.core.route.Desk;
 import dev.hopmail.core.route.Envelope;

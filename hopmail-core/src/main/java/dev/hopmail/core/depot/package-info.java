@@ -6,7 +6,7 @@
  *
  * <p>A message passes {@code TurnRules} and {@code OutboxSender} at its sender's depot, then {@code Router}, {@code Mailroom}
  * and {@code EarlyDelivery} at its receiver's, and {@code TurnRules} again. {@code MailRules} saves one that cannot go straight
- * to its host, and {@code HostSessions} delivers it. An outside sender's passes {@code EarlyPosts}, {@code Inquiries} and
+ * to its host, and {@code HostSessions} delivers it. An outside sender's passes {@code EarlyPosts}, {@code ClientRequests} and
  * {@code ClientRules}.
  *
  * <p>A hop passes {@code Departures}, {@code HopRules} at both ends, {@code HostSessions} and {@code Reports}.

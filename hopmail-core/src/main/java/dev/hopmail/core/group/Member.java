@@ -58,7 +58,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final Leaders leaders;
     private final StandbyLinks standbyLinks;
     private final SteadyClock steadyClock;
-    private final Tenure tenure;
+    private final LeaderTransfer leaderTransfer;
     private final LongSteps longSteps;
     private final long[] counters = new long[Counter.values().length];
     private final Service<R> service;
@@ -122,7 +122,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         sourceWaits = new SourceWaits(env);
         this.crossCheck = new CrossCheck(this, leaders, log);
         this.longSteps = new LongSteps(env::nanos, this::beatNow);
-        this.tenure = new Tenure(this, service, log, peers, standbyLinks);
+        this.leaderTransfer = new LeaderTransfer(this, service, log, peers, standbyLinks);
     }
 
     @Override
@@ -130,7 +130,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         update(topology);
         log.start();
         env.every(TICK_NANOS, this::tick);
-        env.every(Succession.INTERVAL_NANOS, tenure::review);
+        env.every(Succession.INTERVAL_NANOS, leaderTransfer::review);
     }
 
     /** Takes a newer cluster map. */
@@ -155,7 +155,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     }
 
     public void linesMeasured(LineQuality lines) {
-        tenure.linesMeasured(lines);
+        leaderTransfer.linesMeasured(lines);
         gatherNanos = lines.gatherNanos();
     }
 
@@ -185,7 +185,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         cut.tick();
         headroom.tick((member, frame) -> peers.send(peers.peer(member, group), frame));
         service.tick();
-        tenure.tick();
+        leaderTransfer.tick();
         if (leading) {
             leaders.hearsStrangers(strangers.count(topology, group), strangers.admitted());
             strangers.weigh(leaders.strangers(), leaders.admitted());
@@ -254,7 +254,7 @@ public final class Member<R> implements Node, GroupContext<R> {
             fromMember(peers.heard(link), link, frame);
         } else if (role == Identity.Role.SERVER) {
             service.receive(link, frame);
-        } else if (role == Identity.Role.HOST && !tenure.gauge.takes(link, frame)) {
+        } else if (role == Identity.Role.HOST && !leaderTransfer.gauge.takes(link, frame)) {
             service.receive(link, frame);
         }
     }
@@ -274,7 +274,7 @@ public final class Member<R> implements Node, GroupContext<R> {
                     }
                 }
             }
-            case GroupFrame.Hearing hearing -> tenure.heard(peer.server, hearing);
+            case GroupFrame.Hearing hearing -> leaderTransfer.heard(peer.server, hearing);
             case GroupFrame.Briefing briefing -> {
                 if (peer.group == group) {
                     service.briefed(briefing.piece());
@@ -447,7 +447,7 @@ public final class Member<R> implements Node, GroupContext<R> {
 
     /** As {@link ServerAnswer.MemberStatus#passedOver}. Only on this member's thread. */
     public String passedOver() {
-        return tenure.passedOver();
+        return leaderTransfer.passedOver();
     }
 
     /** By name. Only on this member's thread. */
@@ -479,7 +479,7 @@ public final class Member<R> implements Node, GroupContext<R> {
                         : depot.with(strangers.alerts(
                                 leaders.strangers() == 0 && topology.depots().indexOf(group) == 0)),
                 service.rosterStatus(),
-                tenure.passedOver(),
+                leaderTransfer.passedOver(),
                 leading ? crossCheck.overdue() : List.of(),
                 sourceWaits.alerts());
     }
@@ -520,7 +520,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         if (inOffice) {
             batches.flush(log);
         }
-        tenure.flush();
+        leaderTransfer.flush();
         log.flush();
     }
 
@@ -719,7 +719,7 @@ public final class Member<R> implements Node, GroupContext<R> {
 
     @Override
     public long leaderlessNanos() {
-        return tenure.leaderlessNanos();
+        return leaderTransfer.leaderlessNanos();
     }
 
     @Override
@@ -747,7 +747,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         boolean served = leading;
         leading = serves;
         spell++;
-        tenure.officeChanged(serves, label());
+        leaderTransfer.officeChanged(serves, label());
         batches.abandon();
         hostTraffic.clear();
         if (serves) {

@@ -13,7 +13,7 @@ import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.parcel.Shipper;
-import dev.hopmail.core.roster.MapCheck;
+import dev.hopmail.core.roster.protocol.MapCheck;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Ticket;
 import java.util.List;

@@ -16,7 +16,7 @@ import dev.hopmail.core.node.Link;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.parcel.Outbound;
 import dev.hopmail.core.parcel.Parcel;
-import dev.hopmail.core.roster.MapCheck;
+import dev.hopmail.core.roster.protocol.MapCheck;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Desk;
 import dev.hopmail.core.route.LastLane;

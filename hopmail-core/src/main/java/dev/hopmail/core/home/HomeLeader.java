@@ -23,7 +23,7 @@ import dev.hopmail.core.parcel.Outbound;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.parcel.Shipper;
-import dev.hopmail.core.roster.MapCheck;
+import dev.hopmail.core.roster.protocol.MapCheck;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Desk;
 import dev.hopmail.core.route.Envelope;

@@ -2,7 +2,7 @@ package dev.hopmail.core.host;
 
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.node.Env;
-import dev.hopmail.core.roster.SupervisorRequest;
+import dev.hopmail.core.roster.protocol.SupervisorRequest;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;

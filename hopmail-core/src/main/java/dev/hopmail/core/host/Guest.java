@@ -72,7 +72,7 @@ final class Guest {
     boolean running;
 
     boolean queued;
-    /** As {@link Lodging} last measured it. */
+    /** As {@link AgentLoader} last measured it. */
     long heapBytes;
 
     /** Of its last turn here, which is taken to foretell the next. */

@@ -47,15 +47,15 @@ public final class Host implements Node {
     private final Env env;
     private final DepotLinks depotLinks;
     private final FleetView fleet;
-    private final Workshop workshop;
+    private final HostContext context;
     private final Scheduler scheduler;
-    private final Mandates mandates;
+    private final CommandLeases commandLeases;
     private final Interlock interlock;
     private final Performer performer;
     private final Description description;
     private final Inlets inlets;
     private final Long2ObjectHashMap<Guest> guests = new Long2ObjectHashMap<>();
-    private final Lodging lodging;
+    private final AgentLoader loader;
     /** By attachment, those who wait to hear that a turn's failure has committed. */
     private final Map<Long, CompletableFuture<Boolean>> blamed = new HashMap<>();
 
@@ -104,28 +104,29 @@ public final class Host implements Node {
             BlackBox box,
             Tuning tuning) {
         this.env = env;
-        BytePool pool = Lodging.poolOf(handlers);
+        BytePool pool = AgentLoader.poolOf(handlers);
         this.large = new LargeFrames(this::transmit, pool);
         this.readings = new Readings(env, env::nanos, pool);
         this.window = new TurnWindow(env, large::turnBytes);
         this.fleet = new FleetView(env, seeds);
-        this.mandates = new Mandates(env, this::renewLease);
+        this.commandLeases = new CommandLeases(env, this::renewLease);
         this.depotLinks = new DepotLinks(env, seeds, seen, code, this::renewal, this::lost, this::codeReady);
-        this.lodging = new Lodging(env, handlers, this::send, this::loaded, pool);
-        TurnRoom room = new TurnRoom(env, handlers, pool, lodging, this::finishedTurnBytes);
-        this.workshop = new Workshop(
+        this.loader = new AgentLoader(env, handlers, this::send, this::loaded, pool);
+        TurnRoom room = new TurnRoom(env, handlers, pool, loader, this::finishedTurnBytes);
+        this.context = new HostContext(
                 env, depotLinks.clock(), name, code, depotLinks.choice(), connectors, fleet, room, this::level, box);
-        this.scheduler = new Scheduler(workshop, handlers, guests, new Front(), window, tuning);
-        this.interlock = new Interlock(workshop, commands, this::inSession);
+        this.scheduler = new Scheduler(context, handlers, guests, new Front(), window, tuning);
+        this.interlock = new Interlock(context, commands, this::inSession);
         depotLinks.onDistrict(interlock::heard);
-        this.performer = new Performer(workshop, endedBoots, confirmations, mandates, interlock, readings, this::send);
+        this.performer =
+                new Performer(context, endedBoots, confirmations, commandLeases, interlock, readings, this::send);
         this.inlets = new Inlets(env, name, connectors);
         this.description = new Description(env, fleet, this::inSession);
     }
 
     /** Tells this process from any other under its name. From any thread. */
     public long boot() {
-        return workshop.salt();
+        return context.salt();
     }
 
     /** Completes when its first session begins. */
@@ -202,7 +203,7 @@ public final class Host implements Node {
                             window.holdsTimers(scheduler.timersLateMicros()) ? 1 + scheduler.timersLateMicros() : 0,
                             turnsLastBeat > SOME_TURNS_A_BEAT);
                     scheduler.checkHandlers();
-                    lodging.beat();
+                    loader.beat();
                     tellOfCanary();
                     tellOfCrash();
                 }));
@@ -240,11 +241,11 @@ public final class Host implements Node {
     }
 
     private long renewal() {
-        return performer.busy() || mandates.neededLately() ? mandates.ask() : 0;
+        return performer.busy() || commandLeases.neededLately() ? commandLeases.ask() : 0;
     }
 
     private void deliver(DepotFrame.Deliver mail) {
-        if (!lodging.defers(mail.attachment(), mail)) {
+        if (!loader.defers(mail.attachment(), mail)) {
             scheduler.deliver(mail.attachment(), mail.entry());
         }
     }
@@ -271,17 +272,17 @@ public final class Host implements Node {
         uplink = link;
         term = newTerm;
         inSession = false;
-        mandates.sessionEnded();
+        commandLeases.sessionEnded();
         window.reset();
         large.clear();
-        lodging.evictAll();
+        loader.evictAll();
         scheduler.forgetMail();
         offered = new ArrayList<>(guests.values());
         long[] pairs = new long[2 * offered.size()];
         for (int from = 0; from < offered.size(); from += OFFERED_AT_ONCE) {
             stopGuests(from, Math.min(from + OFFERED_AT_ONCE, offered.size()), pairs);
         }
-        offeredNanos = mandates.ask();
+        offeredNanos = commandLeases.ask();
         link.send(new HostFrame.Offer(newTerm, pairs));
     }
 
@@ -308,7 +309,7 @@ public final class Host implements Node {
         switch (frame) {
             case DepotFrame.Pulse pulse -> {
                 if (pulse.term() == term) {
-                    mandates.heardLeader();
+                    commandLeases.heardLeader();
                     gatherNanos = pulse.gatherNanos();
                     seated = pulse.agents();
                     window.granted(pulse, scheduler.timersLateMicros());
@@ -335,16 +336,16 @@ public final class Host implements Node {
                     scheduler.wake(guest);
                 }
             }
-            case DepotFrame.Time time -> mandates.answered(time.askedNanos());
+            case DepotFrame.Time time -> commandLeases.answered(time.askedNanos());
             case DepotFrame.Keep keep -> {
-                mandates.answered(offeredNanos);
-                mandates.heardLeader();
+                commandLeases.answered(offeredNanos);
+                commandLeases.heardLeader();
                 keep(BitSet.valueOf(keep.bits()));
                 interlock.sessionBegan(keep.cut());
             }
-            case DepotFrame.Load load -> lodging.take(load);
+            case DepotFrame.Load load -> loader.take(load);
             case DepotFrame.Evict(long attachment) -> {
-                lodging.evict(attachment);
+                loader.evict(attachment);
                 CompletableFuture<Boolean> blame = blamed.remove(attachment);
                 if (blame != null) {
                     blame.complete(true);
@@ -386,7 +387,7 @@ public final class Host implements Node {
         inSession = true;
         // Ahead of any turn, which may end this process too.
         if (crashIsNews()) {
-            workshop.box().lastCrash().forEach(this::send);
+            context.box().lastCrash().forEach(this::send);
         }
         description.sessionBegan();
         inlets.sessionBegan(uplink);
@@ -395,7 +396,7 @@ public final class Host implements Node {
 
     /** Null if there is none, or none yet, in which case the frame is obeyed once there is. */
     private @Nullable Guest guestFor(long attachment, DepotFrame frame) {
-        return lodging.defers(attachment, frame) ? null : guests.get(attachment);
+        return loader.defers(attachment, frame) ? null : guests.get(attachment);
     }
 
     private void loaded(Guest guest, List<DepotFrame> deferred) {
@@ -409,8 +410,8 @@ public final class Host implements Node {
     }
 
     private void tellOfCanary() {
-        workshop.choice().review();
-        Canary trying = workshop.choice().trying();
+        context.choice().review();
+        Canary trying = context.choice().trying();
         if (trying != null && level() >= Canary.LEVEL) {
             send(new HostFrame.Trying(trying));
         }
@@ -419,7 +420,7 @@ public final class Host implements Node {
     /** At ever longer intervals, since an agent's depot may be out of reach for a while. */
     private void tellOfCrash() {
         if (crashIsNews() && Integer.bitCount(++beatsSinceCrashTold) == 1) {
-            workshop.box().lastCrash().forEach(this::send);
+            context.box().lastCrash().forEach(this::send);
         }
     }
 
@@ -427,7 +428,7 @@ public final class Host implements Node {
         return inSession
                 && level() >= Crash.LEVEL
                 && beatsSinceCrashTold < BEATS_TO_TELL_OF_CRASH
-                && !workshop.box().lastCrash().isEmpty();
+                && !context.box().lastCrash().isEmpty();
     }
 
     private void codeReady() {
@@ -440,7 +441,7 @@ public final class Host implements Node {
         guest.inbox = null;
         guests.remove(guest.attachment);
         if (!guest.running) {
-            lodging.left(guest);
+            loader.left(guest);
         }
         scheduler.dropped(guest);
     }
@@ -465,7 +466,7 @@ public final class Host implements Node {
     /** Its process makes another host for the new era. This one's connectors must send nothing more. */
     @Override
     public boolean leaveEra() {
-        mandates.sessionEnded();
+        commandLeases.sessionEnded();
         inlets.end();
         return false;
     }
@@ -491,7 +492,7 @@ public final class Host implements Node {
             uplink = null;
             inlets.sessionEnded();
             inSession = false;
-            mandates.sessionEnded();
+            commandLeases.sessionEnded();
         }
     }
 
@@ -501,8 +502,8 @@ public final class Host implements Node {
             agents = Math.max(seated, guests.size());
             performing = performer.busy();
         }
-        workshop.room().countFinished();
-        lodging.proceed();
+        context.room().countFinished();
+        loader.proceed();
         readings.proceed();
         if (inSession && depotLinks.clock().settled()) {
             scheduler.dispatch(depotLinks.codePending());
@@ -545,12 +546,12 @@ public final class Host implements Node {
 
         @Override
         public void free(Guest guest) {
-            lodging.left(guest);
+            loader.left(guest);
         }
 
         @Override
         public void rested(Guest guest) {
-            if (lodging.outgrown(guest)) {
+            if (loader.outgrown(guest)) {
                 send(new HostFrame.NoRoom(guest.attachment));
                 drop(guest);
             }

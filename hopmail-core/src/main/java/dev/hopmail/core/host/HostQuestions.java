@@ -3,7 +3,7 @@ package dev.hopmail.core.host;
 import dev.hopmail.api.HostFilter;
 import dev.hopmail.api.Limits;
 import dev.hopmail.core.cluster.Names;
-import dev.hopmail.core.roster.RosterAnswer;
+import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.uplink.TurnLimits;
 import java.util.Collection;
 import java.util.LinkedHashMap;

@@ -8,8 +8,8 @@ import dev.hopmail.core.lock.Moment;
 import dev.hopmail.core.lock.Target;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Era;
-import dev.hopmail.core.roster.RosterAnswer;
-import dev.hopmail.core.roster.SupervisorRequest.CheckLocks;
+import dev.hopmail.core.roster.protocol.RosterAnswer;
+import dev.hopmail.core.roster.protocol.SupervisorRequest.CheckLocks;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -67,22 +67,22 @@ final class Interlock {
     private boolean claiming;
     private RosterAnswer.@Nullable Cleared unjudged;
 
-    Interlock(Workshop workshop, CommandStore store, BooleanSupplier inSession) {
-        this.env = workshop.env();
-        this.host = workshop.host();
-        this.fleet = workshop.fleet();
+    Interlock(HostContext context, CommandStore store, BooleanSupplier inSession) {
+        this.env = context.env();
+        this.host = context.host();
+        this.fleet = context.fleet();
         this.inSession = inSession;
         this.era = env.eras().own();
-        this.shared = connectors(workshop, true);
-        this.local = connectors(workshop, false);
-        this.level = workshop.level();
-        this.history = store.history(host, workshop.salt());
-        this.bare = workshop.connectors().isEmpty() && history.lines() == 0;
+        this.shared = connectors(context, true);
+        this.local = connectors(context, false);
+        this.level = context.level();
+        this.history = store.history(host, context.salt());
+        this.bare = context.connectors().isEmpty() && history.lines() == 0;
         this.log = new CommandLog(env, store, history);
     }
 
-    private static List<String> connectors(Workshop workshop, boolean shared) {
-        return workshop.connectors().entrySet().stream()
+    private static List<String> connectors(HostContext context, boolean shared) {
+        return context.connectors().entrySet().stream()
                 .filter(each -> each.getValue().shared() == shared)
                 .map(Map.Entry::getKey)
                 .sorted()

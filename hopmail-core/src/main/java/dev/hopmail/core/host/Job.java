@@ -81,7 +81,7 @@ final class Job implements Handlers.Task {
     /** Whether its turns keep the means to be undone. */
     final boolean undoable;
 
-    private final Workshop workshop;
+    private final HostContext context;
     private final Listener listener;
     private Actions.@Nullable Draft draft;
     private @Nullable LiveTurn unsent;
@@ -96,28 +96,28 @@ final class Job implements Handlers.Task {
     private long seenAt;
     private long withoutCoreThen;
 
-    Job(Guest guest, Steps steps, Workshop workshop, Listener listener) {
+    Job(Guest guest, Steps steps, HostContext context, Listener listener) {
         this.guest = guest;
         this.steps = steps;
-        this.undoable = workshop.room().dearToReload(guest);
-        this.workshop = workshop;
+        this.undoable = context.room().dearToReload(guest);
+        this.context = context;
         this.listener = listener;
     }
 
     /** On the host's thread, and only where {@link Handlers#tryHere} may be called. */
     void start(Handlers handlers) {
         while (hasTurn()) {
-            begin(workshop.drafts().takeHere());
+            begin(context.drafts().takeHere());
             if (!handlers.tryHere(this)) {
                 running = null;
-                workshop.drafts().giveBackHere();
+                context.drafts().giveBackHere();
                 startApart(handlers);
                 return;
             }
             running = null;
             if (unsent != null) {
                 listener.turned(guest, unsent.frame());
-                workshop.drafts().giveBackHere();
+                context.drafts().giveBackHere();
                 unsent = null;
             }
         }
@@ -134,10 +134,10 @@ final class Job implements Handlers.Task {
             // Now, so that it does not wait behind a handler that blocks.
             LiveTurn done = unsent;
             if (done != null) {
-                workshop.env().execute(() -> hand(done));
+                context.env().execute(() -> hand(done));
                 unsent = null;
             }
-            Actions.Draft next = workshop.drafts().take();
+            Actions.Draft next = context.drafts().take();
             synchronized (this) {
                 begin(next);
             }
@@ -147,7 +147,7 @@ final class Job implements Handlers.Task {
         synchronized (this) {
             running = null;
         }
-        workshop.env().execute(() -> {
+        context.env().execute(() -> {
             if (unsent != null) {
                 hand(unsent);
             }
@@ -169,15 +169,15 @@ final class Job implements Handlers.Task {
     @Override
     public void run() {
         Step step = steps.first();
-        LiveTurn turn = new LiveTurn(this, step, workshop, Objects.requireNonNull(draft));
-        int noted = workshop.box()
+        LiveTurn turn = new LiveTurn(this, step, context, Objects.requireNonNull(draft));
+        int noted = context.box()
                 .handlerBegins(
-                        workshop.salt(),
-                        Crash.dated(turn.beganMicros(), workshop.level().getAsInt()),
+                        context.salt(),
+                        Crash.dated(turn.beganMicros(), context.level().getAsInt()),
                         guest.name,
                         step.input(),
                         alone,
-                        workshop.choice().blamed());
+                        context.choice().blamed());
         try {
             try {
                 turn.run(instance());
@@ -186,7 +186,7 @@ final class Job implements Handlers.Task {
                     throw error;
                 }
                 turn.actions.clear();
-                turn = new LiveTurn(this, step, workshop, turn.actions);
+                turn = new LiveTurn(this, step, context, turn.actions);
                 if (!turn.recover(newInstance(), error)) {
                     throw error;
                 }
@@ -195,8 +195,8 @@ final class Job implements Handlers.Task {
             mishap = mishap(turn, step, thrown);
             return;
         } finally {
-            workshop.box().ended(noted);
-            workshop.code().leave();
+            context.box().ended(noted);
+            context.code().leave();
         }
         unsent = turn;
         weight += HostFrame.Turned.OVERHEAD + Math.max(turn.actions.weight(), turn.roomBytes());
@@ -223,7 +223,7 @@ final class Job implements Handlers.Task {
 
     private void hand(LiveTurn turn) {
         listener.turned(guest, turn.frame());
-        workshop.drafts().giveBack(turn.actions);
+        context.drafts().giveBack(turn.actions);
     }
 
     private void end() {
@@ -234,7 +234,7 @@ final class Job implements Handlers.Task {
         }
         draft = null;
         unsent = null;
-        workshop.drafts().shed();
+        context.drafts().shed();
         listener.left(this);
     }
 
@@ -248,20 +248,20 @@ final class Job implements Handlers.Task {
 
     /** A failed handler may have left its fields half changed. */
     private Agent newInstance() {
-        workshop.code().leave();
+        context.code().leave();
         guest.bundle = NO_BUNDLE;
         return instance();
     }
 
     private Agent instance() {
-        long bundle = workshop.choice().bundleOf(guest.name);
+        long bundle = context.choice().bundleOf(guest.name);
         if (guest.instance == null || guest.bundle != bundle) {
             Agent own = SystemAgents.ofType(guest.type);
-            guest.instance = own != null ? own : workshop.code().instantiate(guest.type, bundle);
+            guest.instance = own != null ? own : context.code().instantiate(guest.type, bundle);
             guest.bundle = bundle;
             guest.hearsFailures = HEARS_FAILURES.get(guest.instance.getClass());
         }
-        workshop.code().enter(guest.instance);
+        context.code().enter(guest.instance);
         return guest.instance;
     }
 
@@ -315,9 +315,9 @@ final class Job implements Handlers.Task {
             return null;
         }
         // By then the agent has had its other two attempts, so one restart frees all three threads.
-        workshop.env().schedule(limitNanos * 9 / 4, () -> {
+        context.env().schedule(limitNanos * 9 / 4, () -> {
             if (running() != null) {
-                workshop.code().runaway(guest.name);
+                context.code().runaway(guest.name);
             }
         });
         return step;

@@ -47,7 +47,7 @@ final class LiveTurn implements Turn {
 
     private final Job job;
     private final Guest guest;
-    private final Workshop workshop;
+    private final HostContext context;
     private final Memory memory;
     private final long micros;
     private final Step step;
@@ -75,14 +75,14 @@ final class LiveTurn implements Turn {
     // buffer.
     private @Nullable Thread thread = Thread.currentThread();
 
-    LiveTurn(Job job, Step step, Workshop workshop, Actions.Draft actions) {
+    LiveTurn(Job job, Step step, HostContext context, Actions.Draft actions) {
         this.job = job;
         this.guest = job.guest;
         this.step = step;
         this.actions = actions;
-        this.workshop = workshop;
+        this.context = context;
         this.memory = guest.memory;
-        long now = workshop.clock().micros();
+        long now = context.clock().micros();
         // The clock may have gone back since it showed that the timer was due.
         this.micros = step.timer == null ? now : Math.max(now, step.timer.dueMicros());
         this.undo = job.undoable ? new Undo(memory) : null;
@@ -252,7 +252,7 @@ final class LiveTurn implements Turn {
     }
 
     private void claimRoom(long wanted) {
-        if (refusedBytes == 0 && workshop.room().grow(job, wanted)) {
+        if (refusedBytes == 0 && context.room().grow(job, wanted)) {
             roomBytes = wanted;
         } else {
             refusedBytes = Math.max(refusedBytes, wanted);
@@ -301,7 +301,7 @@ final class LiveTurn implements Turn {
     @Override
     public String host() {
         sawHost = true;
-        return workshop.host();
+        return context.host();
     }
 
     @Override
@@ -388,7 +388,7 @@ final class LiveTurn implements Turn {
     }
 
     private boolean needsMark(byte[] raw) {
-        return RawValues.needsMark(raw) && workshop.level().getAsInt() >= RawValues.LEVEL;
+        return RawValues.needsMark(raw) && context.level().getAsInt() >= RawValues.LEVEL;
     }
 
     private byte[] range(StateKey<byte[]> key, int offset, int length) {
@@ -449,7 +449,7 @@ final class LiveTurn implements Turn {
         if (letter == null || rejected) {
             throw new IllegalStateException("only a turn that handles a message can reject it, and only once");
         }
-        Action.Reject.requireLevel(workshop.level().getAsInt());
+        Action.Reject.requireLevel(context.level().getAsInt());
         // An exception's message may be null.
         String text = Objects.requireNonNullElse(reason, "no reason was given");
         byte[] whole = letter.payload().bytes();
@@ -459,8 +459,8 @@ final class LiveTurn implements Turn {
                 whole.length,
                 handCause()));
         rejected = true;
-        long canary = workshop.choice().blamed(self(), letter.sender());
-        if (canary != 0 && workshop.level().getAsInt() >= Canary.HARM_LEVEL) {
+        long canary = context.choice().blamed(self(), letter.sender());
+        if (canary != 0 && context.level().getAsInt() >= Canary.HARM_LEVEL) {
             record(new Action.BlameCanary(canary));
         }
     }
@@ -525,7 +525,7 @@ final class LiveTurn implements Turn {
 
     private HostQuestions questions() {
         if (questions == null) {
-            questions = new HostQuestions(workshop.fleet());
+            questions = new HostQuestions(context.fleet());
         }
         return questions;
     }
@@ -543,19 +543,19 @@ final class LiveTurn implements Turn {
 
     /** A handler that has looked at the host which it is leaving may mean that one, so its command must reach no other. */
     private String impliedHost() {
-        return sawHost && guest.hopAsked && !guest.goal.equals(workshop.host()) ? Action.Act.AMBIGUOUS : guest.goal;
+        return sawHost && guest.hopAsked && !guest.goal.equals(context.host()) ? Action.Act.AMBIGUOUS : guest.goal;
     }
 
     private String act(Effect effect, boolean read) {
-        Connector connector = workshop.connectors().get(effect.connector());
+        Connector connector = context.connectors().get(effect.connector());
         String place = effect.host() == null ? impliedHost() : Limits.checkText("a host's", effect.host());
         String bound = connector != null && connector.shared() ? "" : place;
         // Another host's local connector may differ from this one's, and only that host knows.
-        boolean elsewhere = !bound.isEmpty() && !bound.equals(workshop.host());
+        boolean elsewhere = !bound.isEmpty() && !bound.equals(context.host());
         if (connector == null && !elsewhere) {
             throw new IllegalArgumentException(
-                    "host " + workshop.host() + " has no connector named " + effect.connector() + "; it has "
-                            + new TreeSet<>(workshop.connectors().keySet()));
+                    "host " + context.host() + " has no connector named " + effect.connector() + "; it has "
+                            + new TreeSet<>(context.connectors().keySet()));
         }
         TurnLimits.checkEffects(guest.unfinishedEffects + effects + 1);
         Payload command = Payload.of(effect.command());
@@ -564,7 +564,7 @@ final class LiveTurn implements Turn {
         Instant deadline = effect.deadline() == null && !storesIds ? now().plus(Effect.PATIENCE) : effect.deadline();
         String device = effect.device();
         // The time too, for a host that outlives a restore of its depot's data.
-        long nonce = (workshop.salt() + micros * 0x9E3779B97F4A7C15L) | 1;
+        long nonce = (context.salt() + micros * 0x9E3779B97F4A7C15L) | 1;
         Action.Act act = new Action.Act(
                 effect.connector(),
                 device,

@@ -58,7 +58,7 @@ final class Performer {
     }
 
     /** An attempt under way, with the latest order for it. */
-    private record Running(DepotFrame.Perform order, Mandates.Mandate mandate) {}
+    private record Running(DepotFrame.Perform order, CommandLeases.Mandate mandate) {}
 
     /** An attempt that was made under that incarnation, at an effect that was recorded then. */
     private record Ended(long incarnation, long recordedMicros, Ending ending) {}
@@ -73,7 +73,7 @@ final class Performer {
     private final List<Long> endedBoots;
     private final Confirmations confirmations;
     private final Consumer<HostFrame> uplink;
-    private final Mandates mandates;
+    private final CommandLeases commandLeases;
     private final Interlock interlock;
     private final Readings readings;
     private final Map<Attempt, Running> underWay = new HashMap<>();
@@ -84,26 +84,26 @@ final class Performer {
     private long forgottenMicros;
 
     Performer(
-            Workshop workshop,
+            HostContext context,
             List<Long> endedBoots,
             Confirmations confirmations,
-            Mandates mandates,
+            CommandLeases commandLeases,
             Interlock interlock,
             Readings readings,
             Consumer<HostFrame> uplink) {
         this.interlock = interlock;
         this.readings = readings;
-        this.env = workshop.env();
-        this.clock = workshop.clock();
-        this.host = workshop.host();
-        this.connectors = workshop.connectors();
-        this.boot = workshop.salt();
-        this.level = workshop.level();
-        this.box = workshop.box();
+        this.env = context.env();
+        this.clock = context.clock();
+        this.host = context.host();
+        this.connectors = context.connectors();
+        this.boot = context.salt();
+        this.level = context.level();
+        this.box = context.box();
         this.endedBoots = endedBoots;
         this.confirmations = confirmations;
         this.uplink = uplink;
-        this.mandates = mandates;
+        this.commandLeases = commandLeases;
     }
 
     /** Calls off an attempt that is under way, stays silent, and is asked again. */
@@ -177,7 +177,7 @@ final class Performer {
     private void start(Attempt attempt, DepotFrame.Perform order, EffectClock time) {
         Action.Act effect = order.effect();
         Connector connector = connectors.get(effect.connector());
-        Mandates.Mandate mandate = mandates.give(time, putOffBefore(attempt, order));
+        CommandLeases.Mandate mandate = commandLeases.give(time, putOffBefore(attempt, order));
         underWay.put(attempt, new Running(order, mandate));
         Connector.Command command = new Connector.Command(
                 attempt.id(),
@@ -223,7 +223,7 @@ final class Performer {
                     attempt.id(),
                     CommandNote.summaryOf(effect.command()),
                     Digests.ofBytes(effect.command()));
-            mandates.awaitLease(mandate, () -> {
+            commandLeases.awaitLease(mandate, () -> {
                 if (mandate.getAsBoolean()) {
                     finish(attempt, command, Ending.notSent("it was called off"));
                 } else {

@@ -41,7 +41,7 @@ final class Scheduler implements Job.Listener {
         void rested(Guest guest);
     }
 
-    private final Workshop workshop;
+    private final HostContext context;
     private final Handlers handlers;
     private final Long2ObjectHashMap<Guest> guests;
     private final Desk host;
@@ -66,22 +66,22 @@ final class Scheduler implements Job.Listener {
     private long micros;
 
     Scheduler(
-            Workshop workshop,
+            HostContext context,
             Handlers handlers,
             Long2ObjectHashMap<Guest> guests,
             Desk host,
             TurnWindow window,
             Tuning tuning) {
         this.window = window;
-        this.workshop = workshop;
+        this.context = context;
         this.handlers = handlers;
-        this.turnRoom = workshop.room();
+        this.turnRoom = context.room();
         this.suspects = new Suspects(this::announce, turnRoom::release, host::crashIsNews);
         this.guests = guests;
         this.host = host;
         this.handlerNanos = tuning.handlerMillis() * 1_000_000L;
-        this.alarms = new Alarms(workshop.env(), guests);
-        this.reruns = new Reruns(workshop.env(), workshop.fleet());
+        this.alarms = new Alarms(context.env(), guests);
+        this.reruns = new Reruns(context.env(), context.fleet());
     }
 
     void deliver(long attachment, Entry entry) {
@@ -115,7 +115,7 @@ final class Scheduler implements Job.Listener {
 
     /** Starts a job for each guest that has work. {@code codePending} holds back those that have not run here yet. */
     void dispatch(boolean codePending) {
-        micros = workshop.clock().micros();
+        micros = context.clock().micros();
         alarms.ring(micros, this::timerDue);
         serveLine();
         if (!due.isEmpty() && window.open()) {
@@ -186,7 +186,7 @@ final class Scheduler implements Job.Listener {
         int turns = 0;
         while (window.open()) {
             if (turns >= QUEUED_TURNS_AT_ONCE) {
-                workshop.env().schedule(0, () -> {});
+                context.env().schedule(0, () -> {});
                 break;
             } else if (heavyRoom > 0 && !heavy.isEmpty()) {
                 Guest guest = heavy.remove();
@@ -283,7 +283,7 @@ final class Scheduler implements Job.Listener {
 
     private void start(Guest guest, Steps steps) {
         guest.busy = true;
-        Job job = new Job(guest, steps, workshop, this);
+        Job job = new Job(guest, steps, context, this);
         if (turnRoom.admit(job)) {
             launch(job);
         }
@@ -299,7 +299,7 @@ final class Scheduler implements Job.Listener {
     }
 
     private void announce(Job job) {
-        host.send(new HostFrame.Starting(job.guest.attachment, job.steps.first().input(), workshop.canary()));
+        host.send(new HostFrame.Starting(job.guest.attachment, job.steps.first().input(), context.canary()));
     }
 
     void go(DepotFrame.Go go) {
@@ -376,7 +376,7 @@ final class Scheduler implements Job.Listener {
         if (!job.guest.dropped) {
             host.rested(job.guest);
         }
-        workshop.fleet().fetch(filters, () -> runAgain(job, intact));
+        context.fleet().fetch(filters, () -> runAgain(job, intact));
     }
 
     @Override
@@ -410,7 +410,7 @@ final class Scheduler implements Job.Listener {
 
     @Override
     public void failed(Job job, Input input, String error) {
-        fail(job, new HostFrame.Failed(job.guest.attachment, input, error, false, workshop.canary()));
+        fail(job, new HostFrame.Failed(job.guest.attachment, input, error, false, context.canary()));
     }
 
     private void fail(Job job, HostFrame.Failed failure) {
@@ -446,7 +446,7 @@ final class Scheduler implements Job.Listener {
         for (Job job : jobs.copy()) {
             Step step = job.runningOn(thread);
             if (step != null && !job.guest.dropped) {
-                fail(job, new HostFrame.Failed(job.guest.attachment, step.input(), error, true, workshop.canary()));
+                fail(job, new HostFrame.Failed(job.guest.attachment, step.input(), error, true, context.canary()));
                 return job.guest.attachment;
             }
         }
@@ -455,7 +455,7 @@ final class Scheduler implements Job.Listener {
 
     /** Fails the turns of handlers that hang, and interrupts them. */
     void checkHandlers() {
-        long now = workshop.env().nanos();
+        long now = context.env().nanos();
         for (Job job : jobs.copy()) {
             Step running = job.running();
             if (running != null) {

@@ -37,7 +37,7 @@ final class TurnRoom {
     private final Handlers handlers;
     private final BytePool pool;
     private final BytePool.Account account;
-    private final Lodging lodging;
+    private final AgentLoader loader;
     private final LongSupplier finishedBytes;
     // By name, which outlasts a reload.
     private final Map<String, Refusal> refusals = new HashMap<>();
@@ -49,12 +49,12 @@ final class TurnRoom {
     private long finished;
 
     /** {@code finishedBytes} gives the heavy turns that may not have left. */
-    TurnRoom(Env env, Handlers handlers, BytePool pool, Lodging lodging, LongSupplier finishedBytes) {
+    TurnRoom(Env env, Handlers handlers, BytePool pool, AgentLoader loader, LongSupplier finishedBytes) {
         this.env = env;
         this.handlers = handlers;
         this.pool = pool;
         this.account = pool.account("turns");
-        this.lodging = lodging;
+        this.loader = loader;
         this.finishedBytes = finishedBytes;
     }
 
@@ -65,11 +65,11 @@ final class TurnRoom {
 
     /** Loads end, so they only delay a turn. */
     private long capacityAlone() {
-        return capacity(lodging.guestsBytes());
+        return capacity(loader.guestsBytes());
     }
 
     private long capacityForNewTurns() {
-        return capacity(lodging.usedBytes() + lodging.awaitedBytes());
+        return capacity(loader.usedBytes() + loader.awaitedBytes());
     }
 
     /** Brings the pool up to date with the heavy turns that may not have left. */
@@ -129,7 +129,7 @@ final class TurnRoom {
         if (bytes <= job.claim) {
             return true;
         }
-        long capacity = job.expected ? capacity(lodging.usedBytes()) : capacityForNewTurns();
+        long capacity = job.expected ? capacity(loader.usedBytes()) : capacityForNewTurns();
         boolean fits = (job.expected || line.isEmpty()) && claimed - job.claim + finished + bytes <= capacity;
         if (fits) {
             setClaim(job, bytes);

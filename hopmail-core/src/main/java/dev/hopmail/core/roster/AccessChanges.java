@@ -9,7 +9,11 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.group.Headroom;
 import dev.hopmail.core.node.Identity;
-import dev.hopmail.core.store.Footprint;
+import dev.hopmail.core.roster.protocol.RosterAnswer;
+import dev.hopmail.core.roster.protocol.RosterRequest;
+import dev.hopmail.core.roster.protocol.TokenSubject;
+import dev.hopmail.core.roster.state.RosterRecord;
+import dev.hopmail.core.roster.state.RosterState;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -118,20 +122,15 @@ final class AccessChanges {
         var kept = new RosterRecord.Token(token.ticket(), token.subject(), token.sealed(), expires, 0);
         long live = state.tokens.values().stream()
                 .filter(old -> old.expiresMicros() >= decision.micros)
-                .mapToLong(AccessChanges::footprint)
+                .mapToLong(RosterRecord.Token::footprint)
                 .sum();
         // A few always fit, since another server may be the cure for a shortage.
-        if (footprint(kept) > Math.max(headroom.spare(), headroom.budget() / 32 - live)) {
+        if (kept.footprint() > Math.max(headroom.spare(), headroom.budget() / 32 - live)) {
             throw new HopmailException(
                     Problem.OVERLOADED, "the roster's servers have no room for more tokens; wait for some to expire");
         }
         decision.records.add(kept);
         decision.audit("make token", subject.summary(), "valid for " + token.validSeconds() + " s");
-    }
-
-    static long footprint(RosterRecord.Token token) {
-        return Footprint.ENTRY
-                + Footprint.ofPayload(token.ticket().length() + token.subject().length(), token.sealed().length);
     }
 
     Answer redeem(long attempt) {

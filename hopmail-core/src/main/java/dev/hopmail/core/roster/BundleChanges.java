@@ -6,6 +6,13 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.group.Headroom;
 import dev.hopmail.core.node.Levels;
+import dev.hopmail.core.roster.protocol.Bundle;
+import dev.hopmail.core.roster.protocol.RosterAnswer;
+import dev.hopmail.core.roster.protocol.RosterFrame;
+import dev.hopmail.core.roster.protocol.RosterRequest;
+import dev.hopmail.core.roster.protocol.SupervisorRequest;
+import dev.hopmail.core.roster.state.BundleShelf;
+import dev.hopmail.core.roster.state.RosterRecord;
 import java.util.Optional;
 import java.util.regex.Pattern;
 

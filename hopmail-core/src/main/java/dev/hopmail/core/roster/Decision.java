@@ -9,6 +9,8 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Consistency;
 import dev.hopmail.core.cluster.Placement;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.roster.state.RosterRecord;
+import dev.hopmail.core.roster.state.RosterState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -17,11 +19,11 @@ import java.util.Set;
  * One request being decided against committed state: who asked, and the records that it leads to. A request that has
  * taken effect already leads to none, which is what makes each safe to repeat.
  */
-final class Decision {
-    final RosterState state;
+public final class Decision {
+    public final RosterState state;
     final String caller;
-    final long micros;
-    final List<RosterRecord> records = new ArrayList<>();
+    public final long micros;
+    public final List<RosterRecord> records = new ArrayList<>();
 
     private final Set<Integer> formed;
 
@@ -46,7 +48,7 @@ final class Decision {
     }
 
     /** Adds a change to the map, unless the map that it leads to is inconsistent or unsafe. */
-    void edit(RosterRecord.Edited edit) {
+    public void edit(RosterRecord.Edited edit) {
         repair(edit, Set.of());
     }
 
@@ -79,20 +81,20 @@ final class Decision {
         Placement.check(next.map(), edit.groups(), state.map().groups(), lostRegions);
     }
 
-    boolean canMove(ClusterMap.Group group) {
+    public boolean canMove(ClusterMap.Group group) {
         return canMove(group, formed);
     }
 
     /** Once its members have changed, nobody with an empty log may found a group. */
-    static boolean canMove(ClusterMap.Group group, Set<Integer> formed) {
+    public static boolean canMove(ClusterMap.Group group, Set<Integer> formed) {
         return formed.contains(group.id()) || group.moving();
     }
 
-    void audit(String action, String subject, String detail) {
+    public void audit(String action, String subject, String detail) {
         audit(action, subject, detail, false);
     }
 
-    void audit(String action, String subject, String detail, boolean byHost) {
+    public void audit(String action, String subject, String detail, boolean byHost) {
         AuditEntry entry = new AuditEntry(
                 micros,
                 caller,

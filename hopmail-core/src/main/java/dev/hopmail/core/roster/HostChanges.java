@@ -12,6 +12,9 @@ import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Spreader;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.roster.placement.HostShares;
+import dev.hopmail.core.roster.state.RosterRecord;
+import dev.hopmail.core.roster.state.RosterState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,7 +27,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Decides the adding, moving, draining and removing of hosts. */
-final class HostChanges {
+public final class HostChanges {
     private final Decision decision;
     private final ClusterMap map;
     private final Topology topology;
@@ -32,7 +35,7 @@ final class HostChanges {
     /** The running servers that hold depots now. Spares and the homes' own servers get no new ones. */
     private final List<Server> depotServers;
 
-    HostChanges(Decision decision, Set<String> up) {
+    public HostChanges(Decision decision, Set<String> up) {
         this.decision = decision;
         this.map = decision.state.map();
         this.topology = decision.state.topology();
@@ -150,7 +153,7 @@ final class HostChanges {
     }
 
     /** Starts moving each host to its depot, which may be among those to be added. None is owed back to another any longer. */
-    void begin(Map<Host, Integer> moves, List<Group> added, String why, boolean optional) {
+    public void begin(Map<Host, Integer> moves, List<Group> added, String why, boolean optional) {
         if (moves.isEmpty()) {
             return;
         }
@@ -170,7 +173,7 @@ final class HostChanges {
     }
 
     /** Founds a depot for an added server to lead, unless it could take no host or no placement is safe. Says whether it did. */
-    boolean foundDepotOn(Server leader, Set<String> up) {
+    public boolean foundDepotOn(Server leader, Set<String> up) {
         List<Host> near = HostShares.within(topology, leader.region());
         List<Server> pool = map.servers().stream()
                 .filter(server -> depotServers.contains(server)

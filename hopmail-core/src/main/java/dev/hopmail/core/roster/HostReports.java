@@ -1,5 +1,6 @@
 package dev.hopmail.core.roster;
 
+import dev.hopmail.core.roster.protocol.SupervisorRequest;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

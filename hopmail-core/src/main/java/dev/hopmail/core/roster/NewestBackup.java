@@ -3,6 +3,8 @@ package dev.hopmail.core.roster;
 import dev.hopmail.core.call.BackupRequest;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.roster.state.RosterRecord;
+import dev.hopmail.core.roster.state.RosterState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

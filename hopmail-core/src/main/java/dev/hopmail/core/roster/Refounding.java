@@ -5,6 +5,7 @@ import dev.hopmail.core.cluster.ClusterMap.Group;
 import dev.hopmail.core.cluster.ClusterMap.Server;
 import dev.hopmail.core.cluster.Spreader;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.roster.state.RosterState;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;

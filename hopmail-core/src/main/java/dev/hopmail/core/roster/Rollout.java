@@ -1,6 +1,8 @@
 package dev.hopmail.core.roster;
 
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.roster.protocol.RosterFrame;
+import dev.hopmail.core.roster.state.RosterRecord;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

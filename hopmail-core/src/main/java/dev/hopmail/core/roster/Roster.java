@@ -21,6 +21,18 @@ import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Release;
+import dev.hopmail.core.roster.placement.Balancer;
+import dev.hopmail.core.roster.placement.Reshaping;
+import dev.hopmail.core.roster.placement.Shares;
+import dev.hopmail.core.roster.placement.WeakServers;
+import dev.hopmail.core.roster.protocol.DistrictFrame;
+import dev.hopmail.core.roster.protocol.RosterAnswer;
+import dev.hopmail.core.roster.protocol.RosterFrame;
+import dev.hopmail.core.roster.protocol.RosterRequest;
+import dev.hopmail.core.roster.protocol.SupervisorRequest;
+import dev.hopmail.core.roster.state.RosterChunks;
+import dev.hopmail.core.roster.state.RosterRecord;
+import dev.hopmail.core.roster.state.RosterState;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -56,7 +68,7 @@ public final class Roster implements Service<RosterRecord> {
     private final Map<String, List<String>> firstDevices;
     private final ArrayDeque<Task> queue = new ArrayDeque<>();
     private final Map<Link, GroupFrame.Meeting> meetings = new LinkedHashMap<>();
-    private final HostErrands errands = new HostErrands();
+    private final HostRequestBatcher hostRequests = new HostRequestBatcher();
     private final Reshaping reshaping = new Reshaping();
     private RosterState state = new RosterState();
     private final WeakServers weak;
@@ -163,7 +175,7 @@ public final class Roster implements Service<RosterRecord> {
         canaries.follow();
         rollout = null;
         queue.clear();
-        errands.forget();
+        hostRequests.forget();
         deciding = false;
     }
 
@@ -208,7 +220,7 @@ public final class Roster implements Service<RosterRecord> {
 
     /** A group that has only just formed takes two heartbeats to be reported. */
     private boolean hasHeardGroupsOf(String server, long askedNanos) {
-        boolean waited = watchers.complete() && context.env().nanos() - askedNanos > 5 * RosterLink.BEAT_NANOS;
+        boolean waited = watchers.complete() && context.env().nanos() - askedNanos > 5 * RosterFrame.HEARTBEAT_NANOS;
         return waited
                 || state.map().groups().stream()
                         .allMatch(
@@ -480,7 +492,7 @@ public final class Roster implements Service<RosterRecord> {
                 context.confirm(() -> reply.accept(new RosterAnswer.Hosts(state.directory.find(
                         filters.subList(0, Math.min(filters.size(), Limits.HOST_FILTERS)), state.map()))));
             case SupervisorRequest.Stopping _, SupervisorRequest.Redeem _ -> {
-                errands.add(caller, request, reply);
+                hostRequests.add(caller, request, reply);
                 runErrands();
             }
             default -> enqueue(new Task(caller, decision -> decide(decision, request), reply));
@@ -489,13 +501,14 @@ public final class Roster implements Service<RosterRecord> {
 
     private void runErrands() {
         if (state.founded()
-                && errands.claimTurn(state.map().servers().size(), context.env().nanos())) {
+                && hostRequests.claimTurn(
+                        state.map().servers().size(), context.env().nanos())) {
             // Past the queue's limit, since there is only ever one.
             queue.add(new Task(
                     SELF,
                     decision -> {
                         Runnable replies =
-                                errands.decide(decision, context.env().nanos());
+                                hostRequests.decide(decision, context.env().nanos());
                         return () -> {
                             replies.run();
                             return DONE;

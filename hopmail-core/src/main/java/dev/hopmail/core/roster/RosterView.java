@@ -1,6 +1,9 @@
 package dev.hopmail.core.roster;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.roster.protocol.Bundle;
+import dev.hopmail.core.roster.state.RosterChunks;
+import dev.hopmail.core.roster.state.RosterState;
 import java.util.List;
 
 /** What a roster that has been founded holds, for whoever has replayed a backup into it. */

@@ -9,6 +9,8 @@ import dev.hopmail.core.cluster.Placement;
 import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.cluster.Spreader;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.roster.state.RosterRecord;
+import dev.hopmail.core.roster.state.RosterState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -18,12 +20,12 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Decides the adding, replacing and removing of servers. */
-final class ServerChanges {
+public final class ServerChanges {
     private final Decision decision;
     private final ClusterMap map;
     private final Topology topology;
 
-    ServerChanges(Decision decision) {
+    public ServerChanges(Decision decision) {
         this.decision = decision;
         this.map = decision.state.map();
         this.topology = decision.state.topology();
@@ -146,7 +148,7 @@ final class ServerChanges {
     }
 
     /** The heir takes the old server's place, but leads only if that keeps the leader in the same region. */
-    Group moved(Group group, Server old, Server heir) {
+    public Group moved(Group group, Server old, Server heir) {
         String leaderRegion = server(group.members().getFirst()).region();
         Group next = group.movingTo(replacing(group, old, heir).stream()
                 .sorted(Comparator.comparing(member -> !server(member).region().equals(leaderRegion)))
@@ -260,7 +262,7 @@ final class ServerChanges {
                 .sum();
     }
 
-    Server server(String name) {
+    public Server server(String name) {
         Server server = topology.server(name);
         if (server == null) {
             throw new HopmailException(Problem.INVALID, "there is no server named " + name);

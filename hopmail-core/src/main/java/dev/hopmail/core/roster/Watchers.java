@@ -7,6 +7,8 @@ import dev.hopmail.core.cluster.MapUpdate;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.roster.protocol.Bundle;
+import dev.hopmail.core.roster.protocol.RosterFrame;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;

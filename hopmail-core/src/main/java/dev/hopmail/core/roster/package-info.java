@@ -1,4 +1,4 @@
-/** The roster, which keeps the cluster map and code bundles, and the supervisor that follows it on each server. */
+/** The roster's leader, which decides changes to the cluster map and to code bundles. */
 @NullMarked
 package dev.hopmail.core.roster;
 

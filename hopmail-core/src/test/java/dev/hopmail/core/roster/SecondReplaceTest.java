@@ -7,6 +7,7 @@ import dev.hopmail.core.cluster.ClusterMap.Server;
 import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Machine;
 import dev.hopmail.core.cluster.Planner;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,7 +1,7 @@
 package dev.hopmail.gateway.api;
 
-import dev.hopmail.core.roster.RosterAnswer;
-import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.protocol.RosterAnswer;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.gateway.http.Fields;
 import dev.hopmail.runtime.operate.Operator;
 import java.util.List;

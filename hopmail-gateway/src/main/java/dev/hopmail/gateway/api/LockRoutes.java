@@ -3,7 +3,7 @@ package dev.hopmail.gateway.api;
 import dev.hopmail.core.lock.CommandNote;
 import dev.hopmail.core.lock.Lock;
 import dev.hopmail.core.lock.Target;
-import dev.hopmail.core.roster.RosterAnswer;
+import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.gateway.http.Fields;
 import dev.hopmail.runtime.operate.Operator;
 import java.time.Instant;

@@ -15,7 +15,7 @@ import dev.hopmail.core.feed.FeedCursor;
 import dev.hopmail.core.feed.FeedPosition;
 import dev.hopmail.core.mail.Causes;
 import dev.hopmail.core.mail.Digests;
-import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.gateway.http.Fields;
 import dev.hopmail.gateway.http.HttpProblem;
 import dev.hopmail.gateway.http.Json;

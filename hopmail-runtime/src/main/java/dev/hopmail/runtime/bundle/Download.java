@@ -1,7 +1,7 @@
 package dev.hopmail.runtime.bundle;
 
-import dev.hopmail.core.roster.Bundle;
-import dev.hopmail.core.roster.RosterAnswer;
+import dev.hopmail.core.roster.protocol.Bundle;
+import dev.hopmail.core.roster.protocol.RosterAnswer;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.FileSystem;

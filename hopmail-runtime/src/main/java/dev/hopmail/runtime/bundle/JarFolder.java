@@ -1,6 +1,6 @@
 package dev.hopmail.runtime.bundle;
 
-import dev.hopmail.core.roster.Bundle;
+import dev.hopmail.core.roster.protocol.Bundle;
 import dev.hopmail.runtime.files.PrivateFiles;
 import java.io.File;
 import java.io.IOException;

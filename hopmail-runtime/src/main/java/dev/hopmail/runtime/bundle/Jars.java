@@ -1,6 +1,6 @@
 package dev.hopmail.runtime.bundle;
 
-import dev.hopmail.core.roster.Bundle;
+import dev.hopmail.core.roster.protocol.Bundle;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -2,7 +2,7 @@ package dev.hopmail.runtime.disk;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.Snapshot;
-import dev.hopmail.core.roster.StagingArea;
+import dev.hopmail.core.supervisor.StagingArea;
 import dev.hopmail.runtime.files.PrivateFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -2,8 +2,8 @@ package dev.hopmail.runtime.operate;
 
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.core.call.Answer;
-import dev.hopmail.core.roster.SupervisorCaller;
-import dev.hopmail.core.roster.SupervisorRequest;
+import dev.hopmail.core.roster.protocol.SupervisorCaller;
+import dev.hopmail.core.roster.protocol.SupervisorRequest;
 import dev.hopmail.runtime.net.Halt;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.net.NodeLoop;

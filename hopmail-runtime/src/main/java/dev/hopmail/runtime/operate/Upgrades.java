@@ -1,7 +1,7 @@
 package dev.hopmail.runtime.operate;
 
-import dev.hopmail.core.roster.RosterAnswer;
-import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.protocol.RosterAnswer;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import java.util.List;
 
 /** What an operator does in a rolling upgrade. Each call blocks, and a refusal is a {@code HopmailException}. */

@@ -7,7 +7,7 @@ import dev.hopmail.core.cluster.MapUpdate;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Slice;
-import dev.hopmail.core.roster.MapStore;
+import dev.hopmail.core.supervisor.MapStore;
 import dev.hopmail.runtime.files.PrivateFiles;
 import java.io.IOException;
 import java.io.InputStream;

@@ -8,7 +8,7 @@ import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.SpillDamage;
 import dev.hopmail.core.node.Tuning;
-import dev.hopmail.core.roster.ServerSupervisor;
+import dev.hopmail.core.supervisor.ServerSupervisor;
 import dev.hopmail.runtime.disk.EraFolders;
 import dev.hopmail.runtime.disk.FileStorage;
 import dev.hopmail.runtime.disk.FoundingMarkFiles;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.Agent;
 import dev.hopmail.core.host.Code;
-import dev.hopmail.core.roster.Bundle;
-import dev.hopmail.core.roster.RosterAnswer;
+import dev.hopmail.core.roster.protocol.Bundle;
+import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.runtime.host.BuiltInCode;
 import java.io.IOException;
 import java.io.InputStream;

@@ -27,7 +27,7 @@ import dev.hopmail.core.mail.Spawn;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.core.parcel.Cargo;
-import dev.hopmail.core.roster.RosterRecord;
+import dev.hopmail.core.roster.state.RosterRecord;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.HostFrame;

@@ -17,7 +17,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.restore.Plan;
 import dev.hopmail.core.restore.Restorer;
-import dev.hopmail.core.roster.Bundle;
+import dev.hopmail.core.roster.protocol.Bundle;
 import dev.hopmail.runtime.Hopmail;
 import dev.hopmail.runtime.bundle.Bundles;
 import dev.hopmail.runtime.cluster.ClusterFolder;

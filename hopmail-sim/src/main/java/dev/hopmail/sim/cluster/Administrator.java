@@ -13,7 +13,7 @@ import dev.hopmail.core.cluster.Reshaper;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.lock.Target;
 import dev.hopmail.core.node.Release;
-import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;

@@ -6,7 +6,7 @@ import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.MemoryStorage;
 import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Era;
-import dev.hopmail.core.roster.MapStore;
+import dev.hopmail.core.supervisor.MapStore;
 import dev.hopmail.sim.world.World;
 import java.util.Collection;
 import java.util.Collections;

@@ -3,7 +3,7 @@ package dev.hopmail.sim.cluster;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.MapHistory;
 import dev.hopmail.core.log.Snapshot;
-import dev.hopmail.core.roster.StagingArea;
+import dev.hopmail.core.supervisor.StagingArea;
 import dev.hopmail.sim.world.SimProcess;
 import dev.hopmail.sim.world.World;
 import java.util.ArrayDeque;

@@ -13,7 +13,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.restore.Remains;
-import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.Plan;
 import dev.hopmail.sim.Report;
 import dev.hopmail.sim.check.DepotsAgree;

@@ -26,7 +26,7 @@ import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
-import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.cluster.SimSpill;
 import dev.hopmail.sim.world.SimMachine;

@@ -7,7 +7,7 @@ import dev.hopmail.client.AgentInfo;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.core.node.Tuning;
-import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.uplink.Crash;
 import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.world.Fiber;

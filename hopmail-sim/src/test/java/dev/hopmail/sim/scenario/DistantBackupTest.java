@@ -15,7 +15,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.LogTuning;
 import dev.hopmail.core.log.MemoryStorage;
 import dev.hopmail.core.node.Tuning;
-import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.cluster.Shape;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.Software;

@@ -16,7 +16,7 @@ import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.SpillDisk;
 import dev.hopmail.core.restore.Remains;
-import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.cluster.Folder;
 import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.sim.cluster.SimServer;

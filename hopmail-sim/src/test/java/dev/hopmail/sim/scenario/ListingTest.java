@@ -11,7 +11,7 @@ import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.MapUpdate;
 import dev.hopmail.core.parcel.ParcelFrame;
-import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.world.Network;
 import dev.hopmail.sim.world.World;
 import java.util.HashSet;

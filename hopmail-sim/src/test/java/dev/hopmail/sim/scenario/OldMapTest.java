@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.roster.RosterFrame;
-import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.protocol.RosterFrame;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.world.Network;
 import dev.hopmail.sim.world.SimMachine;
 import java.util.ArrayList;

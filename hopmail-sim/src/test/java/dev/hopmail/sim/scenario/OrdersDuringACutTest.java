@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.core.call.BackupRequest;
 import dev.hopmail.core.call.CallFrame;
-import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.parcel.ParcelFrame;
-import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

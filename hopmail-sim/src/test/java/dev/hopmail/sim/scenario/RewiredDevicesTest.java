@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.core.lock.Lock;
 import dev.hopmail.core.lock.Target;
-import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.world.World;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

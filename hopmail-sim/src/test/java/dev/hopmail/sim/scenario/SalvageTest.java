@@ -26,7 +26,7 @@ import dev.hopmail.core.restore.Losses;
 import dev.hopmail.core.restore.Plan;
 import dev.hopmail.core.restore.Remains;
 import dev.hopmail.core.restore.ServerLogs;
-import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.cluster.DiskCopy;
 import dev.hopmail.sim.cluster.Folder;
 import dev.hopmail.sim.cluster.SimRestore;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.group.Member;
-import dev.hopmail.core.roster.RosterFrame;
+import dev.hopmail.core.roster.protocol.RosterFrame;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.Network;
 import dev.hopmail.sim.world.World;

@@ -21,7 +21,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.restore.Remains;
-import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.sim.load.Backups;
 import dev.hopmail.sim.world.World;

@@ -11,7 +11,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.LogTuning;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.parcel.ParcelFrame;
-import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.sim.cluster.Shape;
 import dev.hopmail.sim.cluster.SimCluster;

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.hopmail.api.Outcome.Status;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.lock.Target;
-import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.world.World;
 import java.util.List;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.core.lock.Claim;
 import dev.hopmail.core.lock.Target;
 import dev.hopmail.core.node.Release;
-import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.world.SimMachine;
 import java.util.List;

@@ -19,7 +19,7 @@ import dev.hopmail.core.log.MemoryStorage;
 import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.log.Testimony;
 import dev.hopmail.core.node.Tuning;
-import dev.hopmail.core.roster.RosterRequest;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.cluster.Folder;
 import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.cluster.SimServer;

@@ -1,7 +1,7 @@
 package dev.hopmail.verify.fault;
 
 import dev.hopmail.core.client.ClientNode;
-import dev.hopmail.core.roster.RosterAnswer;
+import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.runtime.bundle.Bundles;
 import dev.hopmail.verify.agent.Errand;
 import dev.hopmail.verify.agent.Filler;

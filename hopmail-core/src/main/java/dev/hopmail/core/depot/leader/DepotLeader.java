@@ -12,6 +12,11 @@ import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.depot.leader.admission.Admission;
+import dev.hopmail.core.depot.leader.admission.HeldTurns;
+import dev.hopmail.core.depot.leader.admission.LargeRoom;
+import dev.hopmail.core.depot.leader.admission.MemoryGuard;
+import dev.hopmail.core.depot.leader.admission.WindDown;
 import dev.hopmail.core.depot.leader.effect.EffectDispatcher;
 import dev.hopmail.core.depot.leader.effect.OpenAttempts;
 import dev.hopmail.core.depot.leader.hop.Departures;
@@ -20,24 +25,19 @@ import dev.hopmail.core.depot.leader.hop.JoiningHosts;
 import dev.hopmail.core.depot.leader.hop.LeavingHosts;
 import dev.hopmail.core.depot.leader.hop.Reports;
 import dev.hopmail.core.depot.leader.hop.Rescue;
-import dev.hopmail.core.depot.leader.host.Admission;
 import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.CanaryWatch;
 import dev.hopmail.core.depot.leader.host.Deploys;
 import dev.hopmail.core.depot.leader.host.EarlyDelivery;
 import dev.hopmail.core.depot.leader.host.EarlyPosts;
 import dev.hopmail.core.depot.leader.host.EnvelopePool;
-import dev.hopmail.core.depot.leader.host.HeldTurns;
 import dev.hopmail.core.depot.leader.host.HostFrameGuard;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
-import dev.hopmail.core.depot.leader.host.LargeRoom;
 import dev.hopmail.core.depot.leader.host.MailboxRoom;
-import dev.hopmail.core.depot.leader.host.MemoryGuard;
 import dev.hopmail.core.depot.leader.host.PooledEnvelope;
 import dev.hopmail.core.depot.leader.host.Rests;
 import dev.hopmail.core.depot.leader.host.Uplinks;
-import dev.hopmail.core.depot.leader.host.WindDown;
 import dev.hopmail.core.depot.leader.host.WorkReports;
 import dev.hopmail.core.depot.leader.mail.Mailroom;
 import dev.hopmail.core.depot.leader.mail.OutboxSender;
@@ -48,9 +48,9 @@ import dev.hopmail.core.depot.leader.mail.Sweeper;
 import dev.hopmail.core.depot.leader.query.AgentScan;
 import dev.hopmail.core.depot.leader.query.AlertEvents;
 import dev.hopmail.core.depot.leader.query.Census;
+import dev.hopmail.core.depot.leader.query.ClientRequests;
 import dev.hopmail.core.depot.leader.query.Distributions;
 import dev.hopmail.core.depot.leader.query.HeldCommands;
-import dev.hopmail.core.depot.leader.query.Inquiries;
 import dev.hopmail.core.depot.leader.query.Notices;
 import dev.hopmail.core.depot.leader.query.Page;
 import dev.hopmail.core.depot.leader.query.ReachAlerts;
@@ -78,9 +78,9 @@ import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.parcel.Position;
 import dev.hopmail.core.parcel.Shipper;
-import dev.hopmail.core.roster.DistrictFrame;
-import dev.hopmail.core.roster.MapCheck;
-import dev.hopmail.core.roster.RosterFrame;
+import dev.hopmail.core.roster.protocol.DistrictFrame;
+import dev.hopmail.core.roster.protocol.MapCheck;
+import dev.hopmail.core.roster.protocol.RosterFrame;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Desk;
 import dev.hopmail.core.route.Envelope;
@@ -138,7 +138,7 @@ public final class DepotLeader implements DepotEvents {
     private final WorkReports workReports;
     private final OpenAttempts openAttempts;
     private final EffectDispatcher effects;
-    private final Inquiries inquiries;
+    private final ClientRequests clientRequests;
     private final Sweeper sweeper;
     private final Recalls recalls;
     private final Reviews reviews;
@@ -195,7 +195,7 @@ public final class DepotLeader implements DepotEvents {
         openAttempts = new OpenAttempts(context, state, hosts);
         effects = new EffectDispatcher(context, departures::goBack, openAttempts, uplinks, this::wake);
         recalls = new Recalls(context, router, this::wake);
-        inquiries = new Inquiries(context, router, desk, departures, memory, copies, mapCheck, recalls);
+        clientRequests = new ClientRequests(context, router, desk, departures, memory, copies, mapCheck, recalls);
         heldCommands = new HeldCommands(context.env(), state.outbound);
         survey = new Survey(context, state);
         rush = new Rush(state.agents().size());
@@ -206,7 +206,7 @@ public final class DepotLeader implements DepotEvents {
         reviews = new Reviews(
                 context.env(),
                 List.of(departures, effects, alertEvents),
-                List.of(new HopWaits(context.env()), new Rests(context), recalls, roomRequests, inquiries));
+                List.of(new HopWaits(context.env()), new Rests(context), recalls, roomRequests, clientRequests));
         rounds = new AgentScan(context.env(), state, survey, this::heldUp);
         revokedLanes = new RevokedLanes(context, state.totals.directory);
     }
@@ -417,12 +417,12 @@ public final class DepotLeader implements DepotEvents {
     private void takeQuery(Resident agent, Envelope envelope, Body.Query query) {
         Identity caller = query.ticket().identity(query.op(), context.topology());
         if (context.topology().revokes(caller)) {
-            inquiries.answer(agent, envelope, ServerAnswer.Refused.revoked(caller));
+            clientRequests.answer(agent, envelope, ServerAnswer.Refused.revoked(caller));
         } else if (!context.mapLacksRevocation()) {
-            if (query.op() instanceof AgentRequest.Post post && inquiries.obstacle(agent, post) == null) {
+            if (query.op() instanceof AgentRequest.Post post && clientRequests.obstacle(agent, post) == null) {
                 EarlyPosts.offer(context, agent, post);
             }
-            inquiries.take(agent, envelope, query);
+            clientRequests.take(agent, envelope, query);
         }
     }
 
@@ -791,7 +791,7 @@ public final class DepotLeader implements DepotEvents {
     public void buried(Resident agent) {
         AgentSession ended = AgentSession.of(agent);
         agent.session = null;
-        inquiries.follow(ended);
+        clientRequests.follow(ended);
         roomRequests.follow(ended);
     }
 
@@ -821,7 +821,7 @@ public final class DepotLeader implements DepotEvents {
             HopWaits.owe(agent);
         }
         if (Departures.concerns(agent)
-                || Inquiries.concerns(agent)
+                || ClientRequests.concerns(agent)
                 || (consumed != null && RoomRequests.concerns(agent))) {
             reviews.mark(agent);
         }
@@ -926,9 +926,9 @@ public final class DepotLeader implements DepotEvents {
     @Override
     public void answered(Resident agent, Envelope envelope, Ticket ticket, @Nullable Answer answer) {
         if (answer == null) {
-            inquiries.await(agent, envelope);
+            clientRequests.await(agent, envelope);
         } else {
-            inquiries.answer(agent, envelope, answer);
+            clientRequests.answer(agent, envelope, answer);
         }
         if (answer instanceof AgentAnswer.Posted || answer instanceof AgentAnswer.Ingested) {
             distributions.landed(envelope.legs());

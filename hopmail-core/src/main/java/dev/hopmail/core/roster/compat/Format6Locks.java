@@ -6,8 +6,8 @@ import dev.hopmail.core.lock.Lock;
 import dev.hopmail.core.lock.Losses;
 import dev.hopmail.core.lock.Moment;
 import dev.hopmail.core.lock.Target;
-import dev.hopmail.core.roster.LockRecord;
-import dev.hopmail.core.roster.LockRecord.HostState;
+import dev.hopmail.core.roster.state.LockRecord;
+import dev.hopmail.core.roster.state.LockRecord.HostState;
 import java.util.ArrayList;
 import java.util.List;
 

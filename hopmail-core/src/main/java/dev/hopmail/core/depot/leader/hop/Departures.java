@@ -20,7 +20,7 @@ import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.parcel.Shipper;
-import dev.hopmail.core.roster.MapCheck;
+import dev.hopmail.core.roster.protocol.MapCheck;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Input;
 import dev.hopmail.core.uplink.TurnBytes;

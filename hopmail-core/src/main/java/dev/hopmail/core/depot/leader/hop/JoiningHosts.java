@@ -7,7 +7,7 @@ import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.leader.host.Uplinks;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.group.GroupContext;
-import dev.hopmail.core.roster.DistrictFrame;
+import dev.hopmail.core.roster.protocol.DistrictFrame;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

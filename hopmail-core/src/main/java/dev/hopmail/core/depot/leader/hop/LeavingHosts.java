@@ -12,7 +12,7 @@ import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.parcel.Outbound;
 import dev.hopmail.core.parcel.Shipper;
-import dev.hopmail.core.roster.DistrictFrame;
+import dev.hopmail.core.roster.protocol.DistrictFrame;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

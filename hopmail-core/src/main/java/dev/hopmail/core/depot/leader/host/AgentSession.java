@@ -77,7 +77,7 @@ public final class AgentSession implements Resident.LeaderData {
 
     /** Null until one of its turns has had to be measured. */
     @Nullable
-    Holds holds;
+    public Holds holds;
 
     // Each of these is null until its owner needs it.
     public @Nullable Part effects;
@@ -115,7 +115,7 @@ public final class AgentSession implements Resident.LeaderData {
         return pool.get(firstHanded).peekPeer();
     }
 
-    Holds holds() {
+    public Holds holds() {
         if (holds == null) {
             holds = new Holds();
         }

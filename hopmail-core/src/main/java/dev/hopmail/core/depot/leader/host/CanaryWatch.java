@@ -11,7 +11,7 @@ import dev.hopmail.core.depot.state.Health;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.parcel.Parcel;
-import dev.hopmail.core.roster.RosterFrame;
+import dev.hopmail.core.roster.protocol.RosterFrame;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;

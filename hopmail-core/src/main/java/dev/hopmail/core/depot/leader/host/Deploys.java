@@ -2,7 +2,7 @@ package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.group.GroupContext;
-import dev.hopmail.core.roster.RosterFrame;
+import dev.hopmail.core.roster.protocol.RosterFrame;
 import dev.hopmail.core.uplink.DepotFrame;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -153,7 +153,7 @@ public final class EarlyDelivery {
     }
 
     /** The message that a turn ran on, if its host was sent that before it was saved. */
-    Entry.@Nullable Letter unsavedInput(Resident agent, TurnBytes turn) {
+    public Entry.@Nullable Letter unsavedInput(Resident agent, TurnBytes turn) {
         PooledEnvelope handed = inputOf(agent, turn);
         return handed != null && handed.decode().body() instanceof Body.Mail mail
                 ? mail.letter()

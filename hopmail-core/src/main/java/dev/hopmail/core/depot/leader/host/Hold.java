@@ -24,7 +24,7 @@ public record Hold(
         List<String> idleReceivers,
         @Nullable Resident neighbour,
         long bundle) {
-    Hold withState(long growth) {
+    public Hold withState(long growth) {
         return new Hold(agent, attachment, timer, growth, mail, opensQueue, idleReceivers, neighbour, bundle);
     }
 }

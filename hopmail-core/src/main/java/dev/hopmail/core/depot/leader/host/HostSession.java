@@ -72,9 +72,9 @@ public final class HostSession {
     private long lookedUpAt = -1;
     private long releasingBytes;
     // This session's turns, by weight.
-    long turnsReceived;
-    long turnsPulsed;
-    long turnsApplied;
+    public long turnsReceived;
+    public long turnsPulsed;
+    public long turnsApplied;
 
     HostSession(String host, FrameDraft delivery, GroupContext<?> context, Traits traits) {
         this.traits = traits;

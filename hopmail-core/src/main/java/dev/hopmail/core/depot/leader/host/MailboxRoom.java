@@ -86,7 +86,7 @@ public final class MailboxRoom {
         }
     }
 
-    static boolean isAbsent(Resident agent, AgentSession stay) {
+    public static boolean isAbsent(Resident agent, AgentSession stay) {
         return isKnownAbsent(agent, stay) || (stay.host != null && !stay.host.inSession() && !stay.host.resuming());
     }
 

@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Lets an agent's other timers fire, one at a time, while its earliest waits for room. One of them may be what frees it. */
-final class Overtaking {
+public final class Overtaking {
     /** Timers keep their order through a short wait. */
     private static final long FIRST_WAIT_NANOS = 10_000_000_000L;
 
@@ -30,19 +30,19 @@ final class Overtaking {
     private long nextNanos;
     private boolean underWay = true;
 
-    Overtaking(Resident agent, String earliest, Env env) {
+    public Overtaking(Resident agent, String earliest, Env env) {
         this.agent = agent;
         this.env = env;
         this.earliest = earliest;
         this.nextNanos = env.nanos() + FIRST_WAIT_NANOS;
     }
 
-    boolean isBehind(String timer) {
+    public boolean isBehind(String timer) {
         return earliest.equals(timer);
     }
 
     /** That timer's turn has to wait, and the turns ahead of it have committed. */
-    void held(String timer) {
+    public void held(String timer) {
         tried.keySet().removeIf(name -> agent.memory().timer(name) == null);
         tried.put(timer, new Tried(env.nanos(), agent.turns));
         if (isBehind(timer)) {
@@ -51,7 +51,7 @@ final class Overtaking {
     }
 
     /** Whether the timer that waited has fired, been cancelled or been set again, so that its need counts no longer. */
-    boolean isOver() {
+    public boolean isOver() {
         return tried.containsKey(earliest) ? dueMicros() != earliestDueMicros : dueMicros() == 0;
     }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * loaded again, and for a while is sent nothing from the senders that wait. If another's message must wait too, the next pass leaves
  * that sender out as well.
  */
-final class Passes {
+public final class Passes {
     /** Each pass costs a load of the agent. */
     private static final long GAP_NANOS = 10_000_000_000L;
 
@@ -41,12 +41,12 @@ final class Passes {
     private final Env env;
     private final ArrayDeque<Pass> passes = new ArrayDeque<>();
 
-    Passes(Env env) {
+    public Passes(Env env) {
         this.env = env;
     }
 
     /** A turn on that sender's mail has to wait. */
-    void held(Resident agent, String sender) {
+    public void held(Resident agent, String sender) {
         Holds own = AgentSession.of(agent).holds();
         own.leastMailbox = Math.min(own.leastMailbox, agent.mailbox().footprint());
         own.heldInPass = own.pass != null;
@@ -61,7 +61,7 @@ final class Passes {
     }
 
     /** The part of its mailbox that would not be ahead of that sender's message. */
-    static long passable(Resident agent, String sender) {
+    public static long passable(Resident agent, String sender) {
         Holds own = AgentSession.of(agent).holds;
         return own == null || own.hold == null || own.hold.timer() || own.waitingSenders.contains(sender)
                 ? 0
@@ -69,7 +69,7 @@ final class Passes {
     }
 
     /** Says whether it has begun a pass, for which the caller must load the agent. */
-    boolean begin(Hold hold) {
+    public boolean begin(Hold hold) {
         Resident agent = hold.agent();
         Holds own = AgentSession.of(agent).holds();
         if (hold.timer() || agent.attachment != 0 || env.nanos() - own.passAtNanos < 0 || agent.health.isPaused()) {
@@ -110,7 +110,7 @@ final class Passes {
         return new SenderKin(agent).oldestBeside(own.waitingSenders, thorough);
     }
 
-    void tick() {
+    public void tick() {
         for (int left = passes.size(); left > 0; left--) {
             Pass pass = passes.remove();
             if (!(pass.agent.session instanceof AgentSession stay) || !pass.equals(stay.holds().pass)) {
@@ -152,7 +152,7 @@ final class Passes {
     }
 
     /** As {@link Overtaking#advance}. */
-    static boolean overtake(Resident agent) {
+    public static boolean overtake(Resident agent) {
         AgentSession stay = AgentSession.of(agent);
         Overtaking overtaking = stay.holds().overtaking;
         return overtaking != null

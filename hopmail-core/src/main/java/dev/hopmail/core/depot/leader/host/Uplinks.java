@@ -34,7 +34,7 @@ public final class Uplinks {
 
     /** One host's link, kept after it has closed. */
     public static final class Uplink {
-        final String host;
+        public final String host;
         public final Link link;
         public boolean open = true;
         /** Since it was last heard, less the rest that it announced, or, once closed, since then. */
@@ -48,7 +48,7 @@ public final class Uplinks {
 
         public long certificateExpiry = Long.MAX_VALUE;
 
-        long timersHeldMicros;
+        public long timersHeldMicros;
         public long codeLateSeconds;
 
         /** How many of its beats in a row have said that its clock is unchecked. */
@@ -60,7 +60,7 @@ public final class Uplinks {
         /** It was closed for its certificate, which says nothing of the host. */
         public boolean expired;
 
-        final long boot;
+        public final long boot;
         private long beats;
         private boolean resting;
         /** The tick of its last beat, or of the last answer that stood in for one. */
@@ -89,7 +89,7 @@ public final class Uplinks {
         }
 
         /** Whether a leader's answer to the beat just heard could. A link's first is sent before any welcome. */
-        boolean mayRenewLease(HostFrame.Beat beat) {
+        public boolean mayRenewLease(HostFrame.Beat beat) {
             return beat.askedNanos() != 0 && beats > 1;
         }
 
@@ -197,7 +197,7 @@ public final class Uplinks {
         return uplink.open ? uplink : null;
     }
 
-    DepotFrame.Time timeFor(Uplink uplink, long askedNanos) {
+    public DepotFrame.Time timeFor(Uplink uplink, long askedNanos) {
         return new DepotFrame.Time(askedNanos, context.env().micros(), sharesMachine(uplink.host));
     }
 

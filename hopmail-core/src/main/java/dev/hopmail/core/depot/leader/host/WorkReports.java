@@ -3,7 +3,7 @@ package dev.hopmail.core.depot.leader.host;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.group.GroupContext;
-import dev.hopmail.core.roster.DistrictFrame;
+import dev.hopmail.core.roster.protocol.DistrictFrame;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

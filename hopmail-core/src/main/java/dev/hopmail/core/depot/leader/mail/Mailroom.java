@@ -1,10 +1,10 @@
 package dev.hopmail.core.depot.leader.mail;
 
 import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.depot.leader.admission.MemoryGuard;
 import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.EarlyDelivery;
 import dev.hopmail.core.depot.leader.host.MailboxRoom;
-import dev.hopmail.core.depot.leader.host.MemoryGuard;
 import dev.hopmail.core.depot.leader.host.PooledEnvelope;
 import dev.hopmail.core.depot.state.CompactRecords;
 import dev.hopmail.core.depot.state.DepotRecord;

@@ -2,8 +2,8 @@ package dev.hopmail.core.depot.leader.mail;
 
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.depot.leader.admission.MemoryGuard;
 import dev.hopmail.core.depot.leader.host.AgentSession;
-import dev.hopmail.core.depot.leader.host.MemoryGuard;
 import dev.hopmail.core.depot.state.CompactRecords;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;

@@ -1,9 +1,9 @@
 package dev.hopmail.core.depot.leader.mail;
 
 import dev.hopmail.api.Limits;
+import dev.hopmail.core.depot.leader.admission.MemoryGuard;
 import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.MailboxRoom;
-import dev.hopmail.core.depot.leader.host.MemoryGuard;
 import dev.hopmail.core.depot.leader.host.Reviewer;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.FirstMessage;

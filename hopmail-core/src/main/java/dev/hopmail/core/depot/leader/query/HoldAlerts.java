@@ -4,8 +4,8 @@ import static dev.hopmail.core.depot.leader.query.MemoryAlerts.size;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.depot.leader.admission.HeldTurns;
 import dev.hopmail.core.depot.leader.host.AgentSession;
-import dev.hopmail.core.depot.leader.host.HeldTurns;
 import dev.hopmail.core.depot.leader.host.Hold;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.DiskRoom;

@@ -1,7 +1,7 @@
 package dev.hopmail.core.depot.leader.query;
 
 import dev.hopmail.core.call.DepotStatus;
-import dev.hopmail.core.depot.leader.host.HeldTurns;
+import dev.hopmail.core.depot.leader.admission.HeldTurns;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.KeptReplies;
 import dev.hopmail.core.depot.state.Resident;

@@ -1,0 +1,222 @@
+package dev.hopmail.core.group;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Heirs;
+import dev.hopmail.core.log.ReplicatedLog;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out what {@link Succession} chooses. A follower says how quick it is, and a leader hands over. */
+final class LeaderTransfer {
+    private static final int TRIAL_REVIEWS = 50;
+
+    private final GroupContext<?> context;
+    private final Service<?> service;
+    private final ReplicatedLog log;
+    private final Peers peers;
+    private final StandbyLinks standbyLinks;
+    private final Succession succession = new Succession();
+    private final Lag lag = new Lag();
+    final SlownessGauge gauge;
+    private @Nullable Handover handover;
+    /** Why it is handing over for being slow, or empty. */
+    private String leaving = "";
+
+    private boolean outclassed;
+    private int trialReviews;
+    private Peers.@Nullable Peer lastLeader;
+    private long strandingsReported;
+    private long reportedIndex;
+    private boolean skippedReport;
+
+    LeaderTransfer(
+            GroupContext<?> context, Service<?> service, ReplicatedLog log, Peers peers, StandbyLinks standbyLinks) {
+        this.context = context;
+        this.service = service;
+        this.log = log;
+        this.peers = peers;
+        this.standbyLinks = standbyLinks;
+        this.gauge = new SlownessGauge(context, log);
+    }
+
+    void linesMeasured(LineQuality lines) {
+        gauge.linesMeasured(lines);
+        log.linesMeasured(outclassed, lines.congested());
+    }
+
+    void heard(String member, GroupFrame.Hearing hearing) {
+        succession.heard(member, hearing, context.env().nanos());
+    }
+
+    void tick() {
+        gauge.tick();
+        // A deaf leader is about to give these hosts up, so this cannot wait for the next review.
+        if (lastLeader != null && service.strandings() != strandingsReported && !context.leading()) {
+            peers.send(lastLeader, hearing());
+        }
+        if (handover != null && !handover.tick(context.env().nanos())) {
+            handover = null;
+        }
+    }
+
+    void flush() {
+        if (handover != null) {
+            handover.flush();
+        }
+    }
+
+    void officeChanged(boolean leads, String label) {
+        if (leads) {
+            succession.tookOffice();
+        } else if (leaving.isEmpty() && handover == null && trialReviews > 0) {
+            // It may have collapsed before it could judge itself.
+            succession.leftForSlowness(
+                    "it lost the lead within seconds", context.env().nanos());
+            trialReviews = TRIAL_REVIEWS;
+        } else if (!leaving.isEmpty()) {
+            succession.leftForSlowness(leaving, context.env().nanos());
+            trialReviews = TRIAL_REVIEWS;
+            context.event("slow-server", label, context.server() + " gives up the lead, since " + leaving);
+        }
+        handover = null;
+        leaving = "";
+    }
+
+    /** Why this member leads in place of the group's first, if that is for being slow, or else empty. */
+    String passedOver() {
+        String first = members().getFirst();
+        String why = context.leading()
+                ? succession.objectionTo(first, gauge.strict(), gauge.typical(), context.server())
+                : "";
+        return why.isEmpty() ? "" : first + " is slow: " + why;
+    }
+
+    private List<String> members() {
+        return context.topology().members(context.group());
+    }
+
+    /** Called once in each {@link Succession#INTERVAL_NANOS}. */
+    void review() {
+        Slowness own = judged();
+        List<String> relief = succession.relief(
+                members(),
+                own,
+                gauge.loadMatched() ? gauge.typical() : null,
+                service.hostsHeard(),
+                context.env().nanos());
+        outclassed = !relief.isEmpty();
+        String leader = log.leader();
+        if (context.leading()) {
+            lag.leads(log.syncedIndex(), context.env().nanos());
+            if (handover == null && !(outclassed && leave(relief, own))) {
+                leaving = "";
+            }
+            if (context.leading()) {
+                handBack();
+            }
+        } else if (leader != null) {
+            standBy(leader);
+            reportLag();
+        }
+    }
+
+    /** A queue on its line is taken for its load's doing, unless it comes as a server that was too slow leads again. */
+    private Slowness judged() {
+        Slowness own = gauge.lenient();
+        trialReviews = context.leading() ? Math.max(0, trialReviews - 1) : trialReviews;
+        return context.leading() && trialReviews > 0
+                ? new Slowness(gauge.unexcusedLineNanos(), own.stallNanos(), own.diskNanos(), own.hostsNanos())
+                : own;
+    }
+
+    private void reportLag() {
+        String why = succession.weakness(gauge.strict());
+        lag.review(
+                log.syncedIndex(),
+                succession.othersSyncedIndex(),
+                !why.isEmpty(),
+                context.env().nanos());
+        // The roster's log comes in bursts, such as a deploy's jar, which say nothing of what a server can keep up
+        // with.
+        if (context.group() != ClusterMap.ROSTER && lag.lasting() && !why.isEmpty()) {
+            context.tellRoster(new GroupFrame.Lagging(why));
+        }
+    }
+
+    /** By a handover, unless that has been tried or would wait for a full line. False if nobody could take over. */
+    private boolean leave(List<String> relief, Slowness own) {
+        String heir = Heirs.of(context.topology().map(), context.group(), context.server()).stream()
+                .filter(relief::contains)
+                .findFirst()
+                .orElseThrow();
+        boolean tried = !leaving.isEmpty();
+        leaving = succession.whyRelieved(own, gauge.typical(), heir);
+        if (tried || gauge.congested(heir)) {
+            return log.stepDownFor(relief);
+        }
+        handover = Handover.hurried(
+                service,
+                log,
+                peers,
+                peers.peer(heir, context.group()),
+                context.env().nanos());
+        return true;
+    }
+
+    private void handBack() {
+        Succession.Choice choice = succession.successor(
+                members(), service.hostsHeard(), passedOver().isEmpty(), service.behind(), log::couldTransferTo);
+        if (choice != null && choice.urgent()) {
+            log.transferTo(choice.member());
+        } else if (choice != null && handover == null) {
+            handover = Handover.planned(
+                    service,
+                    log,
+                    peers,
+                    peers.peer(choice.member(), context.group()),
+                    context.env().nanos());
+        }
+    }
+
+    long leaderlessNanos() {
+        return lastLeader == null ? 0 : peers.silentNanos(lastLeader);
+    }
+
+    private GroupFrame.Hearing hearing() {
+        strandingsReported = service.strandings();
+        return new GroupFrame.Hearing(
+                service.hostsHeard(),
+                service.hostsStranded(),
+                succession.resting(context.env().nanos()),
+                gauge.lenient(),
+                gauge.strict(),
+                gauge.typical(),
+                log.syncedIndex());
+    }
+
+    /** Reports to the other followers too, so that an election need not wait for a handshake. */
+    private void standBy(String leader) {
+        long now = context.env().nanos();
+        List<String> followers =
+                members().stream().filter(member -> !member.equals(leader)).toList();
+        if (!leader.equals(context.server())) {
+            lastLeader = peers.peer(leader, context.group());
+        }
+        // With nothing written and nobody stranded, every other report goes only to the leader, in an acknowledgment's
+        // packet.
+        skippedReport = !skippedReport && log.syncedIndex() == reportedIndex && service.hostsStranded() == 0;
+        if (!skippedReport) {
+            reportedIndex = log.syncedIndex();
+            GroupFrame.Hearing hearing = hearing();
+            Stream.concat(Stream.of(leader), followers.stream())
+                    .filter(member -> !member.equals(context.server()))
+                    .forEach(member -> peers.send(peers.peer(member, context.group()), hearing));
+        } else if (lastLeader != null) {
+            peers.send(lastLeader, hearing(), Succession.INTERVAL_NANOS);
+        }
+        if (followers.indexOf(context.server()) == 0) {
+            standbyLinks.goRound(now);
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package dev.hopmail.core.roster.protocol;
+
+import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.node.Frame;
+import java.util.Map;
+
+/**
+ * What depots' leaders say to each other and to the roster about hosts that change district. Those about a move are repeated until the map
+ * shows that it has ended, and {@code version} is that of the move.
+ */
+public sealed interface DistrictFrame extends Frame {
+    /** From a host's new depot to its old one. {@code heard} says that the host has a link to the new one's leader. */
+    @Tag(190)
+    record Claim(String host, long version, boolean heard) implements DistrictFrame, Control {}
+
+    /** The answer while the host, or an agent of it, is held back. {@code queued} says that it only waits its turn. */
+    @Tag(191)
+    record NotYet(String host, long version, String why, boolean queued) implements DistrictFrame, Control {}
+
+    /**
+     * The answer once it does not, and has committed all that it ever told the host.
+     *
+     * @param emptied all the host's agents have landed, too
+     */
+    @Tag(192)
+    record Ceded(String host, long version, boolean emptied) implements DistrictFrame, Control {}
+
+    /** From the new depot to the roster: the move may end. */
+    @Tag(193)
+    record Moved(String host, long version) implements DistrictFrame, Control {}
+
+    /** From the new depot to the roster: the old one has long held the host back, for that reason. */
+    @Tag(194)
+    record Stuck(String host, long version, String why) implements DistrictFrame, Control {
+        /** The reason that the roster notes in the move, for the old depot's later leaders. */
+        public static final String CUT_OFF = "it has no link to its new depot's leader";
+    }
+
+    /** The roster's answer to any of these, since a link that gets none is given up. */
+    @Tag(197)
+    record Noted() implements DistrictFrame, Control {}
+
+    /**
+     * From each depot's leader to the roster, about its last second.
+     *
+     * @param busy the percentage of the time for which it worked
+     * @param behind its hosts hold their timers back
+     * @param hosts the weight of each one's turns, if it was in session throughout
+     */
+    @Tag(196)
+    record Work(int busy, boolean behind, Map<String, Long> hosts) implements DistrictFrame {
+        /** A leader that is less busy than this can take work from others. */
+        public static final int CALM = 45;
+    }
+}

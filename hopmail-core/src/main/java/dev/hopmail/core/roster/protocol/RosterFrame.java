@@ -1,0 +1,129 @@
+package dev.hopmail.core.roster.protocol;
+
+import dev.hopmail.core.cluster.Canary;
+import dev.hopmail.core.cluster.MapStamp;
+import dev.hopmail.core.cluster.MapUpdate;
+import dev.hopmail.core.codec.Since;
+import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.log.Landmark;
+import dev.hopmail.core.log.Testimony;
+import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Release;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What supervisors say to the roster and to each other. */
+public sealed interface RosterFrame extends Frame {
+    /** How often a supervisor sends its {@link Watch}. */
+    long HEARTBEAT_NANOS = 200_000_000;
+
+    /**
+     * A supervisor's heartbeat. Answered with {@link Pulse}.
+     *
+     * @param settled groups that it leads, and whose logs have committed exactly the members in the map that it has
+     * @param formed groups of which it has any log
+     * @param diskFails whether its members have stopped until its disk works again
+     */
+    @Tag(110)
+    record Watch(
+            MapStamp have,
+            List<Integer> settled,
+            List<Integer> formed,
+            Landmark seen,
+            @Since(Watch.DISK_LEVEL) boolean diskFails)
+            implements RosterFrame, Control, Testimony {
+        public static final int DISK_LEVEL = 7;
+    }
+
+    /**
+     * The answer to a heartbeat, which the roster's leader also sends unasked when the map changes.
+     *
+     * @param version of the sender's map
+     * @param map what the supervisor lacks of it, if anything
+     */
+    @Tag(111)
+    record Pulse(boolean leading, long version, @Nullable MapUpdate map) implements RosterFrame {
+        @Override
+        public Priority priority() {
+            return map == null ? Priority.CONTROL : Priority.ORDINARY;
+        }
+    }
+
+    /** A request that a supervisor passes to the roster's leader. Answered with {@code CallFrame.Return}. */
+    @Tag(112)
+    record Relay(long id, Identity caller, SupervisorRequest request) implements RosterFrame {}
+
+    /** A supervisor's word that it has refused that process, which therefore cannot say what it runs. */
+    @Tag(250)
+    record TooOld(Identity process, Release release) implements RosterFrame {}
+
+    /** From the roster to each depot, again and again while a bundle is staged. Answered with {@link Fetched}. */
+    @Tag(220)
+    record Fetch(long version) implements RosterFrame, Control {}
+
+    /** How many of a district's live hosts have that bundle. */
+    @Tag(221)
+    record Fetched(long version, int ready, int live) implements RosterFrame, Control {}
+
+    /** From a depot to the others: its live hosts that lack that bundle. */
+    @Tag(222)
+    record Lacking(long version, List<String> hosts) implements RosterFrame, Control {}
+
+    /** From the roster to each depot, again and again during a canary. Answered with {@link CanaryHealth}. */
+    @Tag(226)
+    @Since(Canary.LEVEL)
+    record AskHealth(Canary canary, long round) implements RosterFrame, Control {}
+
+    /**
+     * A depot's evidence on that step. Each text is an example, or empty.
+     *
+     * @param turns those of the candidate that have committed there in that step
+     * @param rejected messages, since the canary began
+     * @param paused agents that a failure has paused there since then
+     * @param failing an agent of the share that may yet be paused
+     * @param oldTurns those of the share there in that step, before the candidate's jar had arrived
+     */
+    @Tag(227)
+    @Since(Canary.LEVEL)
+    record CanaryHealth(
+            Canary canary,
+            long round,
+            long term,
+            long turns,
+            long rejected,
+            String rejection,
+            int paused,
+            String pause,
+            String failing,
+            @Since(Canary.HARM_LEVEL) long oldTurns)
+            implements RosterFrame, Control {}
+
+    /** Measures the line between two servers. {@code sentAt} is on the sender's clock, and comes back in the answer. */
+    @Tag(115)
+    record Ping(long sentAt) implements RosterFrame, Control {}
+
+    /**
+     * The answer, with what its server has lately seen.
+     *
+     * @param trafficBytes about what its line carries in a second
+     * @param stallNanos its worst stall
+     * @param losses how many of its own pings on this line were lost
+     */
+    @Tag(116)
+    record Pong(long sentAt, long trafficBytes, long stallNanos, int losses) implements RosterFrame, Control {}
+
+    /** From a server that is bound by a promise to that era's restore, and has lost the command. Answered with {@link NotWaiting}. */
+    @Tag(117)
+    @Since(StagingRequest.PROMISE_LEVEL)
+    record StopWaiting(long era) implements RosterFrame {}
+
+    /**
+     * Its sender has not heard that the era has begun, and will not take the command's word for it.
+     *
+     * @param bound false if it has never promised, or knows that the era was given up
+     */
+    @Tag(118)
+    @Since(StagingRequest.PROMISE_LEVEL)
+    record NotWaiting(long era, boolean bound) implements RosterFrame {}
+}

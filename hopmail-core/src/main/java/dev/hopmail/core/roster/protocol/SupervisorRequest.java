@@ -1,0 +1,116 @@
+package dev.hopmail.core.roster.protocol;
+
+import dev.hopmail.api.HostFilter;
+import dev.hopmail.core.call.Request;
+import dev.hopmail.core.cluster.HostProfile;
+import dev.hopmail.core.codec.Since;
+import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.lock.Claim;
+import dev.hopmail.core.lock.CommandNote;
+import dev.hopmail.core.lock.Losses;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Release;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a host, an operator or the bearer of a join token asks of a supervisor. The supervisor decides who may ask. */
+public sealed interface SupervisorRequest extends Request {
+    @Override
+    default Identity.Role needs() {
+        return Identity.Role.ADMIN;
+    }
+
+    /** What a host says of itself. Answered with {@link RosterAnswer.Count} if it is to be repeated with that. */
+    sealed interface Report extends SupervisorRequest {
+        long after();
+
+        Report following(long count);
+    }
+
+    /** Answered with {@link RosterAnswer.Piece}. */
+    @Tag(70)
+    record FetchPiece(long version, int index) implements SupervisorRequest {
+        /** In place of an index, to learn only what the bundle is. */
+        public static final int NO_BYTES = -1;
+    }
+
+    /** The calling host is being shut down and wants draining, or has started again and no longer does. */
+    @Tag(71)
+    record Stopping(boolean stopping, long after) implements Report {
+        public Stopping(boolean stopping) {
+            this(stopping, 0);
+        }
+
+        @Override
+        public Report following(long count) {
+            return new Stopping(stopping, count);
+        }
+    }
+
+    /**
+     * Uses up the caller's join token. Answered with {@link RosterAnswer.Joined}.
+     *
+     * @param attempt drawn at random, so that a repeat is told from a second use
+     */
+    @Tag(72)
+    record Redeem(long attempt) implements SupervisorRequest {}
+
+    /** Answered with {@link RosterAnswer.Boot}. */
+    @Tag(73)
+    record GetBoot() implements SupervisorRequest {}
+
+    /** Ends that boot of the server, for its supervisor to start another. A later boot ignores it. */
+    @Tag(74)
+    record Restart(long boot) implements SupervisorRequest {}
+
+    /** The calling host's labels, devices and release, which replace those that it had. */
+    @Tag(75)
+    record Describe(HostProfile profile, Release release, long after) implements Report {
+        public Describe(HostProfile profile) {
+            this(profile, Release.CURRENT, 0);
+        }
+
+        @Override
+        public Report following(long count) {
+            return new Describe(profile, release, count);
+        }
+    }
+
+    /** Answered with {@link RosterAnswer.Hosts}. */
+    @Tag(76)
+    record FindHosts(List<HostFilter> filters) implements SupervisorRequest {}
+
+    /** Answered with {@link RosterAnswer.Version}. */
+    @Tag(77)
+    record ReadVersion() implements SupervisorRequest {
+        @Override
+        public Identity.Role needs() {
+            return Identity.Role.READ;
+        }
+    }
+
+    /**
+     * A host's one question about locks. Answered with {@link RosterAnswer.Cleared}. A late copy does no harm.
+     *
+     * @param losses its report, once an answer has said that it owes one
+     * @param bare it has no connector and no record of a command, and so owes none yet
+     * @param shared its shared connectors
+     * @param commands that it would send, and that its last clearance does not allow
+     * @param gap from a host of 0.5.0, the id of the last gap in its record, or 0
+     * @param gapOpen whether its disk may not show that gap
+     * @param claim null below its level
+     */
+    @Tag(120)
+    record CheckLocks(
+            @Nullable Losses losses,
+            boolean bare,
+            List<String> shared,
+            List<CommandNote> commands,
+            long gap,
+            boolean gapOpen,
+            @Since(Claim.LEVEL) @Nullable Claim claim)
+            implements SupervisorRequest {
+        /** Of commands, and of connectors. */
+        public static final int MOST = 256;
+    }
+}

@@ -1,0 +1,32 @@
+package dev.hopmail.core.roster.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** What the roster's log says of the moves that it makes by itself. */
+public final class Balance {
+    public boolean on = true;
+    /** The depots that are still to be given their shares of the hosts. */
+    public final Set<Integer> filling = new TreeSet<>();
+    /** By host, the depot that shed it and is to have it back. */
+    public final Map<String, Integer> lent = new TreeMap<>();
+
+    void apply(RosterRecord.Filling record) {
+        var _ = record.filling() ? filling.add(record.depot()) : filling.remove(record.depot());
+    }
+
+    void apply(RosterRecord.Lent record) {
+        lent.compute(record.host(), (_, _) -> record.by() == 0 ? null : record.by());
+    }
+
+    List<RosterRecord> asRecords() {
+        List<RosterRecord> records = new ArrayList<>(List.of(new RosterRecord.Balancing(on)));
+        filling.forEach(depot -> records.add(new RosterRecord.Filling(depot, true)));
+        lent.forEach((host, by) -> records.add(new RosterRecord.Lent(host, by)));
+        return records;
+    }
+}

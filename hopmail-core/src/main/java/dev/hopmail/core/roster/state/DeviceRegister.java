@@ -1,0 +1,84 @@
+package dev.hopmail.core.roster.state;
+
+import dev.hopmail.core.store.Footprint;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The operators' record of which host has each device. Nothing that a host says changes it. */
+public final class DeviceRegister {
+    private final NavigableMap<String, String> hosts = new TreeMap<>();
+    private final Map<String, Integer> counts = new HashMap<>();
+    private boolean opened;
+    private long footprint;
+
+    long footprint() {
+        return footprint;
+    }
+
+    /** Each order brings its own copy of the host's name, and may be for one device. */
+    private static long footprintOf(String device, String host) {
+        return host.isEmpty() ? 0 : Footprint.ITEM / 2 + Footprint.ofTexts(device, host);
+    }
+
+    /** Empty if it is not assigned. */
+    public String hostOf(String device) {
+        return hosts.getOrDefault(device, "");
+    }
+
+    public NavigableSet<String> devices() {
+        return hosts.navigableKeySet();
+    }
+
+    public int countOf(String host) {
+        return counts.getOrDefault(host, 0);
+    }
+
+    /** False until it has its first entries: a new cluster's from its machines file, an older one's from its hosts. */
+    public boolean opened() {
+        return opened;
+    }
+
+    void open() {
+        opened = true;
+    }
+
+    void apply(RosterRecord.Assigned assigned) {
+        for (String device : assigned.devices()) {
+            footprint += footprintOf(device, assigned.host()) - footprintOf(device, hostOf(device));
+            counts.computeIfPresent(hostOf(device), (_, count) -> count == 1 ? null : count - 1);
+            if (assigned.host().isEmpty()) {
+                hosts.remove(device);
+            } else {
+                hosts.put(device, assigned.host());
+                counts.merge(assigned.host(), 1, Integer::sum);
+            }
+        }
+    }
+
+    /** Forgets the devices of the hosts that these entries revoke. */
+    void remove(List<String> revoked) {
+        Set<String> entries = Set.copyOf(revoked);
+        Predicate<String> gone = host -> entries.contains(RosterState.revocationOfHost(host));
+        if (!entries.isEmpty() && counts.keySet().removeIf(gone)) {
+            hosts.forEach((device, host) -> footprint -= gone.test(host) ? footprintOf(device, host) : 0);
+            hosts.values().removeIf(gone);
+        }
+    }
+
+    Stream<RosterRecord> asRecords() {
+        Map<String, List<String>> byHost = new TreeMap<>();
+        hosts.forEach((device, host) ->
+                byHost.computeIfAbsent(host, _ -> new ArrayList<>()).add(device));
+        return Stream.concat(
+                byHost.entrySet().stream().map(host -> new RosterRecord.Assigned(host.getKey(), host.getValue())),
+                opened ? Stream.of(new RosterRecord.RegisterOpened()) : Stream.empty());
+    }
+}

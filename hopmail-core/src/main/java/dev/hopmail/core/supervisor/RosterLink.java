@@ -1,0 +1,125 @@
+package dev.hopmail.core.supervisor;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.log.Seen;
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Link;
+import dev.hopmail.core.roster.protocol.RosterFrame;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A supervisor's one link to the roster's leader, and its search for that leader. An unchanged map costs two small frames
+ * a beat.
+ */
+final class RosterLink {
+    private static final long SILENCE_NANOS = 3_000_000_000L;
+
+    private static final long MOST_PATIENCE_NANOS = 12_000_000_000L;
+
+    private final Env env;
+    private final String server;
+    private final Seen seen;
+    private final Members members;
+    private @Nullable Link link;
+    private boolean leads;
+    private boolean awaitingPulse;
+    private long heardNanos;
+    // Doubles while nobody answers, or a starved server would give up on every handshake just before it ended.
+    private long patienceNanos = SILENCE_NANOS;
+    private long leaderVersion;
+    private int attempt;
+
+    RosterLink(Env env, String server, Seen seen, Members members) {
+        this.members = members;
+        this.seen = seen;
+        this.env = env;
+        this.server = server;
+    }
+
+    void beat(Topology topology, List<Integer> settled, List<Integer> formed) {
+        if (link != null && env.nanos() - heardNanos > patienceNanos) {
+            drop(link);
+            patienceNanos = Math.min(2 * patienceNanos, MOST_PATIENCE_NANOS);
+        }
+        if (link == null) {
+            link = dialNext(topology);
+            heardNanos = env.nanos();
+        }
+        // Until the peer is known to lead, each heartbeat could be answered with a whole map.
+        if (leads || !awaitingPulse) {
+            awaitingPulse = true;
+            link.send(new RosterFrame.Watch(
+                    topology.stamp(),
+                    settled,
+                    formed,
+                    seen.of(ClusterMap.ROSTER).atLevel(link.level()),
+                    members.diskFails() && env.levels().current() >= RosterFrame.Watch.DISK_LEVEL));
+        }
+    }
+
+    /**
+     * Tries each member of the roster and then one other supervisor. The supervisor is what saves a server whose map is so
+     * old that the roster has since moved to other servers.
+     */
+    private Link dialNext(Topology topology) {
+        List<String> roster = topology.members(ClusterMap.ROSTER);
+        List<ClusterMap.Server> servers = topology.map().servers();
+        int turn = attempt % (roster.size() + 1);
+        int round = attempt / (roster.size() + 1);
+        attempt = (attempt + 1) & Integer.MAX_VALUE;
+        if (turn < roster.size()) {
+            ClusterMap.Server member = Objects.requireNonNull(topology.server(roster.get(turn)));
+            return env.connect(member.name(), member.address(), ClusterMap.ROSTER);
+        }
+        ClusterMap.Server other = servers.get(Math.floorMod(round + server.hashCode(), servers.size()));
+        return env.connect(other.name(), other.address(), Link.SUPERVISOR);
+    }
+
+    void heard(Link from, RosterFrame.Pulse pulse, Topology topology) {
+        if (!from.equals(link)) {
+            return;
+        }
+        heardNanos = env.nanos();
+        awaitingPulse = false;
+        patienceNanos = SILENCE_NANOS;
+        leads = pulse.leading();
+        leaderVersion = pulse.version();
+        if (!leads) {
+            drop(from);
+            // A whole round of the roster's members needs no pause.
+            if (attempt % (topology.members(ClusterMap.ROSTER).size() + 1) != 0) {
+                beat(topology, List.of(), List.of());
+            }
+        }
+    }
+
+    /** Whether the roster's leader had that very map when it was last heard. */
+    boolean confirms(Topology topology) {
+        return leads && leaderVersion == topology.map().version();
+    }
+
+    void closed(Link ended) {
+        if (ended.equals(link)) {
+            link = null;
+            leads = false;
+            awaitingPulse = false;
+        }
+    }
+
+    private void drop(Link current) {
+        current.close();
+        closed(current);
+    }
+
+    /** Sends to the roster's leader, and says whether one is known. */
+    boolean send(RosterFrame frame) {
+        if (link == null || !leads) {
+            return false;
+        }
+        link.send(frame);
+        return true;
+    }
+}

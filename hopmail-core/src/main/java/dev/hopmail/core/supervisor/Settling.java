@@ -1,0 +1,74 @@
+package dev.hopmail.core.supervisor;
+
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.log.LogStatus;
+import dev.hopmail.core.node.Env;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Finds the groups that this server leads and whose change of membership has finished. */
+final class Settling {
+    private final Env env;
+    private final String server;
+    private final Members members;
+    private final Map<Integer, Sighting> sightings = new HashMap<>();
+    private final Set<Integer> settled = new TreeSet<>();
+    private List<ClusterMap.Group> moving = List.of();
+    private long version;
+
+    /** The first time that a leader's log had the wanted voters. They are committed once it has applied that far. */
+    private record Sighting(long term, long lastIndex) {}
+
+    Settling(Env env, String server, Members members) {
+        this.env = env;
+        this.server = server;
+        this.members = members;
+    }
+
+    /** Returns what earlier polls found under this very map, and asks again. */
+    List<Integer> poll(Topology topology) {
+        long current = topology.map().version();
+        if (current != version) {
+            version = current;
+            sightings.clear();
+            settled.clear();
+            moving = topology.map().groups().stream()
+                    .filter(group -> group.moving() && group.members().contains(server))
+                    .toList();
+        }
+        for (ClusterMap.Group group : moving) {
+            members.status(
+                    group.id(),
+                    status -> env.execute(() -> {
+                        if (current == version) {
+                            judge(group, status);
+                        }
+                    }));
+        }
+        return List.copyOf(settled);
+    }
+
+    private void judge(ClusterMap.Group group, LogStatus log) {
+        if (!log.leader().equals(server)
+                // Until the log names this map, a leader with an older one could still bring a leaving server in.
+                || log.mapVersion() < version
+                || !log.learners().isEmpty()
+                || !Set.copyOf(log.voters()).equals(Set.copyOf(group.members()))) {
+            sightings.remove(group.id());
+            settled.remove(group.id());
+            return;
+        }
+        Sighting first = sightings.get(group.id());
+        if (first == null || first.term() != log.term()) {
+            first = new Sighting(log.term(), log.lastIndex());
+            sightings.put(group.id(), first);
+        }
+        if (log.appliedIndex() >= first.lastIndex()) {
+            settled.add(group.id());
+        }
+    }
+}
