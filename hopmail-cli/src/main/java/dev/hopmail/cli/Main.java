@@ -53,7 +53,7 @@ import picocli.CommandLine.Command;
         name = "hopmail",
         description = "Exactly-once mailboxes for wandering agents.",
         mixinStandardHelpOptions = true,
-        version = "hopmail 0.6.0",
+        version = "hopmail 0.7.0",
         scope = CommandLine.ScopeType.INHERIT,
         usageHelpAutoWidth = true,
         synopsisSubcommandLabel = "COMMAND")

@@ -77,6 +77,10 @@ public final class Levels {
         return Math.max(known, release.oldest());
     }
 
+    public boolean has(Feature feature) {
+        return feature.existsAt(current());
+    }
+
     /** Takes the roster's or a server's word that the cluster has reached that level. */
     public void learn(int level) {
         if (level > known && level >= release.oldest()) {

@@ -1,0 +1,42 @@
+package dev.hopmail.core.node;
+
+/**
+ * What the newest level adds. Until an upgrade is finalised, a process of the release before may hear or read anything, so
+ * code asks {@link Levels#has} before it uses one of these. Their records are marked {@code @Since(8)}.
+ */
+public enum Feature {
+    /** A source declares its name and its epoch. */
+    SOURCE_EPOCHS(8),
+
+    /** A bridge's progress says whose it is, and is kept off the bridge's own disk. */
+    BRIDGE_PROGRESS(8),
+
+    /** A command declares the kind of its deadline. */
+    DECLARED_DEADLINES(8),
+
+    /** A cluster is founded once, by a command. */
+    FOUNDING(8),
+
+    /** Servers compare their clocks, and one that has lost time counts as rebooted. */
+    LOST_TIME(8),
+
+    /** Servers' certificates carry a generation, which a take-over raises. */
+    GENERATIONS(8),
+
+    /** A group grants credit to the groups that send to it. */
+    RECEIVER_CREDIT(8);
+
+    private final int level;
+
+    Feature(int level) {
+        this.level = level;
+    }
+
+    public int level() {
+        return level;
+    }
+
+    public boolean existsAt(int clusterLevel) {
+        return clusterLevel >= level;
+    }
+}
