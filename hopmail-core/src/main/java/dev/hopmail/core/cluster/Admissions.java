@@ -15,9 +15,6 @@ import java.util.stream.Stream;
 public final class Admissions {
     public static final Admissions OPEN = new Admissions(Set.of());
 
-    /** A release that does not reach this level takes no notice of a hold. */
-    public static final int LEVEL = 7;
-
     private static final String HOLD = "hold:";
     private static final String ADMIT = "admit:";
 

@@ -176,10 +176,6 @@ public final class Plan {
 
     /** If the register may have changed without a mark, as by a lost roster or another restore, any host that had a device may have lost it to another. */
     private List<ClusterMap.Host> markedHosts(ClusterMap contents, boolean unmarked, long mark) {
-        // Data of an earlier level proves nothing of any host.
-        if (level() < ClusterMap.Host.REWIRED_LEVEL) {
-            return contents.hosts();
-        }
         return contents.hosts().stream()
                 .map(site::withRewiring)
                 .map(host -> unmarked && roster.hasDevices(host.name())
@@ -250,14 +246,9 @@ public final class Plan {
         return site;
     }
 
-    /** That of its data. */
-    int level() {
+    /** The level at which the new era begins. */
+    public int level() {
         return remains.level();
-    }
-
-    /** What every server must be able to read: its data, and its hold if it has one. */
-    int levelNeeded() {
-        return Math.max(level(), new Admissions(map.revoked()).holdsAny() ? Admissions.LEVEL : 0);
     }
 
     public Losses losses() {
@@ -282,6 +273,7 @@ public final class Plan {
             case ROSTER ->
                 roster.finish(
                         map,
+                        level(),
                         owed,
                         census::hasRecorded,
                         new AuditEntry(order.micros(), order.operator(), "restore", "era " + map.era(), origin()));

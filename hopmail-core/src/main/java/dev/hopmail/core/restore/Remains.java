@@ -7,12 +7,12 @@ import dev.hopmail.core.backup.Manifest;
 import dev.hopmail.core.backup.Offline;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Restore;
-import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.group.GroupState;
 import dev.hopmail.core.home.Home;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.Pedigree;
+import dev.hopmail.core.node.Release;
 import dev.hopmail.core.node.SpillDisk;
 import java.util.Collection;
 import java.util.List;
@@ -197,9 +197,9 @@ public final class Remains {
         return state;
     }
 
-    /** The level of all that has been replayed. Data from before levels takes the newest, as it does in an upgrade. */
+    /** The level of all that has been replayed. Older data is raised to the oldest level at which this release works. */
     int level() {
-        return format < Codec.FIRST_LEVEL ? Codec.FORMAT : format;
+        return Math.max(format, Release.CURRENT.oldest());
     }
 
     private GroupState fresh(ClusterMap.Kind kind, int group) {

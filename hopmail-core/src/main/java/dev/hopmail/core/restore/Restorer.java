@@ -48,7 +48,7 @@ public final class Restorer {
         plan.requireOneCluster();
         try {
             requireSilent(plan.leftBehind());
-            begin();
+            await(call(plan.servers(), new StagingRequest.Begin(plan.map(), plan.level())));
             List<ClusterMap.Group> groups = plan.map().groups();
             for (int i = 0; i < groups.size(); i++) {
                 progress.accept("Sending " + groups.get(i).label() + " (" + (i + 1) + " of " + groups.size() + ")");
@@ -71,22 +71,6 @@ public final class Restorer {
                     e.problem(),
                     e.getMessage()
                             + ". The cluster is as it was. Run the restore again, which leaves out servers that are off");
-        }
-    }
-
-    /** A server that is too old for the hold blames the data. */
-    private void begin() {
-        try {
-            await(call(plan.servers(), new StagingRequest.Begin(plan.map(), plan.levelNeeded())));
-        } catch (HopmailException e) {
-            throw plan.levelNeeded() > plan.level()
-                            && String.valueOf(e.getMessage()).contains("cannot read data")
-                    ? new HopmailException(
-                            e.problem(),
-                            e.getMessage() + ". The data is of level " + plan.level()
-                                    + ", but these servers may have forgotten revocations, and only this release can hold"
-                                    + " clients. Take them back after \"hopmail credentials admit --all\"")
-                    : e;
         }
     }
 

@@ -37,11 +37,12 @@ public final class RosterRewrite {
     /**
      * Gives the snapshot's chunks. Join tokens are gone, since the lost future may have used them.
      *
+     * @param level the one at which the era begins, which may be above the data's
      * @param owed the servers that are to get their share of the groups once they run
      * @param recorded the commands that the restored agents have recorded. The roster's part of a cut ends last, and may have more.
      */
     public Iterator<byte[]> finish(
-            ClusterMap map, List<String> owed, Predicate<CommandNote> recorded, AuditEntry audit) {
+            ClusterMap map, int level, List<String> owed, Predicate<CommandNote> recorded, AuditEntry audit) {
         if (!state.founded()) {
             state.apply(new RosterRecord.Founded(map), 0);
         }
@@ -52,6 +53,7 @@ public final class RosterRewrite {
                             canary.then(CanaryStatus.State.WITHDRAWN, canary.share(), "the cluster was restored"), 0),
                     0);
         }
+        state.apply(new RosterRecord.LevelReached(level), 0);
         state.apply(new RosterRecord.Resumed(map.restoreStamp()), 0);
         state.locks.apply(DeviceLocks.opening(map.era()), state);
         List.copyOf(state.locks.all())

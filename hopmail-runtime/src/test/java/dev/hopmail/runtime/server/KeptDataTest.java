@@ -11,17 +11,28 @@ import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
+import dev.hopmail.core.backup.Backup;
+import dev.hopmail.core.backup.Verifier;
+import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.lock.Lock;
+import dev.hopmail.core.lock.Target;
 import dev.hopmail.core.node.Era;
+import dev.hopmail.core.node.Release;
 import dev.hopmail.core.restore.Plan;
+import dev.hopmail.core.restore.Remains;
 import dev.hopmail.core.restore.Restorer;
 import dev.hopmail.core.roster.protocol.Bundle;
+import dev.hopmail.core.roster.protocol.RosterAnswer;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.runtime.Hopmail;
+import dev.hopmail.runtime.backup.BackupFolder;
 import dev.hopmail.runtime.bundle.Bundles;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.Ports;
+import dev.hopmail.runtime.disk.SpillFolder;
 import dev.hopmail.runtime.restore.CopiedFolders;
 import dev.hopmail.runtime.restore.RestoreClient;
 import dev.hopmail.runtime.tls.Credentials;
@@ -32,8 +43,10 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -54,7 +67,15 @@ class KeptDataTest {
     private static final List<String> PREFIXES = List.of(IN_SNAPSHOT, IN_LOG);
 
     static Stream<Path> fixtures() throws IOException {
-        try (Stream<Path> files = Files.list(FIXTURES)) {
+        return archivesIn(FIXTURES);
+    }
+
+    static Stream<Path> backups() throws IOException {
+        return archivesIn(FIXTURES.resolveSibling("backups"));
+    }
+
+    private static Stream<Path> archivesIn(Path folder) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
             return files.sorted().toList().stream();
         }
     }
@@ -99,17 +120,34 @@ class KeptDataTest {
             assertThatThrownBy(folders::even).hasMessageContaining("--salvage");
         }
         MapFile.Saved saved = MapFile.savedIn(ClusterFolder.open(copies).data("server-0"));
-        ClusterMap map = atFreePorts(Objects.requireNonNull(saved).map()).inEra(Era.FIRST, List.of());
-        ClusterFolder folder = ClusterFolder.create(temp.resolve("new"), map);
+        checkRestore(
+                provable ? folders.even() : folders.salvaged(),
+                Objects.requireNonNull(saved).map(),
+                temp.resolve("new"));
+    }
+
+    /** Each was taken by its release's own command, from servers that ran on the archive of the same name. */
+    @ParameterizedTest
+    @MethodSource("backups")
+    void soIsItsBackup(Path archive, @TempDir Path temp) throws IOException {
+        unpack(archive, temp.resolve("backup"));
+        unpack(FIXTURES.resolve(archive.getFileName()), temp.resolve("old"));
+        MapFile.Saved saved =
+                MapFile.savedIn(ClusterFolder.open(temp.resolve("old")).data("server-0"));
+        try (Backup backup = Backup.open(new BackupFolder(temp.resolve("backup")))) {
+            var _ = Verifier.verify(backup, SpillFolder.temporary());
+            checkRestore(Remains.of(backup), Objects.requireNonNull(saved).map(), temp.resolve("new"));
+        }
+    }
+
+    private static void checkRestore(Remains remains, ClusterMap old, Path target) throws IOException {
+        ClusterMap map = atFreePorts(old).inEra(Era.FIRST, List.of());
+        ClusterFolder folder = ClusterFolder.create(target, map);
         Credentials admin = Credentials.load(folder.credentials(ClusterFolder.ADMIN));
 
         try (KeptCluster cluster = new KeptCluster(folder, map);
                 RestoreClient client = new RestoreClient(map.seeds(), admin, Hopmail.DEFAULT_TIMEOUT)) {
-            Plan plan = client.plan(
-                    provable ? folders.even() : folders.salvaged(),
-                    client.site(map),
-                    UnaryOperator.identity(),
-                    _ -> {});
+            Plan plan = client.plan(remains, client.site(map), UnaryOperator.identity(), _ -> {});
             Restorer restorer = new Restorer(client, plan, _ -> {});
             restorer.stage();
             restorer.announce();
@@ -123,7 +161,21 @@ class KeptDataTest {
                     plan.map().era());
             PREFIXES.forEach(prefix -> checkWhatWaits(cluster, prefix));
             assertThat(new Bundles(cluster.client).list().bundles()).hasSize(2);
+            assertThat(((RosterAnswer.Upgrade) askRoster(cluster, new RosterRequest.ReadUpgrade())).level())
+                    .isGreaterThanOrEqualTo(Release.CURRENT.oldest());
+
+            cluster.startHosts(_ -> new CompletableFuture<>());
+            await("the locks", () -> locked(cluster), Set.of(Target.wholeHost("host-0"), Target.wholeHost("host-1")));
         }
+    }
+
+    private static Answer askRoster(KeptCluster cluster, RosterRequest request) {
+        return cluster.client.call(ClusterMap.ROSTER, request).join();
+    }
+
+    private static Set<Target> locked(KeptCluster cluster) {
+        return ((RosterAnswer.Locks) askRoster(cluster, new RosterRequest.ListLocks("")))
+                .locks().stream().map(Lock::target).collect(Collectors.toSet());
     }
 
     private static void checkWhatWaits(KeptCluster cluster, String prefix) {

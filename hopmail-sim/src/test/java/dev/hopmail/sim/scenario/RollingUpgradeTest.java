@@ -251,16 +251,6 @@ class RollingUpgradeTest {
         assertThat(rig.cluster.hosts()).allMatch(SimHost::ready);
     }
 
-    @Test
-    void aRestoreThatMustHoldClientsIsRefusedByServersThatWouldNot() {
-        rig.create("a", "host-1");
-        MemoryStore store = backUp();
-        emptyServers();
-
-        assertThatThrownBy(() -> restore(store))
-                .hasMessageContainingAll("install this command's release there", "may have forgotten revocations");
-    }
-
     @KnownIssue
     void aMajorityThatIsCutOffJustBeforeARestoreIsAnnouncedStopsServing() {
         upgradeAllBut();
