@@ -231,8 +231,8 @@ public sealed interface AgentRequest extends Request {
             this(source, era, after, createAs, byAdmin, letters, false);
         }
 
-        public Ingest by(Identity caller, int level) {
-            boolean host = caller.role() == Identity.Role.HOST && level >= NAMESAKES_LEVEL;
+        public Ingest by(Identity caller) {
+            boolean host = caller.role() == Identity.Role.HOST;
             return new Ingest(source, era, after, createAs, caller.may(Identity.Role.ADMIN), letters, host);
         }
 

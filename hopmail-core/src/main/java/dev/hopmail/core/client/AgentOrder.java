@@ -3,7 +3,6 @@ package dev.hopmail.core.client;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
-import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.AgentRequest.Command;
 import dev.hopmail.core.call.AgentRequest.Verb;
 import dev.hopmail.core.call.Answer;
@@ -95,9 +94,8 @@ final class AgentOrder {
     }
 
     private CompletableFuture<Answer> call(Verb asked, String text, long after) {
-        // The call that learns the count learns the level too.
-        Verb known = env.levels().current() < AgentRequest.PATH_LEVEL ? asked.withoutPath() : asked;
-        Attempt call = calls.toAgent(agent, new Command(known, text, token, after));
+
+        Attempt call = calls.toAgent(agent, new Command(asked, text, token, after));
         call.spentNanos = env.nanos() - startedAt;
         return calls.start(call);
     }

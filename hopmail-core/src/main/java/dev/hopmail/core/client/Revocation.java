@@ -7,9 +7,7 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Names;
-import dev.hopmail.core.group.EntryHeader;
 import dev.hopmail.core.node.Identity;
-import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,11 +45,8 @@ public final class Revocation {
     }
 
     private CompletableFuture<Void> confirm() {
-        return client.call(ClusterMap.ROSTER, new RosterRequest.ReadUpgrade())
-                .thenCompose(upgrade -> ((RosterAnswer.Upgrade) upgrade).level() < EntryHeader.REVOCATIONS_LEVEL
-                        ? CompletableFuture.completedFuture(null)
-                        : client.call(ClusterMap.ROSTER, new RosterRequest.ReadMap())
-                                .thenCompose(current -> confirm(((ServerAnswer.CurrentMap) current).map())));
+        return client.call(ClusterMap.ROSTER, new RosterRequest.ReadMap())
+                .thenCompose(current -> confirm(((ServerAnswer.CurrentMap) current).map()));
     }
 
     private CompletableFuture<Void> confirm(ClusterMap map) {

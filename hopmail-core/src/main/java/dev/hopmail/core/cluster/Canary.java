@@ -1,9 +1,5 @@
 package dev.hopmail.core.cluster;
 
-import dev.hopmail.client.HopmailException;
-import dev.hopmail.client.Problem;
-import dev.hopmail.core.node.Levels;
-
 /**
  * One step of a canary deploy: which agents run the candidate, wherever they are.
  *
@@ -21,12 +17,5 @@ public record Canary(long id, long version, int share) {
         long mixed = (agent.hashCode() + (version << 32)) * 0x9E3779B97F4A7C15L;
         mixed = (mixed ^ (mixed >>> 32)) * 0xBF58476D1CE4E5B9L;
         return (mixed >>> 32) % 100 < share;
-    }
-
-    /** Throws unless a cluster at that level can have one. */
-    public static void requireLevel(int level) {
-        if (level < HARM_LEVEL) {
-            throw new HopmailException(Problem.CONFLICT, Levels.notYet("a canary deploy", HARM_LEVEL, level));
-        }
     }
 }

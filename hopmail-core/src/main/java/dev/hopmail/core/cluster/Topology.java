@@ -237,15 +237,14 @@ public final class Topology {
     }
 
     /** All that a host needs to know, or null if it is not in the cluster. */
-    public @Nullable District districtOf(String host, int level) {
+    public @Nullable District districtOf(String host) {
         ClusterMap.Host found = hosts.host(host);
         if (found == null) {
             return null;
         }
         List<ClusterMap.Server> members = serversOf(found.depot());
-        District.Former former = found.move() == null || level < District.Former.LEVEL
-                ? null
-                : new District.Former(found.movingFrom(), serversOf(found.movingFrom()));
+        District.Former former =
+                found.move() == null ? null : new District.Former(found.movingFrom(), serversOf(found.movingFrom()));
         return new District(
                 map.version(),
                 found.depot(),

@@ -48,11 +48,8 @@ public final class Feeds {
     }
 
     /** Of the feeds that a reader at that level knows. */
-    public List<FeedAnswer.Size> sizes(int level) {
-        return Stream.of(Feed.values())
-                .filter(feed -> feed.existsAt(level))
-                .map(feed -> of(feed).size())
-                .toList();
+    public List<FeedAnswer.Size> sizes() {
+        return Stream.of(Feed.values()).map(feed -> of(feed).size()).toList();
     }
 
     /** For a snapshot, in which they precede the pages. */

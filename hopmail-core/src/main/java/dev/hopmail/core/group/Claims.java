@@ -67,9 +67,7 @@ public final class Claims {
 
     /** The same, but once reserved it is kept that long, unless {@link #taken} ends it sooner */
     public boolean has(int group, String agent, Room room, long useNanos) {
-        if (context.env().levels().current() < LEVEL) {
-            return true;
-        }
+
         Key key = new Key(group, agent);
         claims.computeIfPresent(key, (_, earlier) -> earlier.spent ? null : earlier);
         Claim claim = renew(key, room);
@@ -79,11 +77,10 @@ public final class Claims {
 
     /** Keeps room for a parcel that has left, whoever let it go. The caller must repeat this until it has landed. */
     public void keep(int group, String agent, Room room) {
-        if (context.env().levels().current() >= LEVEL) {
-            Claim claim = renew(new Key(group, agent), room);
-            claim.held = true;
-            claim.spent = true;
-        }
+
+        Claim claim = renew(new Key(group, agent), room);
+        claim.held = true;
+        claim.spent = true;
     }
 
     /** The agent has had what it wanted of its room. */

@@ -2,7 +2,6 @@ package dev.hopmail.core.group;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.flow.Grant;
-import dev.hopmail.core.log.Landmark;
 import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
@@ -311,19 +310,14 @@ final class Leaders {
                 context.gatherNanos(),
                 connected(to),
                 context.landmark().boot(),
-                testimony(to),
+                seen.of(to),
                 service.takenFrom(to),
                 ownStrangers,
                 ownAdmitted);
     }
 
     GroupFrame.Scouting scouting(int to) {
-        return new GroupFrame.Scouting(testimony(to));
-    }
-
-    /** A server whose folder has lost the level may have kept a landmark of a later one. */
-    private Landmark testimony(int group) {
-        return seen.of(group).atLevel(context.env().levels().current());
+        return new GroupFrame.Scouting(seen.of(to));
     }
 
     /** After a commit, since a deposed leader may not know of every parcel, and one may be on its way into the log. */
@@ -333,7 +327,7 @@ final class Leaders {
                 new GroupFrame.Checked(
                         check.boot(),
                         context.topology().map().version(),
-                        testimony(from.group),
+                        seen.of(from.group),
                         service.takenFrom(from.group))));
     }
 }

@@ -50,11 +50,10 @@ final class Births {
      */
     void createFor(AgentRequest.Ingest ingest, Ticket ticket, String agent, Runnable taken, Consumer<Answer> refused) {
         String caller = ticket.caller();
-        boolean carries = context.env().levels().current() >= Newborn.RECORDS_LEVEL;
-        Newborn bare = new Newborn(agent, ingest.createAs(), "", "@" + caller, null, List.of());
-        Newborn wish = carries ? bare.withRecords(new Body.Query(ticket, ingest)) : bare;
-        Consumer<HomeItem.Name> created = carries ? _ -> {} : _ -> taken.run();
-        Runnable attempt = () -> create(wish, context.env().random().nextLong(), created, refusal -> {
+
+        Newborn wish = new Newborn(agent, ingest.createAs(), "", "@" + caller, null, List.of())
+                .withRecords(new Body.Query(ticket, ingest));
+        Runnable attempt = () -> create(wish, context.env().random().nextLong(), _ -> {}, refusal -> {
             if (names.isTaken(agent)) {
                 taken.run();
             } else {

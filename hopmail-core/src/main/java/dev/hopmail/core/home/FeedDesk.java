@@ -77,9 +77,7 @@ final class FeedDesk {
                         answer.accept(FeedScan.read(feeds.of(read.feed()), read));
                     }
                 });
-            case FeedRequest.Describe _ ->
-                context.confirm(() -> answer.accept(new FeedAnswer.Sizes(feeds.sizes(Math.min(
-                        context.env().levels().current(), link.peerRelease().newest())))));
+            case FeedRequest.Describe _ -> context.confirm(() -> answer.accept(new FeedAnswer.Sizes(feeds.sizes())));
             case FeedRequest.Keep order -> keep(order, caller, answer);
         }
     }

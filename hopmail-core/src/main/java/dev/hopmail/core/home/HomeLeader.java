@@ -211,9 +211,9 @@ final class HomeLeader {
         // In the parcel, its message is ahead of anyone else's. But it must not pass its creator's earlier mail.
         List<Entry.Letter> first = mail.prev() == Lanes.NONE ? List.of(mail.letter()) : List.of();
         Newborn wish = new Newborn(envelope.to(), spawn.type(), spawn.host(), mail.sender(), null, first);
-        boolean awaits = context.env().levels().current() >= Newborn.AWAITED_LEVEL;
+
         births.create(
-                awaits ? wish.awaiting(mail.seq()) : wish,
+                wish.awaiting(mail.seq()),
                 mail.letter().seq(),
                 name -> forward(envelope, name),
                 refusal -> respond(envelope, mail, verdict(refusal)));

@@ -30,7 +30,7 @@ public abstract class CommandStore {
     /** One line of the record. */
     public sealed interface Line {}
 
-    /** Only 0.5.0 writes and heeds it, as a sign that the record has every later command. */
+    /** Files that 0.5.0 wrote have it. It is passed over. */
     @Tag(1)
     public record Since(Moment moment) implements Line {}
 

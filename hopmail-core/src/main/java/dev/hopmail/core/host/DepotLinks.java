@@ -17,7 +17,6 @@ import dev.hopmail.core.uplink.HostFrame;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -194,7 +193,7 @@ final class DepotLinks {
         } else if (answer instanceof ServerAnswer.Refused refused && refused.problem() == Problem.UNKNOWN_HOST) {
             depots = seen.groups(era());
         }
-        if (depots.isEmpty() || link.level() < District.Former.LEVEL) {
+        if (depots.isEmpty()) {
             link.close();
             seed = null;
         } else {
@@ -388,8 +387,7 @@ final class DepotLinks {
                 clock.check(),
                 asked == 0 && wantsTime ? env.nanos() : asked,
                 codePending ? (env.nanos() - codeWantedNanos) / 1_000_000_000 : 0,
-                seen.of(era(), line.depot)
-                        .atLevel(Objects.requireNonNull(line.link).level()),
+                seen.of(era(), line.depot),
                 line.restBeats > 0);
     }
 

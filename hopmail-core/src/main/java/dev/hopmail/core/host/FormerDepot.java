@@ -23,7 +23,7 @@ final class FormerDepot {
         List<Link> links = former.members().stream()
                 .map(server -> env.connect(server.name(), server.address(), former.depot()))
                 .toList();
-        links.forEach(link -> link.send(new GroupFrame.Scouting(seen.atLevel(link.level()))));
+        links.forEach(link -> link.send(new GroupFrame.Scouting(seen)));
         env.schedule(LINGER_NANOS, () -> links.forEach(Link::close));
     }
 }

@@ -14,7 +14,6 @@ import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
 import dev.hopmail.core.node.Tuning;
-import dev.hopmail.core.uplink.Crash;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import java.util.ArrayList;
@@ -412,7 +411,7 @@ public final class Host implements Node {
     private void tellOfCanary() {
         context.choice().review();
         Canary trying = context.choice().trying();
-        if (trying != null && level() >= Canary.LEVEL) {
+        if (trying != null) {
             send(new HostFrame.Trying(trying));
         }
     }
@@ -426,7 +425,6 @@ public final class Host implements Node {
 
     private boolean crashIsNews() {
         return inSession
-                && level() >= Crash.LEVEL
                 && beatsSinceCrashTold < BEATS_TO_TELL_OF_CRASH
                 && !context.box().lastCrash().isEmpty();
     }

@@ -1,7 +1,6 @@
 package dev.hopmail.core.host;
 
 import dev.hopmail.api.Connector;
-import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.node.Env;
 import java.util.Map;
 import java.util.function.IntSupplier;
@@ -53,6 +52,6 @@ record HostContext(
 
     /** As {@link CodeChoice#blamed}, for a frame to its depot's leader. On the host's thread. */
     long canary() {
-        return level.getAsInt() < Canary.LEVEL ? 0 : choice.blamed();
+        return choice.blamed();
     }
 }

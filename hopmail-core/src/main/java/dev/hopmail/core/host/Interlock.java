@@ -1,7 +1,6 @@
 package dev.hopmail.core.host;
 
 import dev.hopmail.core.cluster.District;
-import dev.hopmail.core.lock.Claim;
 import dev.hopmail.core.lock.Clearance;
 import dev.hopmail.core.lock.CommandNote;
 import dev.hopmail.core.lock.Moment;
@@ -17,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class Interlock {
     // An attempt that is under way holds up its agent's hops, so it waits no longer for a roster that may be down.
     private static final long PATIENCE_NANOS = 2_000_000_000L;
-    private static final long LEVEL_NANOS = 1_000_000_000L;
+
     private static final int MOST_NAMED = 5;
 
     /** What becomes of a command. */
@@ -54,7 +52,7 @@ final class Interlock {
     private final boolean bare;
     private final List<String> shared;
     private final List<String> local;
-    private final IntSupplier level;
+
     private final CommandHistory history;
     private final CommandLog log;
     private final List<Waiting> waiting = new ArrayList<>();
@@ -75,7 +73,7 @@ final class Interlock {
         this.era = env.eras().own();
         this.shared = connectors(context, true);
         this.local = connectors(context, false);
-        this.level = context.level();
+
         this.history = store.history(host, context.salt());
         this.bare = context.connectors().isEmpty() && history.lines() == 0;
         this.log = new CommandLog(env, store, history);
@@ -98,20 +96,11 @@ final class Interlock {
         neverWentBack = !era.restored() && !history.knowsOtherEraThan(era.number());
         hasNews |= asking;
         asking = false;
-        claimSession(++round);
-    }
-
-    /** An upgrade may be finalised in the middle of a session. */
-    private void claimSession(long begunIn) {
-        if (begunIn != round) {
-            return;
-        }
-        claiming = !bare && level.getAsInt() >= Claim.LEVEL;
+        round++;
+        claiming = !bare;
         if (claiming) {
             history.nextSession();
             hasNews = true;
-        } else if (!bare) {
-            env.schedule(LEVEL_NANOS, () -> claimSession(begunIn));
         }
         ask();
     }

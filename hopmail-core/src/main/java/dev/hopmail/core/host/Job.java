@@ -7,7 +7,6 @@ import dev.hopmail.api.Turn;
 import dev.hopmail.core.broadcast.SystemAgents;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Actions;
-import dev.hopmail.core.uplink.Crash;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
 import java.util.Collection;
@@ -173,7 +172,7 @@ final class Job implements Handlers.Task {
         int noted = context.box()
                 .handlerBegins(
                         context.salt(),
-                        Crash.dated(turn.beganMicros(), context.level().getAsInt()),
+                        turn.beganMicros(),
                         guest.name,
                         step.input(),
                         alone,

@@ -13,7 +13,6 @@ import dev.hopmail.api.StateKey;
 import dev.hopmail.api.StateMap;
 import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
-import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.mail.Causes;
 import dev.hopmail.core.mail.Entry;
@@ -325,7 +324,7 @@ final class LiveTurn implements Turn {
         String name = key.name();
         // Raw bytes need no copy here, since the draft and the memory each take their own.
         byte[] encoded = key.type() == byte[].class && value instanceof byte[] raw
-                ? (needsMark(raw) ? RawValues.marked(raw) : raw)
+                ? (RawValues.needsMark(raw) ? RawValues.marked(raw) : raw)
                 : key.encode(value);
         TurnLimits.checkState(memory, Memory.size(name, encoded) - Memory.size(name, memory.value(name)));
         admit(TurnLimits.measureWrite(name, encoded));
@@ -382,13 +381,9 @@ final class LiveTurn implements Turn {
         changed = true;
         memory.patch(name, offset, patch, 0, patch.length);
         byte[] patched = Objects.requireNonNull(memory.value(name));
-        if (!marked && needsMark(patched)) {
+        if (!marked && RawValues.needsMark(patched)) {
             set(key, patched);
         }
-    }
-
-    private boolean needsMark(byte[] raw) {
-        return RawValues.needsMark(raw) && context.level().getAsInt() >= RawValues.LEVEL;
     }
 
     private byte[] range(StateKey<byte[]> key, int offset, int length) {
@@ -449,7 +444,7 @@ final class LiveTurn implements Turn {
         if (letter == null || rejected) {
             throw new IllegalStateException("only a turn that handles a message can reject it, and only once");
         }
-        Action.Reject.requireLevel(context.level().getAsInt());
+
         // An exception's message may be null.
         String text = Objects.requireNonNullElse(reason, "no reason was given");
         byte[] whole = letter.payload().bytes();
@@ -460,7 +455,7 @@ final class LiveTurn implements Turn {
                 handCause()));
         rejected = true;
         long canary = context.choice().blamed(self(), letter.sender());
-        if (canary != 0 && context.level().getAsInt() >= Canary.HARM_LEVEL) {
+        if (canary != 0) {
             record(new Action.BlameCanary(canary));
         }
     }

@@ -11,7 +11,6 @@ import dev.hopmail.core.mail.Causes;
 import dev.hopmail.core.mail.Digests;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.uplink.Action;
-import dev.hopmail.core.uplink.Crash;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.HostFrame.Performed.Result;
@@ -26,7 +25,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +66,7 @@ final class Performer {
     private final String host;
     private final Map<String, Connector> connectors;
     private final long boot;
-    private final IntSupplier level;
+
     private final BlackBox box;
     private final List<Long> endedBoots;
     private final Confirmations confirmations;
@@ -98,7 +96,7 @@ final class Performer {
         this.host = context.host();
         this.connectors = context.connectors();
         this.boot = context.salt();
-        this.level = context.level();
+
         this.box = context.box();
         this.endedBoots = endedBoots;
         this.confirmations = confirmations;
@@ -114,9 +112,8 @@ final class Performer {
         }
         boolean acted = confirmations.earlier().contains(question.id());
         // Attempts are forgotten oldest first.
-        boolean settled = level.getAsInt() >= HostFrame.AttemptsEnded.SETTLED_LEVEL
-                && question.boot() == boot
-                && (forgottenMicros == 0 || ended.containsKey(new Attempt(question.id(), 1)));
+        boolean settled =
+                question.boot() == boot && (forgottenMicros == 0 || ended.containsKey(new Attempt(question.id(), 1)));
         for (int number = 1; number <= question.attempts(); number++) {
             Attempt attempt = new Attempt(question.id(), number);
             Running running = underWay.get(attempt);
@@ -272,7 +269,7 @@ final class Performer {
 
     private void hand(
             Attempt attempt, Connector.Command command, Supplier<CompletableFuture<Ending>> call, Runnable afterwards) {
-        int noted = box.attemptBegins(boot, Crash.dated(clock.micros(), level.getAsInt()), command.agent());
+        int noted = box.attemptBegins(boot, clock.micros(), command.agent());
         var _ = CompletableFuture.completedFuture(command)
                 .thenCompose(_ -> call.get())
                 .whenComplete((ending, thrown) -> env.execute(() -> {

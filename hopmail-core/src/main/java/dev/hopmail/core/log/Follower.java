@@ -175,7 +175,7 @@ final class Follower implements Role {
                 new LogPosition(commit, log.termAt(commit)),
                 log.rollAt(commit).history().boot(),
                 0,
-                replica.shownDigest(commit),
+                replica.log.digestAt(commit),
                 0);
     }
 
@@ -250,8 +250,7 @@ final class Follower implements Role {
             ackedAt = replica.now();
             ackedMatch = match;
             ackedVerified = replica.verified;
-            DiskOrigin disk =
-                    replica.verified || replica.env.levels().current() < 7 ? DiskOrigin.OWN : replica.origin();
+            DiskOrigin disk = replica.verified ? DiskOrigin.OWN : replica.origin();
             replica.network.send(
                     leader,
                     new Ack(

@@ -22,11 +22,6 @@ public record Landmark(
         this(position, boot, seal, Digests.UNKNOWN, 0);
     }
 
-    /** As much of it as a server of that level can read. */
-    public Landmark atLevel(int level) {
-        return level < Digests.LEVEL ? new Landmark(position, boot, seal) : this;
-    }
-
     /** Tells it from other landmarks, and from a part of itself. */
     public long id() {
         return seal ^ digestSeal;

@@ -327,7 +327,7 @@ final class Peer {
             return false;
         }
         askRoom(next);
-        if (asksForRoom() && roomGivenFor != next) {
+        if (roomGivenFor != next) {
             return false;
         }
         largeThrough = UNREAD;
@@ -335,12 +335,8 @@ final class Peer {
     }
 
     /** Only the member's own server knows what other leaders are sending it. */
-    private boolean asksForRoom() {
-        return replica.env.levels().current() >= LogFrame.AskRoom.LEVEL;
-    }
-
     private void askRoom(long index) {
-        if (asksForRoom() && (index != roomAskedFor || replica.now() - roomAskedAt >= replica.tuning.tickMillis())) {
+        if (index != roomAskedFor || replica.now() - roomAskedAt >= replica.tuning.tickMillis()) {
             roomAskedAt = replica.now();
             replica.network.send(name, new LogFrame.AskRoom(term, attempt, index, large.bytes()));
         }
@@ -395,7 +391,7 @@ final class Peer {
                         entries,
                         sentCommit,
                         round,
-                        replica.shownDigest(previous)));
+                        replica.log.digestAt(previous)));
     }
 
     /** Nobody hears of a commit before the leader has applied it, so a confirmed leader's state is never behind. */

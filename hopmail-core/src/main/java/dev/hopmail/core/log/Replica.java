@@ -121,16 +121,9 @@ final class Replica {
         return standing.origin();
     }
 
-    /** The log's digest there, if the level allows it to be sent. */
-    long shownDigest(long index) {
-        return env.levels().current() < Digests.LEVEL ? Digests.UNKNOWN : log.digestAt(index);
-    }
-
     @Nullable
     Tip tip() {
-        return env.levels().current() < Digests.LEVEL || disownsItsEnd()
-                ? null
-                : new Tip(log.lastIndex(), log.lastTerm(), log.digestAt(log.lastIndex()));
+        return disownsItsEnd() ? null : new Tip(log.lastIndex(), log.lastTerm(), log.digestAt(log.lastIndex()));
     }
 
     /** Whether a log that ends there has other entries than this one in the term that both end with. */

@@ -88,14 +88,11 @@ final class Resumption {
     void tick() {
         if (request != null && !replica.verified && replica.now() >= nextAskAt) {
             nextAskAt = replica.now() + replica.tuning.heartbeatMillis();
-            ResumeRequest sent = replica.env.levels().current() >= 7
-                    ? request
-                    : new ResumeRequest(
-                            request.term(), request.boot(), request.evidence().after(List.of()), request.voters());
+
             Stream.concat(request.voters().stream(), former.stream())
                     .distinct()
                     .filter(voter -> !voter.equals(replica.self))
-                    .forEach(voter -> replica.network.send(voter, sent));
+                    .forEach(voter -> replica.network.send(voter, request));
         }
     }
 
@@ -152,7 +149,7 @@ final class Resumption {
     void leaveEvidence() {
         if (replica.verified) {
             leave(promises(replica.standing.vouched() ? List.of() : resumedFrom));
-        } else if (request != null && replica.env.levels().current() >= 7) {
+        } else if (request != null) {
             // A roll may name this boot before it has resumed. But its evidence must not pass a roll that names a
             // stranger.
             leave(

@@ -122,15 +122,13 @@ final class Snapshots {
     }
 
     private Snapshot describe(long index) {
-        return env.levels().current() < Digests.LEVEL
-                ? new Snapshot(index, log.termAt(index), log.rollAt(index))
-                : new Snapshot(
-                        index,
-                        log.termAt(index),
-                        log.rollAt(index),
-                        log.digestAt(index),
-                        log.forgottenAt(index),
-                        log.trailAt(index));
+        return new Snapshot(
+                index,
+                log.termAt(index),
+                log.rollAt(index),
+                log.digestAt(index),
+                log.forgottenAt(index),
+                log.trailAt(index));
     }
 
     private Draft begin(Snapshot snapshot, int attempt) {

@@ -5,7 +5,6 @@ import dev.hopmail.client.CanaryStatus;
 import dev.hopmail.client.CanaryStatus.State;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
-import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.roster.protocol.Bundle;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.roster.state.RosterRecord;
@@ -28,7 +27,7 @@ final class CanaryChanges {
     }
 
     void start(RosterRequest.StartCanary order) {
-        Canary.requireLevel(state.releases.level);
+
         CanaryPlan plan = order.plan().checked();
         Bundle bundle = new BundleChanges(decision).store(order.jar());
         CanaryStatus last = state.canary();

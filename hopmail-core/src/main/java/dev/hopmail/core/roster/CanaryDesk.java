@@ -38,6 +38,7 @@ final class CanaryDesk {
             judge = null;
             return Optional.empty();
         }
+        // It comes from stored data of level 6, which did not count its harm.
         if (state.releases.level < Canary.HARM_LEVEL) {
             return Optional.of(new CanaryJudge.Verdict(
                     step, false, "an upgrade has begun; try it again once that is finalised", 0));

@@ -124,7 +124,7 @@ final class DeviceChanges {
                 .flatMap(name -> Stream.ofNullable(decision.state.topology().host(name)))
                 .map(host -> host.rewiredAt(Math.max(host.rewired() + 1, decision.micros)))
                 .toList();
-        if (!marked.isEmpty() && decision.state.releases.level >= ClusterMap.Host.REWIRED_LEVEL) {
+        if (!marked.isEmpty()) {
             decision.records.add(RosterRecord.Edited.ofHosts(marked));
         }
     }

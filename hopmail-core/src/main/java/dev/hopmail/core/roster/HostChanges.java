@@ -189,7 +189,7 @@ public final class HostChanges {
                         nextId(map.groups()),
                         Kind.DEPOT,
                         new Spreader(map.groups(), map.hosts()).chooseLedBy(leader, pool, groupSize()))
-                .withUnused(decision.state.releases.level >= Group.UNUSED_LEVEL);
+                .withUnused(true);
         try {
             decision.edit(new RosterRecord.Edited(List.of(), List.of(depot), List.of(), List.of(), List.of()));
         } catch (IllegalArgumentException unsafe) {

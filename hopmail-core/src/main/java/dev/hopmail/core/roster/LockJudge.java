@@ -8,7 +8,6 @@ import dev.hopmail.core.lock.Losses;
 import dev.hopmail.core.lock.Presence;
 import dev.hopmail.core.lock.Proof;
 import dev.hopmail.core.lock.Target;
-import dev.hopmail.core.roster.compat.Format6Locks;
 import dev.hopmail.core.roster.protocol.SupervisorRequest;
 import dev.hopmail.core.roster.state.DeviceLocks;
 import dev.hopmail.core.roster.state.LockRecord;
@@ -54,10 +53,7 @@ final class LockJudge {
         if (judged) {
             count(check.commands());
         }
-        // Only a host of 0.5.0 tells of one, and it sends no command until that is noted.
-        if (check.gap() != 0 && check.gapOpen() != (known.gap() == check.gap())) {
-            records.add(new LockRecord.Gap(host, check.gap(), check.gapOpen()));
-        }
+
         return records;
     }
 
@@ -83,8 +79,7 @@ final class LockJudge {
                 .filter(connector -> !connector.isEmpty())
                 .toList());
         Proof proof = proof(losses);
-        LockRecord.Judged verdict = new LockRecord.Judged(host, locksFor(losses.asLocks(), proof != null), proof);
-        records.add(claim == null ? Format6Locks.standIn(verdict, known, map.era()) : verdict);
+        records.add(new LockRecord.Judged(host, locksFor(losses.asLocks(), proof != null), proof));
         return true;
     }
 

@@ -51,7 +51,7 @@ public final class Desk {
         Ticket ticket = ticket(link, id, caller);
         AgentRequest.Op op = request.op();
         if (op instanceof AgentRequest.Ingest ingest) {
-            op = ingest.by(caller, context.env().levels().current());
+            op = ingest.by(caller);
             context.sourceWaits().asked(ticket.session(), id, new SourceWaits.Line(ingest.source(), request.agent()));
         }
         return Envelope.of(request.agent(), request.seek(), new Body.Query(ticket, op));

@@ -52,11 +52,7 @@ final class RosterLink {
         if (leads || !awaitingPulse) {
             awaitingPulse = true;
             link.send(new RosterFrame.Watch(
-                    topology.stamp(),
-                    settled,
-                    formed,
-                    seen.of(ClusterMap.ROSTER).atLevel(link.level()),
-                    members.diskFails() && env.levels().current() >= RosterFrame.Watch.DISK_LEVEL));
+                    topology.stamp(), settled, formed, seen.of(ClusterMap.ROSTER), members.diskFails()));
         }
     }
 

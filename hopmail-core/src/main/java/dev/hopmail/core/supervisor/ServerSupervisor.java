@@ -333,7 +333,7 @@ public final class ServerSupervisor implements Node {
     }
 
     private Answer districtOf(String host) {
-        District district = topology.districtOf(host, env.levels().current());
+        District district = topology.districtOf(host);
         return district != null
                 ? new ServerAnswer.YourDistrict(district)
                 : new ServerAnswer.Refused(

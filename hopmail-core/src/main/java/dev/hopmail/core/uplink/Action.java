@@ -6,7 +6,6 @@ import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.mail.Spawn;
-import dev.hopmail.core.node.Levels;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
@@ -183,13 +182,6 @@ public sealed interface Action {
             int bytes,
             @Nullable String cause) implements Action {
         public static final int LEVEL = 6;
-
-        /** Throws unless a cluster at that level can have it. */
-        public static void requireLevel(int level) {
-            if (level < LEVEL) {
-                throw new IllegalArgumentException(Levels.notYet("turn.reject", LEVEL, level));
-            }
-        }
     }
 
     /** Follows a {@link Reject} of a message to or from that canary's share. A depot's members may have other maps than the host. */

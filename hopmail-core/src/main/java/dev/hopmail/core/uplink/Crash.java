@@ -29,9 +29,4 @@ public record Crash(
     public boolean onlyHandler() {
         return input != null && !othersHandler && !othersAttempt;
     }
-
-    /** The {@link #micros} of work that begins at that time and level. */
-    public static long dated(long micros, int level) {
-        return level < LEVEL ? 0 : micros;
-    }
 }

@@ -225,7 +225,7 @@ class PlannerTest {
         Topology topology = new Topology(across(fleet(5, 40, 200), Layout.DEFAULT));
 
         assertThat(topology.map().hosts()).hasSize(50_000);
-        assertThat(Codec.of(District.class).encode(topology.districtOf("host-49999", Codec.FORMAT)))
+        assertThat(Codec.of(District.class).encode(topology.districtOf("host-49999")))
                 .hasSizeLessThan(200);
     }
 }

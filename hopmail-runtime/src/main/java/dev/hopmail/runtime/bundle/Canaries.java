@@ -5,7 +5,6 @@ import dev.hopmail.client.CanaryStatus;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.client.ClientNode;
-import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.RosterRequest;
@@ -47,10 +46,8 @@ public final class Canaries {
         }
         long active = bundles.list().active();
         // The roster has a stricter rule for a canary's types, which no flag lifts.
-        RosterRequest.Deploy uploaded = bundles.upload(jar, name, true, () -> {
-            Canary.requireLevel(((RosterAnswer.Upgrade) operator.ask(new RosterRequest.ReadUpgrade())).level());
-            requireSameShapes(active, jar, name, unchecked);
-        });
+        RosterRequest.Deploy uploaded =
+                bundles.upload(jar, name, true, () -> requireSameShapes(active, jar, name, unchecked));
         RosterAnswer.Bundles stored =
                 (RosterAnswer.Bundles) operator.ask(new RosterRequest.StartCanary(uploaded, checked, active));
         CanaryStatus canary = latestIn(stored);

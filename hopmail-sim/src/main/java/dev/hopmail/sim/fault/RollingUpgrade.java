@@ -21,7 +21,9 @@ import java.util.stream.Stream;
  * beyond its release breaks an invariant.
  */
 public final class RollingUpgrade {
-    public static final Release PREVIOUS = Release.firstOf(Release.CURRENT.oldest());
+    /** Today's code stands in for that release, and has only the newer of its two levels. */
+    public static final Release PREVIOUS = new Release(
+            Release.firstOf(Release.CURRENT.oldest()).name(), Release.CURRENT.oldest(), Release.CURRENT.oldest());
 
     private static final long PATIENCE_NANOS = 120 * World.SECOND;
 

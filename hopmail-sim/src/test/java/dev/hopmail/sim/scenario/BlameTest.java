@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.Failure;
-import dev.hopmail.core.node.Release;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.cluster.SimHost;
@@ -22,13 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A host's death counts against the input that caused it, and against no other. */
 class BlameTest {
-    final Rig rig = new Rig(
-            3, 3, 8, 4, Tuning.DEFAULT, cluster -> cluster.machines().forEach(machine -> machine.install(release())));
+    final Rig rig = new Rig(3, 3, 8, 4, Tuning.DEFAULT, _ -> {});
     final List<String> killed = new ArrayList<>();
-
-    Release release() {
-        return Release.CURRENT;
-    }
 
     /** As its handler would. */
     private void crash(SimHost host) {
@@ -337,7 +331,6 @@ class BlameTest {
         rig.until(() -> paused("bad") || killed.size() > 8);
 
         assertThat(killed).hasSizeLessThanOrEqualTo(7);
-        assertThat(rig.inspect("bad").problem())
-                .contains(release().equals(Release.CURRENT) ? "its host died again and again" : "4 different inputs");
+        assertThat(rig.inspect("bad").problem()).contains("its host died again and again");
     }
 }

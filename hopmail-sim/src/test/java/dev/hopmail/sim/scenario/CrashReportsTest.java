@@ -8,8 +8,8 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.protocol.RosterRequest;
-import dev.hopmail.core.uplink.Crash;
 import dev.hopmail.sim.cluster.SimHost;
+import dev.hopmail.sim.fault.RollingUpgrade;
 import dev.hopmail.sim.world.Fiber;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
@@ -104,7 +104,7 @@ class CrashReportsTest {
     @Test
     void finalisingDoesNotPauseAnAgentForEarlierCrashes() {
         Rig rig = new Rig(3, 3, 8, 8, Tuning.DEFAULT, cluster -> {
-            cluster.machines().forEach(machine -> machine.install(Release.firstOf(Crash.LEVEL - 1)));
+            cluster.machines().forEach(machine -> machine.install(RollingUpgrade.PREVIOUS));
             cluster.hosts().forEach(SimHost::reportRelease);
         });
         for (SimMachine machine : rig.cluster.machines()) {

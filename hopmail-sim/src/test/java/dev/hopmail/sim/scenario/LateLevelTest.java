@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.core.node.Tuning;
+import dev.hopmail.sim.fault.RollingUpgrade;
 import dev.hopmail.sim.world.SimMachine;
 import java.util.List;
 import java.util.Objects;
@@ -17,7 +18,7 @@ class LateLevelTest {
     @Test
     void aHomeThatLearnsTheLevelDuringItsChecksCreatesAgents() {
         Rig rig = new Rig(3, 3, 2, 2, Tuning.DEFAULT, cluster -> {
-            cluster.servers().forEach(server -> server.machine().install(Release.firstOf(6)));
+            cluster.servers().forEach(server -> server.machine().install(RollingUpgrade.PREVIOUS));
             cluster.network().tap((_, _, frame, _) -> depotsAnswer || !(frame instanceof GroupFrame.Checked));
         });
         rig.runSeconds(3);
@@ -30,7 +31,7 @@ class LateLevelTest {
             rig.runSeconds(20);
         }
         for (SimMachine server : servers) {
-            Objects.requireNonNull(server.process()).levels().learn(7);
+            Objects.requireNonNull(server.process()).levels().learn(Release.CURRENT.newest());
         }
         rig.runSeconds(1);
         depotsAnswer = true;

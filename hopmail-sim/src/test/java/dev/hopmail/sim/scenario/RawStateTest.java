@@ -4,14 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.StateKey;
 import dev.hopmail.client.AgentState;
-import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.mail.RawValues;
-import dev.hopmail.core.node.Release;
-import dev.hopmail.core.node.Tuning;
-import dev.hopmail.core.roster.protocol.RosterRequest;
-import dev.hopmail.sim.cluster.SimHost;
-import dev.hopmail.sim.world.SimMachine;
-import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,32 +38,5 @@ class RawStateTest {
                 .containsEntry("set", SEVENTEEN)
                 .containsEntry("patched", SEVENTEEN)
                 .containsEntry("like a mark", RawValues.marked(SEVENTEEN));
-    }
-
-    @KnownIssue
-    void soAreThoseFromBeforeTheUpgradeWasFinalised() {
-        Rig rig = new Rig(3, 3, 2, 2, Tuning.DEFAULT, cluster -> {
-            cluster.machines().forEach(machine -> machine.install(Release.firstOf(6)));
-            cluster.hosts().forEach(SimHost::reportRelease);
-        });
-        rig.on("write", (turn, _) -> turn.set(SET, SEVENTEEN));
-        rig.on("write another", (turn, _) -> turn.set(PATCHED, SEVENTEEN));
-        rig.create("a", "host-1");
-        rig.await(rig.sender.ask("a", "write"));
-        for (SimMachine machine : rig.cluster.machines()) {
-            if (!rig.cluster.clientMachines().contains(machine)) {
-                machine.kill();
-                machine.install(Release.CURRENT);
-                rig.cluster.restart(machine);
-                rig.runSeconds(3);
-            }
-        }
-        rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.Finalize(7, List.of())));
-        rig.runSeconds(5);
-        rig.await(rig.sender.ask("a", "write another"));
-
-        AgentState state = rig.await(rig.client.read("a"));
-        assertThat(state.rawKeys()).contains("patched");
-        ExpectedFailure.rightBehaviour(() -> assertThat(state.rawKeys()).contains("set"));
     }
 }

@@ -3,15 +3,14 @@ package dev.hopmail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.hopmail.client.CanaryPlan;
-import dev.hopmail.client.FeedInfo;
+import dev.hopmail.api.StateKey;
+import dev.hopmail.client.AgentState;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.backup.Backup;
 import dev.hopmail.core.backup.BackupJob;
 import dev.hopmail.core.backup.MemoryStore;
 import dev.hopmail.core.call.Answer;
-import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
@@ -22,16 +21,11 @@ import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.restore.Remains;
-import dev.hopmail.core.restore.Restorer;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.roster.protocol.StagingRequest;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
-import dev.hopmail.core.uplink.Action;
-import dev.hopmail.core.uplink.Actions;
-import dev.hopmail.core.uplink.HostFrame;
-import dev.hopmail.sim.cluster.SimCanaries;
 import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.sim.cluster.SimServer;
@@ -39,7 +33,6 @@ import dev.hopmail.sim.fault.RollingUpgrade;
 import dev.hopmail.sim.world.SimMachine;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A cluster that was founded on the previous release. */
@@ -208,16 +201,17 @@ class RollingUpgradeTest {
     @Test
     void aClientThatIsBehindIsToldOnlyWhatItKnows() {
         SimMachine machine = rig.cluster.addClientMachine();
-        machine.install(Release.firstOf(OLD.oldest()));
+        machine.install(Release.firstOf(OLD.newest() - 1));
         ClientNode old = rig.cluster.connect(machine, Duration.ofSeconds(30));
         upgradeAllBut();
-        createRejecter("host-1");
+        rig.on("write", (turn, _) -> turn.set(StateKey.bytes("raw"), new byte[] {'1', '7'}));
+        rig.create("a", "host-1");
+        rig.await(old.sender("ops").ask("a", "write"));
 
-        assertRejects(old, Problem.SKIPPED);
-        assertThat(rig.await(old.feeds()))
-                .extracting(FeedInfo::name)
-                .contains("emits")
-                .doesNotContain("rejects");
+        assertThat(rig.await(rig.client.read("a")).rawKeys()).containsExactly("raw");
+        AgentState told = rig.await(old.read("a"));
+        assertThat(told.values()).containsEntry("raw", new byte[] {'1', '7'});
+        assertThat(told.rawKeys()).isEmpty();
     }
 
     @Test
@@ -251,32 +245,7 @@ class RollingUpgradeTest {
         assertThat(rig.cluster.hosts()).allMatch(SimHost::ready);
     }
 
-    @KnownIssue
-    void aMajorityThatIsCutOffJustBeforeARestoreIsAnnouncedStopsServing() {
-        upgradeAllBut();
-        Remains remains = Remains.of(Backup.open(backUp()));
-        SimRestore restore = new SimRestore(rig.cluster);
-        Restorer restorer = restore.restorer(restore.plan(remains));
-        restorer.stage();
-        List<SimMachine> majority = List.of(machine("server-2"), machine("server-3"));
-        var _ = rig.network.partition(
-                majority,
-                rig.cluster.machines().stream()
-                        .filter(each -> !majority.contains(each))
-                        .toList(),
-                true);
-        rig.network.tap((_, to, frame, _) -> !(frame instanceof CallFrame.Call && majority.contains(to)));
-
-        assertThat(restorer.announce()).containsExactlyInAnyOrder("server-2", "server-3");
-        restore.end();
-        rig.runSeconds(20);
-
-        ExpectedFailure.rightBehaviour(() -> assertThat(rig.cluster.servers())
-                .flatMap(server -> server.members().values())
-                .noneMatch(running -> running.member().leading()));
-    }
-
-    @KnownIssue
+    @Test
     void aRecallLeavesAMessageThatHasMadeItsAgent() {
         upgradeAllBut();
         rig.create("creator", "host-3");
@@ -296,7 +265,7 @@ class RollingUpgradeTest {
         rig.send("newborn", "other");
         List<String> diary = rig.awaitDiary("newborn", 1);
 
-        ExpectedFailure.rightBehaviour(() -> assertThat(diary).containsExactly("first", "other"));
+        assertThat(diary).containsExactly("first", "other");
     }
 
     private void emptyServers() {
@@ -331,28 +300,5 @@ class RollingUpgradeTest {
         restore(backUp());
 
         assertRejects(rig.client, Problem.REJECTED);
-    }
-
-    @Test
-    void aHostCannotGetANewActionIntoTheLogEarly() {
-        upgradeAllBut();
-        rig.create("a", "host-1");
-        Actions early = Actions.of(List.of(new Action.BlameCanary(1)));
-        rig.network.forge((_, frame) -> frame instanceof HostFrame.Turned turn
-                ? new HostFrame.Turned(turn.attachment(), turn.turn(), turn.input(), early)
-                : frame);
-
-        assertThatThrownBy(() -> rig.await(rig.sender.ask("a", "fine"))).hasMessageContaining("needs level 7");
-    }
-
-    @Test
-    void aCanaryWaitsForTheLevelThatCommitsItsHarm() {
-        upgradeAllBut();
-        SimCanaries canaries = new SimCanaries(rig.cluster, rig.client);
-        assertThatThrownBy(() -> canaries.start(CanaryPlan.of(50), Map.of())).hasMessageContaining("a canary deploy");
-
-        finalise();
-
-        assertThat(canaries.start(CanaryPlan.of(50), Map.of()).running()).isTrue();
     }
 }

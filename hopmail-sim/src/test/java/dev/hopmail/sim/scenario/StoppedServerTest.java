@@ -8,6 +8,7 @@ import dev.hopmail.core.node.Release;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.fault.RollingUpgrade;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,7 +73,7 @@ class StoppedServerTest {
                 6,
                 2,
                 Tuning.DEFAULT,
-                cluster -> cluster.machines().forEach(machine -> machine.install(Release.firstOf(6))));
+                cluster -> cluster.machines().forEach(machine -> machine.install(RollingUpgrade.PREVIOUS)));
         rig.runSeconds(3);
         var upgraded = rig.cluster.servers().get(1).machine();
         upgraded.kill();

@@ -4,7 +4,6 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.lock.CommandNote;
 import dev.hopmail.core.lock.Lock;
 import dev.hopmail.core.lock.Losses;
-import dev.hopmail.core.lock.Moment;
 import dev.hopmail.core.lock.Target;
 import dev.hopmail.core.roster.state.LockRecord;
 import dev.hopmail.core.roster.state.LockRecord.HostState;
@@ -13,7 +12,6 @@ import java.util.List;
 
 /** Up to level 6 each member judged a host's report as it applied it, and took the host's disk at its word. */
 public final class Format6Locks {
-    private static final Moment AFTER_EVERY_CUT = new Moment(Long.MAX_VALUE, 0);
 
     private Format6Locks() {}
 
@@ -41,13 +39,6 @@ public final class Format6Locks {
         return List.of(
                 new LockRecord.Shares(restored && (predates || anyUnreported) ? report.shared() : List.of()),
                 new LockRecord.Judged(report.host(), locks, null));
-    }
-
-    /** A record of level 6 that locks at least what that verdict does: nothing, or the whole host. */
-    public static LockRecord standIn(LockRecord.Judged verdict, HostState was, long era) {
-        return verdict.locks().isEmpty()
-                ? was.judged(era)
-                : new LockRecord.Reported(verdict.host(), new Losses(AFTER_EVERY_CUT, verdict.locks()), List.of());
     }
 
     /** A host told the roster of commands that its disk lacked, and again once the disk showed that. */

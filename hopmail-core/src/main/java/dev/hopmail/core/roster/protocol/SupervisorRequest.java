@@ -96,9 +96,9 @@ public sealed interface SupervisorRequest extends Request {
      * @param bare it has no connector and no record of a command, and so owes none yet
      * @param shared its shared connectors
      * @param commands that it would send, and that its last clearance does not allow
-     * @param gap from a host of 0.5.0, the id of the last gap in its record, or 0
-     * @param gapOpen whether its disk may not show that gap
-     * @param claim null below its level
+     * @param gap always 0, and kept only for the record's layout
+     * @param gapOpen always false
+     * @param claim null from a bare host
      */
     @Tag(120)
     record CheckLocks(

@@ -464,9 +464,8 @@ public final class EffectDispatcher implements Reviewer {
     }
 
     private boolean asksHolder(Resident agent, Effects.Pending effect) {
-        return context.env().levels().current() >= DepotFrame.Perform.HOLDER_LEVEL
-                && new Holders.Holder(agent.host, boot(agent))
-                        .equals(effect.attempts().holders().latest());
+        return new Holders.Holder(agent.host, boot(agent))
+                .equals(effect.attempts().holders().latest());
     }
 
     public void performed(Resident agent, HostFrame.Performed attempt) {

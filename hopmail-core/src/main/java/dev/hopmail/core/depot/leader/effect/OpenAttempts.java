@@ -72,11 +72,7 @@ public final class OpenAttempts {
                 && effect.act().id(question.agent(), effect.number()).equals(question.id())
                 && effect.attempts().holders().open().contains(holder)) {
             context.propose(new DepotRecord.CloseAttempts(
-                    question.agent(),
-                    effect.number(),
-                    holder,
-                    answer.acted(),
-                    answer.settled() && context.env().levels().current() >= Holders.TRACED_LEVEL));
+                    question.agent(), effect.number(), holder, answer.acted(), answer.settled()));
         }
     }
 }

@@ -359,9 +359,7 @@ public final class Departures implements Reviewer {
 
     /** Whether its host was removed before it had run there. An old map or a slow parcel can bring that about. */
     boolean cameTooLate(Resident agent) {
-        return agent.arrival != null
-                && context.topology().removedHost(agent.host)
-                && context.env().levels().current() >= DepotRecord.Depart.REMOVAL_LEVEL;
+        return agent.arrival != null && context.topology().removedHost(agent.host);
     }
 
     /** Sends it after its host, to that host's depot. */

@@ -27,9 +27,7 @@ public final class HopWaits implements Reviewer {
         hop.hostAwaitsWord = false;
         if (tells) {
             // Otherwise each hop in a backlog would cost a commit's time. Its last message's hop may go at once.
-            long ahead = env.levels().current() < DepotFrame.HopWaits.AHEAD_LEVEL
-                    ? 0
-                    : Math.max(0, hop.delay.backlogLeft(agent, env.nanos()) - 1);
+            long ahead = Math.max(0, hop.delay.backlogLeft(agent, env.nanos()) - 1);
             HostSessions.tell(agent, new DepotFrame.HopWaits(agent.attachment, agent.turns, ahead));
         }
         return tells;

@@ -1,7 +1,6 @@
 package dev.hopmail.core.depot.leader.hop;
 
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.leader.host.Uplinks;
@@ -201,7 +200,7 @@ public final class LeavingHosts {
             return "";
         } else if (claim == null) {
             return "its new depot has not asked for it";
-        } else if (!hosts.isYetToLeave(session, host) || !(mayCall(host) || canTurnBack())) {
+        } else if (!hosts.isYetToLeave(session, host)) {
             return "";
         } else if (!claim.heard() && (mayCall(host) || mayBeRestarting(host, leaver))) {
             return wasCutOff(host, leaver) ? DistrictFrame.Stuck.CUT_OFF : "it has yet to reach its new depot's leader";
@@ -214,11 +213,6 @@ public final class LeavingHosts {
     /** Whether this member hears the host, or it has not had time to dial again. */
     private boolean mayCall(ClusterMap.Host host) {
         return silentTicks(host) < JoiningHosts.DIAL_TICKS;
-    }
-
-    /** Whether a host that starts during its move is told of this depot. */
-    private boolean canTurnBack() {
-        return context.env().levels().current() >= District.Former.LEVEL;
     }
 
     /** Whether it could not reach its new depot while it ran, and so would have none if it were given up now. */

@@ -80,15 +80,10 @@ public final class CanaryWatch {
     /** A deposed leader would not know of the latest failures. */
     public void asked(RosterFrame.AskHealth question) {
         context.confirm(() -> {
-            // Silence keeps an older roster from widening a step whose harm is not counted.
-            if (question.canary().equals(step) && isCounted()) {
+            if (question.canary().equals(step)) {
                 context.tellMembers(ClusterMap.ROSTER, report(question.canary(), question.round()));
             }
         });
-    }
-
-    private boolean isCounted() {
-        return context.env().levels().current() >= Canary.HARM_LEVEL;
     }
 
     private RosterFrame.CanaryHealth report(Canary canary, long round) {
@@ -147,14 +142,14 @@ public final class CanaryWatch {
             turns = step == null ? 0 : state.harm.turnsIn(step).turns();
             oldTurns = step == null ? 0 : state.harm.turnsIn(step).oldTurns();
         }
-        if (step != null && unproposed && isCounted()) {
+        if (step != null && unproposed) {
             unproposed = false;
             context.propose(new DepotRecord.Tried(step, turns, oldTurns));
         }
         if (++ticks % PARDON_TICKS == 0 && (step != null || !marked.isEmpty())) {
             noteLeavers();
             marked.removeIf(agent -> agent.session == null || agent.health.canary() == 0);
-            if (!pardoning && context.env().levels().current() >= Canary.LEVEL) {
+            if (!pardoning) {
                 pardon(map);
             }
         }

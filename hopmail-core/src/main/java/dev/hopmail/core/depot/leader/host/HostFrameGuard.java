@@ -2,10 +2,7 @@ package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
-import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.depot.state.Totals;
-import dev.hopmail.core.node.Levels;
-import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Crash;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
@@ -30,7 +27,7 @@ public final class HostFrameGuard {
     public static @Nullable HostFrame screen(HostFrame frame, int level, Totals depot) {
         int failureChars = depot.failuresFootprint() < WHOLE_FAILURES_BYTES ? TEXT_CHARS : SHORT_FAILURE_CHARS;
         return switch (frame) {
-            case HostFrame.Turned turn -> possible(turn.input()) ? screenTurn(turn, level) : null;
+            case HostFrame.Turned turn -> possible(turn.input()) ? screenTurn(turn) : null;
             case HostFrame.Starting starting -> possible(starting.input()) ? frame : null;
             case HostFrame.Failed failure ->
                 possible(failure.input())
@@ -60,7 +57,6 @@ public final class HostFrameGuard {
                 !agent.isEmpty()
                                 && agent.length() <= Limits.NAME_CHARS
                                 && (crash.input() == null || possible(crash.input()))
-                                && level >= Crash.LEVEL
                         ? frame
                         : null;
             // Nothing of the rest is logged.
@@ -68,17 +64,10 @@ public final class HostFrameGuard {
         };
     }
 
-    private static HostFrame screenTurn(HostFrame.Turned turn, int level) {
+    private static HostFrame screenTurn(HostFrame.Turned turn) {
         try {
             TurnLimits.check(turn.actions().encoded());
-            if (level < Action.Reject.LEVEL
-                    && turn.actions().list().stream().anyMatch(Action.Reject.class::isInstance)) {
-                Action.Reject.requireLevel(level);
-            }
-            if (level < Canary.HARM_LEVEL
-                    && turn.actions().list().stream().anyMatch(Action.BlameCanary.class::isInstance)) {
-                throw new IllegalArgumentException(Levels.notYet("a canary's blame", Canary.HARM_LEVEL, level));
-            }
+
             return turn;
         } catch (IllegalArgumentException breach) {
             return turn.refused(breach);

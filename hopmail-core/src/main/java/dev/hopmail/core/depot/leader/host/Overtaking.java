@@ -62,9 +62,7 @@ public final class Overtaking {
 
     /** Lets the next one fire if its time has come. Says whether any is left to try. */
     boolean advance(boolean loaded, Consumer<DepotFrame> host) {
-        if (env.levels().current() < DepotFrame.Overtake.LEVEL) {
-            return false;
-        }
+
         if (env.nanos() - nextNanos >= 0 && loaded) {
             nextNanos = env.nanos() + GAP_NANOS;
             Optional<Action.SetTimer> next = agent.memory().timers().stream()

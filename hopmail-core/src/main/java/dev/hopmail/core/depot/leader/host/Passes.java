@@ -104,7 +104,7 @@ public final class Passes {
     }
 
     private @Nullable StoredEntry nextToPass(Resident agent, Holds own, boolean thorough) {
-        if (env.levels().current() < FirstMessage.LEVEL || FirstMessage.mayBeUnhandled(agent)) {
+        if (FirstMessage.mayBeUnhandled(agent)) {
             return null;
         }
         return new SenderKin(agent).oldestBeside(own.waitingSenders, thorough);

@@ -241,8 +241,7 @@ public final class Uplinks {
     }
 
     private void sendDistrict(Link link) {
-        District district = context.topology()
-                .districtOf(link.peer().name(), context.env().levels().current());
+        District district = context.topology().districtOf(link.peer().name());
         if (district != null) {
             link.send(new DepotFrame.Redistricted(district));
         }

@@ -102,10 +102,7 @@ public final class Recalls implements Reviewer {
     /** The sender's end: that answer has committed. One that stops just short of a creation asks for its letter. */
     public void answered(Resident sender, Body.Barred barred) {
         ReceiverQueue queue = sender.outbox().queueFor(barred.receiver());
-        if (queue != null
-                && queue.seq(0) == barred.through() + 1
-                && queue.spawn(0) != null
-                && context.env().levels().current() >= Body.Bar.FIRST_LEVEL) {
+        if (queue != null && queue.seq(0) == barred.through() + 1 && queue.spawn(0) != null) {
             var _ = ask(sender, queue, queue.get(0).letter());
         }
     }

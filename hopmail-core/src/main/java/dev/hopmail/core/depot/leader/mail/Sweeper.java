@@ -127,7 +127,7 @@ public final class Sweeper {
     }
 
     private void closeHistory(Resident agent) {
-        if (agent.ended && context.env().levels().current() >= RouteFrame.Finished.LEVEL) {
+        if (agent.ended) {
             context.send(context.topology().homeOf(agent.name), new RouteFrame.Finished(agent.name));
         }
     }

@@ -61,6 +61,6 @@ public final class HeldCommands {
         all.addAll(ofResidents);
         all.addAll(leftNanos.keySet());
         outbound.parcels().stream().flatMap(HeldCommands::of).forEach(all::add);
-        return env.levels().current() < HeldCommand.LEVEL ? List.of() : List.copyOf(all);
+        return List.copyOf(all);
     }
 }
