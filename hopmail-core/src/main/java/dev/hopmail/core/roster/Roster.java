@@ -323,6 +323,7 @@ public final class Roster implements Service<RosterRecord> {
             case RosterRequest.Order order -> decideOrder(decision, order);
             case RosterRequest.CountOrders _ -> constant(new RosterAnswer.Count(state.orders.count()));
             case SupervisorRequest.ReadVersion _ -> () -> new RosterAnswer.Version(state.version());
+            case RosterRequest.SwapBridgeNote swap -> constant(BridgeDesk.swap(decision, swap));
             case RosterRequest.ListLocks query -> () -> LockDesk.list(state, query);
             case RosterRequest.ListBundles _ -> () -> canaries.bundles(state);
             case RosterRequest.ListDevices list -> () -> state.directory.list(list, state.map());

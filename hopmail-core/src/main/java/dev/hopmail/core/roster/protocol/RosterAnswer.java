@@ -92,6 +92,11 @@ public sealed interface RosterAnswer extends Answer {
     @Tag(51)
     record Piece(Bundle bundle, int index, byte[] bytes) implements RosterAnswer {}
 
+    /** A bridge's note as it is after the request. */
+    @Tag(215)
+    @Since(8)
+    record BridgeNote(String text) implements RosterAnswer {}
+
     /** What a join token was kept for. */
     @Tag(52)
     record Joined(byte[] sealed) implements RosterAnswer {}

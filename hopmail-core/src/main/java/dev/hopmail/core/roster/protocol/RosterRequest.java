@@ -140,6 +140,21 @@ public sealed interface RosterRequest extends Request {
     @Tag(210)
     record Allow(CreationGrant grant, boolean allowed) implements Change {}
 
+    /**
+     * Replaces a bridge's note, but only if it is the expected one. An empty text stands for no note, so two empty ones only
+     * read it. Answered with {@link RosterAnswer.BridgeNote}.
+     *
+     * @param key a name under which the caller may send, a slash, and anything
+     */
+    @Tag(215)
+    @Since(8)
+    record SwapBridgeNote(String key, String expected, String next) implements RosterRequest {
+        @Override
+        public Identity.Role needs() {
+            return Identity.Role.SEND;
+        }
+    }
+
     /** Adds an entry to {@link ClusterMap#revoked}. */
     @Tag(55)
     record Revoke(String entry) implements RosterRequest {}

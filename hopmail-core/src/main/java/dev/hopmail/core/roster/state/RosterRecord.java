@@ -124,6 +124,11 @@ public sealed interface RosterRecord {
     @Tag(110)
     record Granted(List<CreationGrant> grants) implements RosterRecord {}
 
+    /** A bridge's new note. An empty text removes it. */
+    @Tag(215)
+    @Since(8)
+    record BridgeNoted(String key, String text) implements RosterRecord {}
+
     /** Whether hosts change district by themselves. */
     @Tag(90)
     record Balancing(boolean on) implements RosterRecord {}

@@ -29,6 +29,7 @@ public final class RosterState {
     public final Set<String> stopping = new TreeSet<>();
     public final Set<String> owed = new TreeSet<>();
     public final Set<Integer> met = new TreeSet<>();
+    public final BridgeNotes bridges = new BridgeNotes();
     public final Balance balance = new Balance();
     public final DeviceRegister register = new DeviceRegister();
     public final HostDirectory directory = new HostDirectory(register);
@@ -55,6 +56,7 @@ public final class RosterState {
                     + (long) HOST_BYTES * map().hosts().size()
                     + directory.footprint()
                     + register.footprint()
+                    + bridges.footprint()
                     + audit.footprint()
                     + orders.footprint();
         }
@@ -151,6 +153,7 @@ public final class RosterState {
             case RosterRecord.Stopping hosts ->
                 hosts.hosts().forEach(hosts.stopping() ? stopping::add : stopping::remove);
             case RosterRecord.DepotsMet(List<Integer> depots) -> met.addAll(depots);
+            case RosterRecord.BridgeNoted noted -> bridges.apply(noted);
             case RosterRecord.Balancing balancing -> balance.on = balancing.on();
             case RosterRecord.Filling filling -> balance.apply(filling);
             case RosterRecord.Lent lent -> balance.apply(lent);
@@ -275,6 +278,7 @@ public final class RosterState {
         records.addAll(balance.asRecords());
         directory.asRecords().forEach(records::add);
         register.asRecords().forEach(records::add);
+        bridges.asRecords().forEach(records::add);
         releases.asRecords().forEach(records::add);
         audit.asRecords().forEach(records::add);
         records.addAll(orders.asRecords());

@@ -1,0 +1,65 @@
+package dev.hopmail.core.roster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.cluster.Layout;
+import dev.hopmail.core.cluster.Planner;
+import dev.hopmail.core.roster.protocol.RosterAnswer.BridgeNote;
+import dev.hopmail.core.roster.protocol.RosterRequest.SwapBridgeNote;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BridgeDeskTest {
+    private static final String KEY = "admin/mqtt/hopmail";
+
+    private final LoneLeader leader =
+            new LoneLeader(Planner.local(List.of(1, 1, 1), List.of("a:1", "b:1", "c:1"), Layout.DEFAULT, List.of()));
+
+    private Answer swap(String key, String expected, String next) {
+        return leader.ask(new SwapBridgeNote(key, expected, next));
+    }
+
+    private static Problem problemOf(Answer answer) {
+        return ((ServerAnswer.Refused) answer).problem();
+    }
+
+    @Test
+    void aLateCopyOfASwapChangesNothing() {
+        assertThat(swap(KEY, "", "first")).isEqualTo(new BridgeNote("first"));
+        assertThat(swap(KEY, "", "first")).isEqualTo(new BridgeNote("first"));
+        assertThat(swap(KEY, "first", "second")).isEqualTo(new BridgeNote("second"));
+        assertThat(swap(KEY, "", "first")).isEqualTo(new BridgeNote("second"));
+    }
+
+    @Test
+    void aSnapshotKeepsTheNotes() {
+        swap(KEY, "", "first");
+        List<byte[]> chunks = new ArrayList<>();
+        leader.roster.snapshot(1 << 20).forEachRemaining(chunks::add);
+        leader.roster.clear();
+        chunks.forEach(leader.roster::restore);
+        assertThat(swap(KEY, "", "")).isEqualTo(new BridgeNote("first"));
+    }
+
+    @Test
+    void aClientHasOnlyTheNotesOfItsOwnName() {
+        for (String key : List.of("scada/mqtt/hopmail", "admin-2/mqtt/hopmail", "admin", "")) {
+            assertThat(problemOf(swap(key, "", "first"))).isEqualTo(Problem.DENIED);
+        }
+    }
+
+    @Test
+    void notesAreBounded() {
+        assertThat(problemOf(swap(KEY, "", "x".repeat(BridgeDesk.MOST_CHARS + 1))))
+                .isEqualTo(Problem.INVALID);
+        for (int i = 0; i < BridgeDesk.MOST_NOTES_OF_A_NAME; i++) {
+            swap(KEY + i, "", "first");
+        }
+        assertThat(problemOf(swap(KEY, "", "first"))).isEqualTo(Problem.INVALID);
+        assertThat(swap(KEY + 0, "first", "second")).isEqualTo(new BridgeNote("second"));
+    }
+}
