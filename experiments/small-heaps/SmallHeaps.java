@@ -59,7 +59,7 @@ public final class SmallHeaps {
             case "fanOut" ->
                 new Trial(
                         () -> create(3_000, SmallCluster.HOSTS),
-                        () -> sender.send("a0", new Greedy.Fan("a", 3_000, 25))
+                        () -> sender.send("a0", new Greedy.Fan("a", 3_000, 25)).exceptionally(Receipt::of)
                                 .join()
                                 .status(),
                         () -> {
@@ -73,7 +73,7 @@ public final class SmallHeaps {
             case "unknownNames" ->
                 new Trial(
                         () -> create(1, 1),
-                        () -> tally(all(51, i -> sender.send("a0", new Greedy.Scatter("meter-" + i + "-", 10_000)))),
+                        () -> tally(all(51, i -> sender.send("a0", new Greedy.Scatter("meter-" + i + "-", 10_000)).exceptionally(Receipt::of))),
                         () -> {
                             client.pause("a0").join();
                             client.purge("a0").join();
@@ -87,7 +87,7 @@ public final class SmallHeaps {
             case "rewrite" ->
                 new Trial(
                         () -> create(8, 1),
-                        () -> tally(all(320, i -> sender.send("a" + i % 8, new Greedy.Store("document", 8 * MIB)))),
+                        () -> tally(all(320, i -> sender.send("a" + i % 8, new Greedy.Store("document", 8 * MIB)).exceptionally(Receipt::of))),
                         () -> {});
             case "largeReads" ->
                 new Trial(
@@ -156,7 +156,7 @@ public final class SmallHeaps {
     private Map<String, Integer> fill(int agents, int messages, int bytes) {
         all(agents, i -> client.pause("a" + i));
         return tally(IntStream.range(0, agents)
-                .mapToObj(i -> all(messages, _ -> sender.send("a" + i, new byte[bytes])))
+                .mapToObj(i -> all(messages, _ -> sender.send("a" + i, new byte[bytes]).exceptionally(Receipt::of)))
                 .toList()
                 .stream()
                 .flatMap(List::stream)

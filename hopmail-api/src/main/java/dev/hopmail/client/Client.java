@@ -56,7 +56,10 @@ public interface Client extends AutoCloseable {
     /** Opens a lane for a caller that numbers its own mail, and fences any earlier holder. */
     CompletableFuture<Lane> openLane(String sender, String agent);
 
-    /** Sends one numbered message. Repeating the call with the same number and content is always safe. */
+    /**
+     * Sends one numbered message, and completes once it is saved. Otherwise it fails with a {@link SendException}. Repeating
+     * the call with the same number and content is always safe.
+     */
     CompletableFuture<Receipt> post(Lane lane, long number, Payload payload, @Nullable String traceparent);
 
     /** Waits until that message has been handled. Empty if its turn gave no reply, and fails if it was skipped. */

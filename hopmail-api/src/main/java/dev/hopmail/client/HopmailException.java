@@ -1,7 +1,7 @@
 package dev.hopmail.client;
 
 /** A call that the cluster refused or did not answer. */
-public sealed class HopmailException extends RuntimeException permits FeedBreak {
+public sealed class HopmailException extends RuntimeException permits FeedBreak, SendException {
     private static final long serialVersionUID = 1;
 
     private final Problem problem;

@@ -1,5 +1,6 @@
 package dev.hopmail.client;
 
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,18 @@ public record Receipt(Status status, long number, @Nullable Problem problem, Str
         REFUSED,
         /** It may or may not be saved. Only a retry under the same number, or reopening the lane, tells. */
         UNKNOWN
+    }
+
+    /**
+     * The receipt of a send whose future has failed. With {@code send(...).exceptionally(Receipt::of)}, a program that sorts
+     * many outcomes gets each as a value. Any failure but a {@link SendException} is passed on.
+     */
+    public static Receipt of(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        if (cause instanceof SendException failed) {
+            return failed.receipt();
+        }
+        throw new CompletionException(cause);
     }
 
     public boolean acknowledged() {

@@ -6,7 +6,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** Sends pipelined mail under one name. Messages to one agent are applied in the order of the calls. */
 public interface Sender {
-    /** Sends a message. The future never fails: the receipt says what happened. */
+    /**
+     * Sends a message, and completes once it is saved. Otherwise it fails with a {@link SendException}, which says whether
+     * the message was refused for good or may be saved.
+     */
     CompletableFuture<Receipt> send(String agent, Object message);
 
     /**

@@ -32,7 +32,6 @@ import dev.hopmail.bench.watch.Gauges;
 import dev.hopmail.bench.watch.Groups;
 import dev.hopmail.bench.wire.Futures;
 import dev.hopmail.bench.workload.Workload;
-import dev.hopmail.client.Receipt;
 import dev.hopmail.runtime.Clocks;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import java.io.IOException;
@@ -283,15 +282,12 @@ final class Coordinator {
 
     private Period applyLoad(RunContext stage, Locator locator) throws InterruptedException {
         clocks.begin(Clocks.trueMicros() + SECOND / 4 + WAKE_MICROS * workload.agents() + workload.warmup());
-        Receipt woken = Futures.await(
+        Futures.await(
                 "waking the agents",
                 GATHERING,
                 stage.admin()
                         .sender(ClusterFolder.ADMIN + "/start")
                         .send(board.script().name(0), new Cue.Wake(true).payload()));
-        if (!woken.acknowledged()) {
-            throw new IllegalStateException("cannot wake the agents: " + woken.detail());
-        }
         jobs.start("measuring", this::tick);
         if (deployment.sites().size() > 1) {
             jobs.repeat(

@@ -65,7 +65,8 @@ final class EmbeddedClientTest {
             }
         });
 
-        CompletableFuture<Receipt> receipt = client.sender("admin").send("a", "m");
+        CompletableFuture<Receipt> receipt =
+                client.sender("admin").send("a", "m").exceptionally(Receipt::of);
         closer.join();
 
         assertThat(receipt).isCompletedWithValueMatching(given -> given.status() == Receipt.Status.REFUSED);

@@ -15,7 +15,6 @@ import dev.hopmail.client.Client;
 import dev.hopmail.client.FeedPage;
 import dev.hopmail.client.FeedQuery;
 import dev.hopmail.client.FeedRecord;
-import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Sender;
 import dev.hopmail.client.Source;
@@ -42,7 +41,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -130,10 +128,7 @@ public final class TestCluster {
 
     /** Sends a message, and returns once it is saved and all that follows from it at once has happened. */
     public void send(String agent, Object message) {
-        Receipt receipt = await(sender.send(agent, message));
-        if (!receipt.acknowledged()) {
-            throw new HopmailException(Objects.requireNonNull(receipt.problem()), receipt.detail());
-        }
+        await(sender.send(agent, message));
         settle();
     }
 

@@ -186,8 +186,9 @@ class HistoryTest {
         cluster.create("crew", Crew.class);
         Lane lane = cluster.await(cluster.client().openLane("ops/scada", "crew"));
 
-        Receipt receipt =
-                cluster.await(cluster.client().post(lane, 1, Payload.of(new Lockout("f")), "\n1\t1\tboss\tan order\t"));
+        Receipt receipt = cluster.await(cluster.client()
+                .post(lane, 1, Payload.of(new Lockout("f")), "\n1\t1\tboss\tan order\t")
+                .exceptionally(Receipt::of));
 
         assertThat(receipt.problem()).isEqualTo(Problem.INVALID);
     }

@@ -108,11 +108,13 @@ public class LimitsTest {
     @Test
     void aMessageHas4MiBAndALargerOneDoesNotHoldUpTheNext() {
         var sender = cluster.client().sender("ops/limits");
-        Receipt over = cluster.await(sender.send("glutton", new byte[4 * MIB + 1]));
+        Receipt over =
+                cluster.await(sender.send("glutton", new byte[4 * MIB + 1]).exceptionally(Receipt::of));
         assertThat(over.status()).isEqualTo(Receipt.Status.REFUSED);
         assertThat(over.problem()).isEqualTo(Problem.INVALID);
         assertThat(over.detail()).contains(String.valueOf(4 * MIB));
-        assertThat(cluster.await(sender.send("glutton", new byte[4 * MIB])).status())
+        assertThat(cluster.await(sender.send("glutton", new byte[4 * MIB]).exceptionally(Receipt::of))
+                        .status())
                 .isEqualTo(Receipt.Status.SAVED);
     }
 }

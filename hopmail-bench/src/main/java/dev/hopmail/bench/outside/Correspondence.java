@@ -84,7 +84,7 @@ final class Correspondence {
             Supplier<Payload> payload = unacknowledged.get(number);
             if (payload != null) {
                 Futures.handle(
-                        client.post(lane, number, payload.get(), null),
+                        client.post(lane, number, payload.get(), null).exceptionally(Receipt::of),
                         (receipt, _) -> answered(number, postedIn, receipt));
             }
         }

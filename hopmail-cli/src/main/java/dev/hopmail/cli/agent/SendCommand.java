@@ -86,8 +86,9 @@ public final class SendCommand extends AgentCommand {
         Numbering numbering = Objects.requireNonNullElseGet(given, Numbering::new);
         String sender = Limits.checkName("a sender's", connection.identity().name() + "/" + numbering.lane);
         Lane lane = client.openLane(sender, agent).join();
-        Receipt receipt =
-                client.post(lane, numbering.number, payload, newTrace()).join();
+        Receipt receipt = client.post(lane, numbering.number, payload, newTrace())
+                .exceptionally(Receipt::of)
+                .join();
         Sent sent = new Sent(agent, Words.of(receipt.status()), numbering.lane, numbering.number, false, null);
         if (!receipt.acknowledged()) {
             if (given == null && receipt.status() == Receipt.Status.REFUSED) {

@@ -81,7 +81,8 @@ final class Demo {
         for (int number = first; number <= last; number++) {
             for (int i : inspectors()) {
                 receipts.computeIfAbsent(i, _ -> new ArrayList<>())
-                        .add(sender.send(Script.name(i), script.order(i, number)));
+                        .add(sender.send(Script.name(i), script.order(i, number))
+                                .exceptionally(Receipt::of));
             }
             Thread.sleep(ROUND);
         }

@@ -151,7 +151,8 @@ class HopCrashTest {
 
         void send(String line) {
             sent.append(line).append('\n');
-            receipts.add(sender.send(agent, line.getBytes(StandardCharsets.UTF_8)));
+            receipts.add(
+                    sender.send(agent, line.getBytes(StandardCharsets.UTF_8)).exceptionally(Receipt::of));
         }
 
         void send(String topic, int count) {

@@ -451,13 +451,15 @@ public final class ClientNode implements Node, Client {
     @Override
     public CompletableFuture<Receipt> post(Lane lane, long number, Payload payload, @Nullable String traceparent) {
         Payload own = ownPayload(payload);
-        return submit(own, () -> {
+        CompletableFuture<Receipt> sent = new CompletableFuture<>();
+        var _ = submit(own, () -> {
                     AgentRequest.Post post = new AgentRequest.Post(
                             lane.sender(), lane.epoch(), number, Limits.checkSize(own), traceparent);
                     return onLane(
                             lane, calls.toAgent(lane.agent(), post).outlasting(Problem.OUT_OF_ORDER, OVERTAKING_NANOS));
                 })
-                .handle((answer, thrown) -> Calls.receipt(number, answer, thrown));
+                .whenComplete((answer, thrown) -> Futures.settle(sent, Calls.receipt(number, answer, thrown)));
+        return sent;
     }
 
     @Override

@@ -1,6 +1,8 @@
 package dev.hopmail.core.client;
 
 import dev.hopmail.client.Problem;
+import dev.hopmail.client.Receipt;
+import dev.hopmail.client.SendException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -21,6 +23,15 @@ final class Futures {
                     _ -> CompletableFuture.allOf(some.stream().map(call).toArray(CompletableFuture<?>[]::new)));
         }
         return done;
+    }
+
+    /** Only a message that is saved completes its future normally. */
+    static void settle(CompletableFuture<Receipt> sent, Receipt receipt) {
+        if (receipt.acknowledged()) {
+            sent.complete(receipt);
+        } else {
+            sent.completeExceptionally(new SendException(receipt));
+        }
     }
 
     /** Whether the call fails with that problem. Any other failure is passed on. */

@@ -60,7 +60,7 @@ final class LaneWriter {
                 if (!awaitsReply) {
                     onDone.run();
                 }
-                receipt.complete(given);
+                Futures.settle(receipt, given);
             }
         }
 

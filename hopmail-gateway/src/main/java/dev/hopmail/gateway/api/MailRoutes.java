@@ -105,7 +105,9 @@ final class MailRoutes {
         String traceparent = Traceparent.orNull(call.context().header("traceparent"));
         List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
         for (Payload payload : payloads) {
-            receipts.add(call.client().post(lane, first + receipts.size(), payload, traceparent));
+            receipts.add(call.client()
+                    .post(lane, first + receipts.size(), payload, traceparent)
+                    .exceptionally(Receipt::of));
         }
         return receipts.stream().map(CompletableFuture::join).toList();
     }

@@ -203,7 +203,10 @@ class KeptDataTest {
         assertThat(lane.last()).isOne();
         assertThat(client.post(lane, 1, Payload.of("ask"), null).join().status())
                 .isEqualTo(Receipt.Status.DUPLICATE);
-        assertThat(client.post(lane, 1, Payload.of("other"), null).join().problem())
+        assertThat(client.post(lane, 1, Payload.of("other"), null)
+                        .exceptionally(Receipt::of)
+                        .join()
+                        .problem())
                 .isEqualTo(Problem.NUMBER_REUSED);
         assertThat(client.awaitReply(lane, 1).join()).contains(Payload.of("answer"));
     }

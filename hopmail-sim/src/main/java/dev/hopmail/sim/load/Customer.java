@@ -60,7 +60,7 @@ final class Customer {
         }
         stage.call(
                 agent,
-                () -> sender.send(agent, stage.payload(letter.id())),
+                () -> sender.send(agent, stage.payload(letter.id())).exceptionally(Receipt::of),
                 receipt -> {
                     stage.world.trace(() -> letter + " " + receipt);
                     stage.world.reach("sender's receipt " + receipt.status());

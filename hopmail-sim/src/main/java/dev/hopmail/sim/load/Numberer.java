@@ -4,6 +4,7 @@ import dev.hopmail.api.Payload;
 import dev.hopmail.client.Client;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Problem;
+import dev.hopmail.client.Receipt;
 import dev.hopmail.sim.check.Ledger;
 import dev.hopmail.sim.check.Letter;
 import java.util.HashMap;
@@ -101,7 +102,7 @@ final class Numberer {
     private void send(Lane open, long number, Letter letter, Payload payload) {
         stage.call(
                 agent,
-                () -> client.post(open, number, payload, null),
+                () -> client.post(open, number, payload, null).exceptionally(Receipt::of),
                 receipt -> {
                     stage.world.trace(() -> letter + " " + receipt);
                     Problem problem = receipt.problem();

@@ -9,6 +9,7 @@ import dev.hopmail.client.AgentFilter;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.CanaryPlan;
 import dev.hopmail.client.CanaryStatus.State;
+import dev.hopmail.client.Receipt;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.client.ClientNode;
@@ -412,7 +413,8 @@ class CanaryTest {
         machine.install(RollingUpgrade.PREVIOUS);
         ClientNode old = rig.cluster.connect(machine, Duration.ofSeconds(10));
 
-        assertThat(rig.await(old.sender("ops/old").send(OUTSIDER, "hello")).acknowledged())
+        assertThat(rig.await(old.sender("ops/old").send(OUTSIDER, "hello").exceptionally(Receipt::of))
+                        .acknowledged())
                 .isTrue();
         assertThat(((RosterAnswer.Bundles) rig.await(old.call(ClusterMap.ROSTER, new RosterRequest.ListBundles())))
                         .canary())

@@ -127,7 +127,7 @@ class CountedSizesTest {
             case OPEN_LANES -> rig.await(rig.client.openLane("ops/" + name, "keeper"));
             case CLOSED_LANES -> {
                 rig.on("once", (turn, _) -> Rig.forgetLastLine(turn));
-                Sender sender = rig.client.sender("ops/" + name);
+                Sender sender = new ReceiptSender(rig.client.sender("ops/" + name));
                 rig.await(sender.ask("keeper", "once"));
                 rig.await(rig.client.closeLanes("keeper", "ops/" + name));
             }

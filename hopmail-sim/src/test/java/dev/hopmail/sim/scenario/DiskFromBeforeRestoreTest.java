@@ -42,14 +42,14 @@ class DiskFromBeforeRestoreTest {
         if (restoredTwice) {
             backup.restore();
         }
-        Sender before = rig.newClient().sender("ops/lost");
+        Sender before = new ReceiptSender(rig.newClient().sender("ops/lost"));
         rig.await(before.ask("a", "lost"));
         sendFiller(before, lost, lostBytes);
         rig.runSeconds(2);
         Folder old = victim.folder().copy();
 
         backup.restore();
-        Sender after = rig.newClient().sender("ops/new");
+        Sender after = new ReceiptSender(rig.newClient().sender("ops/new"));
         rig.await(after.ask("a", "new"));
         sendFiller(after, later, laterBytes);
         rig.runSeconds(2);

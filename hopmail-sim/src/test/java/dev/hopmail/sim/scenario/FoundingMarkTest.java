@@ -3,6 +3,7 @@ package dev.hopmail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.client.Problem;
+import dev.hopmail.client.Receipt;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.LogTuning;
 import dev.hopmail.core.node.Tuning;
@@ -55,7 +56,10 @@ class FoundingMarkTest {
         loseAllData(List.of(servers.get(marked)));
 
         expectNoGroupToForm();
-        assertThat(rig.await(rig.newClient().sender("ops/new").send("a", "refused"))
+        assertThat(rig.await(rig.newClient()
+                                .sender("ops/new")
+                                .send("a", "refused")
+                                .exceptionally(Receipt::of))
                         .acknowledged())
                 .isFalse();
         assertThat(servers.get(marked).members().values())

@@ -8,6 +8,7 @@ import dev.hopmail.api.Payload;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.OpenLane;
 import dev.hopmail.client.Problem;
+import dev.hopmail.client.Receipt;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.node.Identity;
 import java.time.Duration;
@@ -41,7 +42,8 @@ class LaneSharingTest {
         assertThatThrownBy(() -> rig.await(other.closeLanes("a", "hog"))).hasMessageContaining("needs ADMIN");
 
         rig.await(rig.client.closeLanes("a", "hog"));
-        assertThat(rig.await(hog.post(abandoned, 1, Payload.of("late"), null)).problem())
+        assertThat(rig.await(hog.post(abandoned, 1, Payload.of("late"), null).exceptionally(Receipt::of))
+                        .problem())
                 .isEqualTo(Problem.FENCED);
         rig.await(other.post(kept, 1, Payload.of("hello"), null));
         assertThat(rig.await(rig.client.lanes("a")))
@@ -61,8 +63,9 @@ class LaneSharingTest {
         rig.move("b", "host-5");
 
         Lane again = rig.await(rig.client.openLane("ops/script", "b"));
-        Problem repeat =
-                rig.await(rig.client.post(again, 1, Payload.of("trip"), null)).problem();
+        Problem repeat = rig.await(
+                        rig.client.post(again, 1, Payload.of("trip"), null).exceptionally(Receipt::of))
+                .problem();
         rig.await(rig.client.post(again, 2, Payload.of("next"), null));
 
         assertThat(again.last()).isEqualTo(1);

@@ -42,9 +42,11 @@ class MailScenariosTest {
         Lane lane = rig.await(rig.client.openLane("ops/n", "a"));
         int depot = rig.depotOf("host-1");
         rig.onDisksOf(depot, disk -> disk.fail("input/output error"));
-        CompletableFuture<Receipt> first = rig.client.post(lane, 1, Payload.of("trip"), null);
+        CompletableFuture<Receipt> first =
+                rig.client.post(lane, 1, Payload.of("trip"), null).exceptionally(Receipt::of);
         rig.runSeconds(0.1);
-        CompletableFuture<Receipt> retry = rig.client.post(lane, 1, Payload.of("trip"), null);
+        CompletableFuture<Receipt> retry =
+                rig.client.post(lane, 1, Payload.of("trip"), null).exceptionally(Receipt::of);
         rig.runSeconds(2);
         assertThat(first).isNotDone();
         assertThat(retry).isNotDone();
@@ -64,10 +66,11 @@ class MailScenariosTest {
         rig.move("a", "host-3");
         rig.move("a", "host-5");
 
-        assertThat(rig.await(rig.client.post(lane, 1, Payload.of("trip"), null)).status())
+        assertThat(rig.await(rig.client.post(lane, 1, Payload.of("trip"), null).exceptionally(Receipt::of))
+                        .status())
                 .isEqualTo(Receipt.Status.DUPLICATE);
         assertThat(rig.await(rig.client.awaitReply(lane, 1))).contains(Payload.of("tripped on host-1"));
-        assertThat(rig.await(rig.client.post(lane, 1, Payload.of("other"), null))
+        assertThat(rig.await(rig.client.post(lane, 1, Payload.of("other"), null).exceptionally(Receipt::of))
                         .problem())
                 .isEqualTo(Problem.NUMBER_REUSED);
         assertThat(rig.awaitDiary("a", 1)).containsExactly("trip");
@@ -87,7 +90,9 @@ class MailScenariosTest {
         assertThat(rig.await(rig.client.awaitReply(lane, 2))).contains(reply);
         Throwable refusal = rig.await(rig.client.awaitReply(lane, 1).handle((_, failure) -> failure.getCause()));
         assertThat(refusal).hasFieldOrPropertyWithValue("problem", Problem.TOO_OLD);
-        assertThat(rig.await(rig.client.post(lane, 1, Payload.of("report"), null))
+        assertThat(rig.await(rig.client
+                                .post(lane, 1, Payload.of("report"), null)
+                                .exceptionally(Receipt::of))
                         .status())
                 .isEqualTo(Receipt.Status.DUPLICATE);
     }
@@ -114,9 +119,11 @@ class MailScenariosTest {
         Lane lane = rig.await(rig.client.openLane("ops/n", "a"));
         String tooLargeToPreview = "x".repeat(100_000);
         rig.onDisksOf(rig.depotOf("host-1"), disk -> disk.syncDelay(200 * World.MILLI, 200 * World.MILLI));
-        CompletableFuture<Receipt> first = rig.client.post(lane, 1, Payload.of(tooLargeToPreview), null);
+        CompletableFuture<Receipt> first =
+                rig.client.post(lane, 1, Payload.of(tooLargeToPreview), null).exceptionally(Receipt::of);
         rig.runSeconds(0.05);
-        CompletableFuture<Receipt> second = rig.client.post(lane, 1, Payload.of("trip"), null);
+        CompletableFuture<Receipt> second =
+                rig.client.post(lane, 1, Payload.of("trip"), null).exceptionally(Receipt::of);
 
         assertThat(rig.await(first)).matches(Receipt::acknowledged);
         assertThat(rig.await(second).problem()).isEqualTo(Problem.NUMBER_REUSED);
@@ -244,7 +251,8 @@ class MailScenariosTest {
         for (int number = 1; number <= count; number++) {
             rig.await(rig.client.post(lane, number, Payload.of("m" + number), null));
         }
-        assertThat(rig.await(rig.client.post(lane, 1, Payload.of("m1"), null)).problem())
+        assertThat(rig.await(rig.client.post(lane, 1, Payload.of("m1"), null).exceptionally(Receipt::of))
+                        .problem())
                 .isEqualTo(Problem.TOO_OLD);
         assertThat(rig.awaitDiary("a", count)).hasSize(count);
     }
@@ -261,7 +269,9 @@ class MailScenariosTest {
                 && request.op() instanceof AgentRequest.Post
                 && copies.incrementAndGet() > 0);
 
-        var receipt = rig.client.post(lane, 1, Payload.of(new byte[Limits.MESSAGE_BYTES]), null);
+        var receipt = rig.client
+                .post(lane, 1, Payload.of(new byte[Limits.MESSAGE_BYTES]), null)
+                .exceptionally(Receipt::of);
         rig.runSeconds(4);
 
         assertThat(copies).hasValue(1);
@@ -279,7 +289,8 @@ class MailScenariosTest {
 
         repeat(openings);
 
-        assertThat(rig.await(rig.client.post(lane, 1, Payload.of("trip"), null)).status())
+        assertThat(rig.await(rig.client.post(lane, 1, Payload.of("trip"), null).exceptionally(Receipt::of))
+                        .status())
                 .isEqualTo(Receipt.Status.SAVED);
     }
 

@@ -210,10 +210,10 @@ class MisbehavingAgentsTest {
         Lane lane = rig.await(rig.client.openLane("ops/n", "bad"));
         Payload large = Payload.of("x".repeat(Limits.MESSAGE_BYTES - 2));
         int saved = 0;
-        Receipt receipt = rig.await(rig.client.post(lane, 1, large, null));
+        Receipt receipt = rig.await(rig.client.post(lane, 1, large, null).exceptionally(Receipt::of));
         while (receipt.acknowledged()) {
             assertThat(++saved).isLessThanOrEqualTo(Limits.QUEUE_BYTES / Limits.MESSAGE_BYTES);
-            receipt = rig.await(rig.client.post(lane, saved + 1, large, null));
+            receipt = rig.await(rig.client.post(lane, saved + 1, large, null).exceptionally(Receipt::of));
         }
         assertThat(receipt.problem()).isEqualTo(Problem.OVERLOADED);
         rig.on("go", (turn, _) -> turn.send("bad", "from an agent"));

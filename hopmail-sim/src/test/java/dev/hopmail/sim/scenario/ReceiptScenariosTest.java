@@ -37,8 +37,9 @@ class ReceiptScenariosTest {
     void contentThatTheLastReleaseWouldHaveSpeltAlikeIsNoRepeat() {
         Lane lane = open();
         rig.await(rig.client.pause("a"));
-        BiFunction<String, String, Receipt.Status> post = (kind, json) -> rig.await(
-                        rig.client.post(lane, 1, new Payload(kind, json.getBytes(StandardCharsets.UTF_8)), null))
+        BiFunction<String, String, Receipt.Status> post = (kind, json) -> rig.await(rig.client
+                        .post(lane, 1, new Payload(kind, json.getBytes(StandardCharsets.UTF_8)), null)
+                        .exceptionally(Receipt::of))
                 .status();
 
         assertThat(post.apply("List", "[{\"live\":true}]")).isEqualTo(Receipt.Status.SAVED);
@@ -77,7 +78,7 @@ class ReceiptScenariosTest {
     }
 
     private CompletableFuture<Receipt> post(Lane lane, long number) {
-        return rig.client.post(lane, number, Payload.of("m" + number), null);
+        return rig.client.post(lane, number, Payload.of("m" + number), null).exceptionally(Receipt::of);
     }
 
     private static boolean isPost(Frame frame) {
@@ -177,7 +178,8 @@ class ReceiptScenariosTest {
                 rig.cluster.servers().stream().map(SimServer::machine).toList();
         Runnable mend = rig.network.partition(servers, List.of(far), false);
 
-        CompletableFuture<Receipt> receipt = client.post(lane, 1, Payload.of("once"), null);
+        CompletableFuture<Receipt> receipt =
+                client.post(lane, 1, Payload.of("once"), null).exceptionally(Receipt::of);
         rig.runSeconds(0.1);
         // This lifts the cap at once.
         rig.await(rig.client.pause("a"));

@@ -9,6 +9,7 @@ import dev.hopmail.api.StateKey;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Problem;
+import dev.hopmail.client.Receipt;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.client.ClientNode;
@@ -295,7 +296,8 @@ class RestoreTest {
     private boolean serves(String client) {
         ClientNode node = rig.cluster.connect(
                 rig.cluster.addClientMachine(), Duration.ofSeconds(5), new Identity(Identity.Role.SEND, client));
-        return rig.await(node.sender(client).send("a", "from " + client)).acknowledged();
+        return rig.await(node.sender(client).send("a", "from " + client).exceptionally(Receipt::of))
+                .acknowledged();
     }
 
     private void emptyEveryServer() {
@@ -469,7 +471,9 @@ class RestoreTest {
     /** Without its era, as if its holder had kept only the epoch. */
     private void assertFenced(Lane lane) {
         Lane bare = new Lane(lane.sender(), lane.agent(), lane.epoch(), lane.last(), 0);
-        assertThat(rig.await(rig.newClient().post(bare, lane.last() + 1, Payload.of("late"), null))
+        assertThat(rig.await(rig.newClient()
+                                .post(bare, lane.last() + 1, Payload.of("late"), null)
+                                .exceptionally(Receipt::of))
                         .problem())
                 .isEqualTo(Problem.FENCED);
     }
@@ -497,7 +501,9 @@ class RestoreTest {
         rig.await(rig.newClient().create("b", Rig.TYPE, "host-1", null));
         rig.await(rig.newClient().openLane("ops/scada", "b"));
 
-        assertThat(rig.await(rig.newClient().post(lost, 1, Payload.of("late"), null))
+        assertThat(rig.await(rig.newClient()
+                                .post(lost, 1, Payload.of("late"), null)
+                                .exceptionally(Receipt::of))
                         .problem())
                 .isEqualTo(Problem.FENCED);
     }

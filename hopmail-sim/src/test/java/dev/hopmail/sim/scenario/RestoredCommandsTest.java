@@ -509,7 +509,7 @@ class RestoredCommandsTest extends RestoredGrid {
 
     @Test
     void aSenderThatRanThroughARestoreIsFencedUntilItIsClosed() {
-        Sender sender = grid.client.sender("ops/old");
+        Sender sender = new ReceiptSender(grid.client.sender("ops/old"));
         int nothing = grid.script(_ -> {});
         Backup backup = new Backup(grid.cluster);
         grid.await(sender.send(CREW, nothing));

@@ -8,6 +8,7 @@ import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
 import dev.hopmail.client.OpenLane;
 import dev.hopmail.client.Problem;
+import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Source;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer;
@@ -226,7 +227,10 @@ class RevocationTest {
     void aClientWithAHostsNameSendsNoMailUnderIt() {
         rig.create("crew", "host-1");
 
-        assertThat(rig.await(admin("host-2").sender("host-2/rtu").send("crew", "trip"))
+        assertThat(rig.await(admin("host-2")
+                                .sender("host-2/rtu")
+                                .send("crew", "trip")
+                                .exceptionally(Receipt::of))
                         .problem())
                 .isEqualTo(Problem.DENIED);
     }

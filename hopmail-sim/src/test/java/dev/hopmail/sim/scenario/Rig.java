@@ -112,7 +112,7 @@ final class Rig {
         beforeStart.accept(cluster);
         cluster.start();
         client = newClient();
-        sender = client.sender("ops/test");
+        sender = new ReceiptSender(client.sender("ops/test"));
     }
 
     /** Lanes and pointers go quickly, and a handler may run for two seconds. */

@@ -93,7 +93,7 @@ class SalvageTest {
     @Test
     void aWholeClusterLosesNothingEvenOfMailThatIsSentMeanwhile() {
         List<String> acknowledged = new ArrayList<>();
-        Sender sender = rig.client.sender("ops/busy");
+        Sender sender = new ReceiptSender(rig.client.sender("ops/busy"));
         boolean[] sending = {true};
         rig.world.repeat(World.MILLI, () -> sending[0], () -> {
             String text = "at " + rig.world.now();

@@ -8,6 +8,7 @@ import dev.hopmail.api.Payload;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
+import dev.hopmail.client.SendException;
 import dev.hopmail.client.Sender;
 import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AgentRequest;
@@ -49,8 +50,39 @@ class SenderTest {
     }
 
     @Test
-    void aCallerThatGivesUpOnItsFuturesChangesNoReceipt() {
+    void aRefusedSendOrPostFailsItsFuture() {
+        Lane lane = rig.await(rig.client.openLane("ops/lane", "a"));
+        rig.await(rig.client.post(lane, 1, Payload.of("trip"), null));
+
+        assertThat(failureOf(rig.client.sender("ops/plain").send("nobody", "trip")))
+                .returns(Problem.UNKNOWN_AGENT, SendException::problem)
+                .returns(false, SendException::inDoubt);
+        assertThat(failureOf(rig.client.post(lane, 1, Payload.of("reset"), null)))
+                .returns(Problem.NUMBER_REUSED, SendException::problem)
+                .returns(false, SendException::inDoubt);
+    }
+
+    @Test
+    void aSendWithoutAnAnswerFailsInDoubt() {
         Sender sender = hastyClient().sender("ops/hasty");
+        rig.await(sender.send("a", "first"));
+        rig.drop(frame -> frame instanceof CallFrame.Return answer && answer.answer() instanceof AgentAnswer.Posted);
+
+        assertThat(failureOf(sender.send("a", "second")))
+                .returns(Problem.TIMEOUT, SendException::problem)
+                .returns(true, SendException::inDoubt)
+                .returns(2L, failure -> failure.receipt().number());
+    }
+
+    private SendException failureOf(CompletableFuture<Receipt> sent) {
+        rig.until(sent::isDone);
+        assertThat(sent).isCompletedExceptionally();
+        return (SendException) sent.exceptionNow();
+    }
+
+    @Test
+    void aCallerThatGivesUpOnItsFuturesChangesNoReceipt() {
+        Sender sender = new ReceiptSender(hastyClient().sender("ops/hasty"));
         rig.await(sender.send("a", "first"));
         Runnable mend = rig.network.hold(frame -> Calling.called(frame) instanceof AgentRequest.LaneOp);
         Map<String, CompletableFuture<Receipt>> receipts = new LinkedHashMap<>();
@@ -78,7 +110,7 @@ class SenderTest {
         List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
         List<CompletableFuture<Void>> closings = new ArrayList<>();
         for (String text : texts) {
-            Sender sender = rig.client.sender("ops/jobs");
+            Sender sender = new ReceiptSender(rig.client.sender("ops/jobs"));
             receipts.add(sender.send("a", text));
             closings.add(sender.close());
             rig.world.runFor(rig.world.dice().anyScale(100 * World.MICRO, 50 * World.MILLI));
@@ -118,7 +150,8 @@ class SenderTest {
         Runnable mend = rig.drop(frame -> frame instanceof GroupFrame.Leading);
         rig.runSeconds(2.7);
 
-        Receipt receipt = rig.await(stranger.post(lane, 1, Payload.of("trip"), null));
+        Receipt receipt =
+                rig.await(stranger.post(lane, 1, Payload.of("trip"), null).exceptionally(Receipt::of));
         rig.await(rig.client.pause("a"));
         release.run();
         rig.await(rig.client.purge("a"));
@@ -142,7 +175,7 @@ class SenderTest {
 
     @Test
     void aSenderThatClosesWithAMessageInDoubtLeavesItsNumber() {
-        Sender sender = hastyClient().sender("ops/hasty");
+        Sender sender = new ReceiptSender(hastyClient().sender("ops/hasty"));
         rig.await(sender.send("a", "first"));
         Runnable mend = rig.drop(
                 frame -> frame instanceof CallFrame.Return answer && answer.answer() instanceof AgentAnswer.Posted);
@@ -182,7 +215,7 @@ class SenderTest {
     @Test
     void sendersThatCloseWithNothingInDoubtUseUpNoLanes() {
         for (String name : Rig.numbered("ops/", Limits.OUTSIDE_LANES + 10)) {
-            Sender sender = rig.client.sender(name);
+            Sender sender = new ReceiptSender(rig.client.sender(name));
             assertThat(rig.await(sender.send("a", "once")).acknowledged()).isTrue();
             rig.await(sender.close());
         }
@@ -191,7 +224,7 @@ class SenderTest {
     @Test
     void aSenderThatClosesKeepsANumberThatItFound() {
         rig.await(rig.client.post(rig.await(rig.client.openLane("ops/mixed", "a")), 1, Payload.of("trip"), null));
-        Sender sender = rig.client.sender("ops/mixed");
+        Sender sender = new ReceiptSender(rig.client.sender("ops/mixed"));
         rig.await(sender.send("a", "reset"));
         rig.await(sender.close());
 
@@ -212,7 +245,8 @@ class SenderTest {
 
         assertThat(slips)
                 .allSatisfy(slip -> assertThat(Calling.problem(rig, slip)).isEqualTo(Problem.INVALID));
-        assertThat(rig.await(client.post(new Lane(null, "a", 1, 0), 1, Payload.of("m"), null))
+        assertThat(rig.await(client.post(new Lane(null, "a", 1, 0), 1, Payload.of("m"), null)
+                                .exceptionally(Receipt::of))
                         .problem())
                 .isEqualTo(Problem.INVALID);
         rig.leaderOf(rig.depotOf("host-1")).machine().kill();
@@ -246,11 +280,12 @@ class SenderTest {
         String text = "x".repeat(1_000);
         Lane lane = rig.await(rig.client.openLane("ops/other", "b"));
 
-        var posted = rig.client.post(lane, 1, Payload.of(text), null);
+        var posted = rig.client.post(lane, 1, Payload.of(text), null).exceptionally(Receipt::of);
         var asked = rig.sender.ask("b", text);
 
         assertThat(rig.sender.send("b", text)).isCompletedWithValueMatching(this::isOverloaded);
-        assertThat(rig.client.post(lane, 2, Payload.of(text), null)).isCompletedWithValueMatching(this::isOverloaded);
+        assertThat(rig.client.post(lane, 2, Payload.of(text), null).exceptionally(Receipt::of))
+                .isCompletedWithValueMatching(this::isOverloaded);
         assertThat(rig.client.create("c", Rig.TYPE, "host-1", text)).isCompletedExceptionally();
         rig.await(posted);
         rig.await(asked);
@@ -292,7 +327,7 @@ class SenderTest {
         SimMachine machine = wide.cluster.addClientMachine();
         ClientNode client = wide.cluster.connect(machine, Duration.ofSeconds(30));
         client.limitWaitingMail(16 << 20);
-        Sender sender = client.sender("ops/wide");
+        Sender sender = new ReceiptSender(client.sender("ops/wide"));
         for (String agent : agents) {
             wide.create(agent, agent);
             wide.await(sender.send(agent, "first"));
@@ -317,7 +352,7 @@ class SenderTest {
         Rig wide = new Rig(8, 1, Tuning.DEFAULT);
         ClientNode client = wide.newClient();
         client.limitWaitingMail(16 << 20);
-        Sender sender = client.sender("ops/wide");
+        Sender sender = new ReceiptSender(client.sender("ops/wide"));
         for (String agent : List.of("host-1", "host-2")) {
             wide.create(agent, agent);
             wide.await(sender.send(agent, "first"));
@@ -356,7 +391,11 @@ class SenderTest {
 
         assertThat(rig.await(insist(() -> rig.sender.send("a", "sent"), 20_000)))
                 .matches(this::isOverloaded);
-        assertThat(rig.await(insist(() -> rig.client.post(lane, 1, Payload.of("posted"), null), 20_000)))
+        assertThat(rig.await(insist(
+                        () -> rig.client
+                                .post(lane, 1, Payload.of("posted"), null)
+                                .exceptionally(Receipt::of),
+                        20_000)))
                 .matches(this::isOverloaded);
         mend.run();
         rig.await(first);

@@ -27,8 +27,9 @@ class ShortStayTest {
     }
 
     private Receipt postAgain(long number) {
-        return rig.await(
-                rig.client.post(rig.await(rig.client.openLane("ops/lane", "a")), number, Payload.of("job"), null));
+        return rig.await(rig.client
+                .post(rig.await(rig.client.openLane("ops/lane", "a")), number, Payload.of("job"), null)
+                .exceptionally(Receipt::of));
     }
 
     @Test

@@ -42,7 +42,8 @@ class SourceReceiptsTest {
 
     private void refuseForLackOfRoom(int position) {
         rig.client.limitWaitingMail(FILLER.length());
-        CompletableFuture<Receipt> filler = rig.client.sender("ops/filler").send("a", FILLER);
+        CompletableFuture<Receipt> filler =
+                rig.client.sender("ops/filler").send("a", FILLER).exceptionally(Receipt::of);
         assertThat(rig.await(send(position)).problem()).isEqualTo(Problem.OVERLOADED);
         rig.await(filler);
         rig.client.limitWaitingMail(1 << 30);

@@ -108,7 +108,7 @@ final class Substations {
         beforeStart.accept(cluster);
         cluster.start();
         client = cluster.connect(cluster.addClientMachine(), Duration.ofSeconds(30));
-        sender = client.sender("ops");
+        sender = new ReceiptSender(client.sender("ops"));
         await(client.create(CREW, "Crew", "host-1", null));
         await(client.read(CREW));
         run(turn -> {});

@@ -61,7 +61,8 @@ class WitnessTest {
     private void expectHaltBy(String witness) {
         rig.runSeconds(10);
         assertThat(halt(depot)).startsWith(witness);
-        Receipt receipt = rig.await(rig.newClient().sender("ops/new").send("a", "refused"));
+        Receipt receipt =
+                rig.await(rig.newClient().sender("ops/new").send("a", "refused").exceptionally(Receipt::of));
         assertThat(receipt.acknowledged()).isFalse();
         assertThat(receipt.problem()).isEqualTo(Problem.HALTED);
         assertThat(receipt.detail()).contains("halted until a restore", witness);
@@ -129,7 +130,7 @@ class WitnessTest {
     }
 
     private void growTheLog(int letters, int bytes) {
-        var sender = rig.newClient().sender("ops/grows");
+        var sender = new ReceiptSender(rig.newClient().sender("ops/grows"));
         for (int i = 0; i < letters; i++) {
             assertThat(rig.await(sender.send("a", "x".repeat(bytes))).acknowledged())
                     .isTrue();
@@ -206,7 +207,7 @@ class WitnessTest {
         saveFirstMail();
         Runnable rejoin = rig.isolate(rig.machine("host-1"));
         rig.create("b", "host-1");
-        var sender = rig.newClient().sender("ops/grows");
+        var sender = new ReceiptSender(rig.newClient().sender("ops/grows"));
         for (int i = 0; i < 120; i++) {
             rig.await(sender.send("b", "x".repeat(20_000)));
             if (i % 40 == 0) {
@@ -291,7 +292,8 @@ class WitnessTest {
         var status = (ServerAnswer.MemberStatus) rig.await(
                 client.callMember(rig.leaderOf(depot).machine().name(), depot, new ServerRequest.GetStatus()));
         assertThat(status.depot().alerts()).anyMatch(alert -> alert.kind().equals("begun-anew"));
-        assertThat(rig.await(client.sender("ops/new").send("a", "refused")).problem())
+        assertThat(rig.await(client.sender("ops/new").send("a", "refused").exceptionally(Receipt::of))
+                        .problem())
                 .isEqualTo(Problem.HALTED);
     }
 
@@ -304,7 +306,10 @@ class WitnessTest {
 
         assertThatThrownBy(() -> rig.await(rig.newClient().create("a", Rig.TYPE, "host-1", null)))
                 .hasFieldOrPropertyWithValue("problem", Problem.HALTED);
-        assertThat(rig.await(rig.newClient().sender("ops/new").send("a", "refused"))
+        assertThat(rig.await(rig.newClient()
+                                .sender("ops/new")
+                                .send("a", "refused")
+                                .exceptionally(Receipt::of))
                         .problem())
                 .isEqualTo(Problem.HALTED);
 

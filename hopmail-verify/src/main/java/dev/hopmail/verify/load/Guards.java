@@ -79,7 +79,7 @@ record Guards(Script script, Recorder recorder, String admin, String sender, Str
     private Receipt send(Sender from, String name, String agent) {
         Errand errand = script.errand();
         Consumer<Receipt> done = recorder.sending(Via.SENDER, name, agent, errand);
-        Receipt receipt = from.send(agent, errand).join();
+        Receipt receipt = from.send(agent, errand).exceptionally(Receipt::of).join();
         done.accept(receipt);
         return receipt;
     }

@@ -38,7 +38,7 @@ record JavaDoor(Client client) implements Door<Lane> {
 
     @Override
     public Receipt post(Lane lane, long number, Errand errand) {
-        return await(client.post(lane, number, Payload.of(errand), null));
+        return await(client.post(lane, number, Payload.of(errand), null).exceptionally(Receipt::of));
     }
 
     @Override

@@ -44,7 +44,10 @@ final class Mailer {
     synchronized void send(String agent, Errand errand) {
         if (room.tryAcquire()) {
             Consumer<Receipt> done = recorder.sending(Via.SENDER, name, agent, errand);
-            var _ = sender.send(agent, errand).thenAccept(done).thenRun(room::release);
+            var _ = sender.send(agent, errand)
+                    .exceptionally(Receipt::of)
+                    .thenAccept(done)
+                    .thenRun(room::release);
         }
     }
 
@@ -55,7 +58,7 @@ final class Mailer {
         // Another thread's send must not come between its place in the record and its place in the lane.
         synchronized (this) {
             done = recorder.sending(Via.SENDER, name, agent, errand);
-            sent = sender.send(agent, errand);
+            sent = sender.send(agent, errand).exceptionally(Receipt::of);
         }
         Receipt receipt = sent.join();
         done.accept(receipt);
