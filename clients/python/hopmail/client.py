@@ -10,7 +10,7 @@ from typing import Any
 
 from .errors import FeedBreak, HopmailError
 from .feeds import FeedPage, page_of
-from .filters import Filter, conditions
+from .filters import Filter, conditions, require_filled
 from .messages import Json, encode, fields_of, value_in
 from .sender import Sender
 from .source import Source
@@ -46,13 +46,13 @@ def _agent_path(agent: str) -> str:
 
 
 class Client:
-    """Safe for any thread. Each call is repeated, at one server after another, for up to `timeout` seconds.
+    """Safe for any thread, and across a fork. Each call is repeated, server after server, for up to `timeout` seconds.
 
     `servers` are HTTPS addresses, such as "10.0.0.1:7401". `credentials` is a folder that the cluster has issued.
     """
 
     def __init__(self, servers: str | Sequence[str], credentials: str | os.PathLike[str], timeout: float = 60) -> None:
-        addresses = [server.strip() for server in servers.split(",")] if isinstance(servers, str) else servers
+        addresses = servers.split(",") if isinstance(servers, str) else servers
         self._transport = Transport(addresses, Path(credentials).expanduser(), timeout)
 
     def sender(self, name: str | None = None) -> Sender:
@@ -87,6 +87,7 @@ class Client:
 
     def agents(self, wanted: Filter = Filter(), *, phase: str | None = None, page_size: int = 1_000) -> Iterator[Json]:
         """Describes the agents that match, in name order. It fetches each page when it comes to it."""
+        require_filled({"phase": phase})
         return self._pages("/v1/agents", "agents", conditions(wanted, "tag") | {"phase": phase, "limit": page_size})
 
     def find(self, wanted: Filter = Filter(), *, page_size: int = 50_000) -> list[str]:
@@ -126,6 +127,7 @@ class Client:
 
         It raises `FeedBreak` if the feed does not go on from there.
         """
+        require_filled({"topic": topic, "agent": agent, "prefix": prefix, "device": device})
         if after == "end" and wait:
             # A repeat of a wait at "end" would skip whatever had come meanwhile.
             after = self.feed(name, after, topic=topic, agent=agent, prefix=prefix, device=device).cursor

@@ -17,11 +17,16 @@ class Filter:
     prefix: str | None = None
 
 
-def conditions(wanted: Filter, tags_as: str) -> Json:
-    given = {name: value for name, value in vars(wanted).items() if value is not None and name != "tags"}
+def require_filled(given: Json) -> None:
+    """A server takes an empty condition for none, and would answer with everything."""
     for name, value in given.items():
         if value == "":
             raise ValueError(f"a filter's {name} must not be empty")
+
+
+def conditions(wanted: Filter, tags_as: str) -> Json:
+    given = {name: value for name, value in vars(wanted).items() if value is not None and name != "tags"}
+    require_filled(given)
     for name in wanted.tags:
         if "=" in name:
             raise ValueError(f"a tag's name must not contain =, as {name} does")

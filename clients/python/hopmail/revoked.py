@@ -1,5 +1,8 @@
 """Which servers have been revoked. A server with a stolen key would not say so itself, so others are asked."""
 
+import dataclasses
+import itertools
+import os
 import random
 import threading
 import time
@@ -8,42 +11,53 @@ from collections.abc import Callable
 REFRESH_SECONDS = 60.0
 # How long a request waits for servers that may be down. A later answer still counts from then on.
 PATIENCE_SECONDS = 1.0
-MOST_ASKED = 5
+# This many even of a single address, which may be a load balancer's.
+QUESTIONS = 5
+
+
+@dataclasses.dataclass
+class _Asking:
+    """One process's questions. A forked child has none of its parent's threads, and its lock may be held."""
+
+    changed: threading.Condition = dataclasses.field(default_factory=threading.Condition)
+    awaited: set[threading.Thread] = dataclasses.field(default_factory=set)
+    asked_at: float = float("-inf")
+    wait_until: float = float("-inf")
 
 
 class RevokedServers:
     """Goes by each server's latest word, so no server can clear its own name, and a restore can bring one back."""
 
-    def __init__(self, servers: int, ask: Callable[[int], list[str] | None]) -> None:
-        """`ask` gives the names that the server of that index knows to be revoked, or None if it does not say."""
-        self._servers = servers
+    def __init__(self, addresses: int, ask: Callable[[int], tuple[str, list[str]] | None]) -> None:
+        """`ask` gives the name of a server at the address of that index and those that it knows revoked, or None."""
+        self._addresses = addresses
         self._ask = ask
-        self._changed = threading.Condition()
-        self._words: dict[int, list[str]] = {}
-        self._awaited: set[int] = set()
-        self._asked_at = self._wait_until = float("-inf")
+        self._askings: dict[int, _Asking] = {}
+        # By address and name, since several servers may answer at one address.
+        self._words: dict[tuple[int, str], list[str]] = {}
 
     def refresh(self, most_seconds: float) -> None:
         """Asks if it is time to. Only a client that is new or has been idle waits for the answers."""
-        with self._changed:
+        asking = self._askings.get(os.getpid()) or self._askings.setdefault(os.getpid(), _Asking())
+        with asking.changed:
             now = time.monotonic()
-            if now - self._asked_at >= REFRESH_SECONDS:
-                if now - self._asked_at >= 2 * REFRESH_SECONDS:
-                    self._wait_until = now + PATIENCE_SECONDS
-                self._asked_at = now
-                self._awaited = set(random.sample(range(self._servers), min(self._servers, MOST_ASKED)))
-                for server in self._awaited:
-                    threading.Thread(target=self._hear, args=[server], daemon=True).start()
-            self._changed.wait_for(lambda: not self._awaited, min(self._wait_until - now, most_seconds))
+            if now - asking.asked_at >= REFRESH_SECONDS:
+                if now - asking.asked_at >= 2 * REFRESH_SECONDS:
+                    asking.wait_until = now + PATIENCE_SECONDS
+                asking.asked_at = now
+                shuffled = itertools.cycle(random.sample(range(self._addresses), self._addresses))
+                asking.awaited = {threading.Thread(target=self._hear, args=[address, asking], daemon=True)
+                                  for address in itertools.islice(shuffled, QUESTIONS)}
+                for thread in asking.awaited:
+                    thread.start()
+            asking.changed.wait_for(lambda: not asking.awaited, min(asking.wait_until - now, most_seconds))
 
-    def _hear(self, server: int) -> None:
-        names = self._ask(server)
-        with self._changed:
-            if names is not None:
-                self._words[server] = names
-            self._awaited.discard(server)
-            self._changed.notify_all()
+    def _hear(self, address: int, asking: _Asking) -> None:
+        if answer := self._ask(address):
+            self._words[address, answer[0]] = answer[1]
+        with asking.changed:
+            asking.awaited.discard(threading.current_thread())
+            asking.changed.notify_all()
 
     def __contains__(self, name: str) -> bool:
-        with self._changed:
-            return any(name in names for names in self._words.values())
+        return any(name in names for names in self._words.copy().values())

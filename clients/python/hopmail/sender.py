@@ -1,15 +1,19 @@
 """Mail that the client numbers itself."""
 
 import dataclasses
+import re
 import threading
 import uuid
 from collections.abc import Iterable
 
 from .errors import HopmailError, Unsettled
 from .messages import Json, Message, batch_body, encode, fields_of, first_batch, value_in
+from .process import ProcessBound
 from .transport import Transport, may_pass
 
 LANE_WINDOW = 256
+# A server ignores any other, as the standard asks.
+TRACEPARENT = re.compile("00-(?!0{32})[0-9a-f]{32}-(?!0{16})[0-9a-f]{16}-[0-9a-f]{2}")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -121,25 +125,28 @@ class _Lane:
         mail.messages = []
 
 
-class Sender:
-    """Numbers its mail to each agent, and repeats it until it is saved. Safe for any thread.
+class Sender(ProcessBound):
+    """Numbers its mail to each agent, and repeats it until it is saved. Safe for any thread of one process.
 
     Only one live sender may use a name. A newer one fences the older, agent by agent.
     """
 
     def __init__(self, transport: Transport, name: str | None) -> None:
+        super().__init__()
         self._transport = transport
         self._name = name
         self._lanes: dict[str, _Lane] = {}
         self._lock = threading.Lock()
 
     def _lane(self, agent: str) -> _Lane:
+        self._require_own_process()
         with self._lock:
             if agent not in self._lanes:
                 self._lanes[agent] = _Lane(self._transport, self._name, agent)
             return self._lanes[agent]
 
     def _all_lanes(self) -> list[_Lane]:
+        self._require_own_process()
         with self._lock:
             return list(self._lanes.values())
 
@@ -150,7 +157,7 @@ class Sender:
     def send_all(self, agent: str, messages: Iterable[object], *, traceparent: str | None = None) -> list[Receipt]:
         """Sends them in order and in batches, which is much faster. It is not atomic: see `HopmailError.saved`."""
         encoded = [encode(fields_of(message)) for message in messages]
-        if traceparent and not (traceparent.isascii() and traceparent.isprintable()):
+        if traceparent and not TRACEPARENT.fullmatch(traceparent):
             raise ValueError(f"{traceparent!r} is no traceparent")
         lane = self._lane(agent)
         with lane.lock:

@@ -9,6 +9,7 @@ from weakref import WeakKeyDictionary
 
 from .errors import DeadLetters, HopmailError, Unsettled
 from .messages import Json, batch_body, encode, fields_of, first_batch
+from .process import ProcessBound
 from .transport import Transport, may_pass
 
 MOST_RECORDS = 1_000
@@ -72,13 +73,14 @@ class _Replay:
         return proved
 
 
-class Source:
+class Source(ProcessBound):
     """Sends records that take effect once, however often they are replayed. Safe for any thread.
 
     Store `era` with the place that you have read to. After a restore, a source of the old era fails with `went-back`.
     """
 
     def __init__(self, transport: Transport, name: str, era: int, create_as: str | None) -> None:
+        super().__init__()
         self.era = era
         self._transport = transport
         self._fields = {"source": name, "era": era, "createAs": create_as}
@@ -97,6 +99,7 @@ class Source:
     def send_all(self, records: Iterable[Record]) -> None:
         """Returns once each is saved, now or before. Raises `DeadLetters` if some never can be, or `Unsettled`."""
         encoded = [(record, _encode(record)) for record in records]
+        self._require_own_process()
         with self._lock:
             # A later position would turn the unsettled ones into duplicates, and so lose them.
             if self._waiting:
@@ -107,6 +110,7 @@ class Source:
 
     def flush(self) -> None:
         """Goes on with the records of a call that raised `Unsettled`, and may raise that again."""
+        self._require_own_process()
         with self._lock:
             most = MOST_RECORDS
             while self._waiting:

@@ -2,26 +2,30 @@
 
 import contextlib
 import http.client
+import os
 import random
+import re
 import ssl
-import threading
 import time
 import urllib.parse
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
+from typing import NoReturn
 
 from .errors import HopmailError
 from .messages import Json, decode
+from .pool import Pool
 from .revoked import RevokedServers
 
 CONNECT_SECONDS = 3.0
 # A server waits 15 s for the cluster, and then says so.
 ANSWER_SECONDS = 18.0
-# A connection that has been idle for longer may have been closed, which would put its next request in doubt.
-IDLE_SECONDS = 20.0
+# An address may be a load balancer's, so one bad certificate says nothing of the next connection's.
+UNTRUSTED_IN_A_ROW = 8
 FIRST_PAUSE_SECONDS = 0.02
 LONGEST_PAUSE_SECONDS = 1.0
 CREDENTIALS = ("ca.pem", "cert.pem", "key.pem")
+ADDRESS = re.compile(r"(?:https://)?(?:([A-Za-z0-9._-]+)|\[([0-9A-Fa-f:.]+)]):([0-9]{1,5})/?")
 
 
 def quote(name: str) -> str:
@@ -43,17 +47,16 @@ class Transport:
     def __init__(self, servers: Sequence[str], credentials: Path, timeout: float) -> None:
         if not servers:
             raise ValueError("name at least one server, such as 10.0.0.1:7401")
+        if not timeout > 0:
+            raise ValueError(f"timeout must be a number of seconds above 0, not {timeout!r}")
         self._servers = [self._parse(server) for server in servers]
         self._timeout = timeout
         for name in CREDENTIALS:
             if not (credentials / name).is_file():
                 raise FileNotFoundError(f"{credentials} has no {name}; make a folder with: hopmail credentials issue")
         self._credentials = credentials
-        self._loaded = self._stamps()
-        self._tls = self._load()
-        self._lock = threading.Lock()
-        self._current = random.randrange(len(servers))
-        self._idle: list[tuple[http.client.HTTPSConnection, float]] = []
+        self._loaded = self._stamps(), self._load()
+        self._pools: dict[int, Pool] = {}
         self._revoked = RevokedServers(len(servers), self._ask_revoked)
 
     def _stamps(self) -> list[int]:
@@ -64,34 +67,38 @@ class Transport:
         tls.load_cert_chain(self._credentials / "cert.pem", self._credentials / "key.pem")
         return tls
 
-    def _follow_renewal(self) -> None:
+    def _tls(self) -> ssl.SSLContext:
         # Files that are half replaced are tried again at the next request.
         with contextlib.suppress(OSError):
-            if (stamps := self._stamps()) != self._loaded:
-                self._tls, self._loaded = self._load(), stamps
+            if (stamps := self._stamps()) != self._loaded[0]:
+                self._loaded = stamps, self._load()
+        return self._loaded[1]
 
-    def _ask_revoked(self, server: int) -> list[str] | None:
+    def _ask_revoked(self, server: int) -> tuple[str, list[str]] | None:
         host, port = self._servers[server]
-        connection = http.client.HTTPSConnection(host, port, timeout=CONNECT_SECONDS, context=self._tls)
+        connection = http.client.HTTPSConnection(host, port, timeout=CONNECT_SECONDS, context=self._tls())
         with contextlib.closing(connection), contextlib.suppress(OSError, ValueError, http.client.HTTPException):
             connection.request("GET", "/v1/revoked-servers")
+            speaker = self._name_at(connection)
             names: list[str] | None = self._read(connection.getresponse())[1].get("servers")
-            return names
+            return None if names is None else (speaker, names)
         return None
 
-    def _require_unrevoked(self, connection: http.client.HTTPSConnection) -> None:
+    @staticmethod
+    def _name_at(connection: http.client.HTTPSConnection) -> str:
         certificate: Json = connection.sock.getpeercert() or {}
-        for part in certificate["subject"]:
-            for key, name in part:
-                if key == "commonName" and name in self._revoked:
-                    raise ssl.SSLCertVerificationError(f"the server {name} has been revoked")
+        return str(dict(field for part in certificate["subject"] for field in part).get("commonName", ""))
+
+    def _require_unrevoked(self, connection: http.client.HTTPSConnection) -> None:
+        if (name := self._name_at(connection)) in self._revoked:
+            raise ssl.SSLCertVerificationError(f"the server {name} has been revoked")
 
     @staticmethod
     def _parse(server: str) -> tuple[str, int]:
-        url = urllib.parse.urlsplit(server if "//" in server else f"https://{server}")
-        if url.scheme != "https" or not url.hostname or not url.port or url.path not in ("", "/"):
+        parts = ADDRESS.fullmatch(server.strip())
+        if not parts or not 0 < int(parts[3]) < 1 << 16:
             raise ValueError(f"a server's address must look like 10.0.0.1:7401, not {server!r}")
-        return url.hostname, url.port
+        return parts[1] or parts[2], int(parts[3])
 
     def call(self, method: str, path: str, body: bytes | None = None, headers: Mapping[str, str] | None = None,
              wait: float = 0, repeats: Callable[[Json], bool] = may_pass) -> Json:
@@ -100,9 +107,11 @@ class Transport:
         pause = FIRST_PAUSE_SECONDS
         in_doubt = False
         causes: dict[int, str] = {}
-        untrusted = set()
+        # The address of each attempt since the last that did not end at a bad certificate.
+        untrusted: list[int] = []
+        pool = self._pool()
         while True:
-            server, connection = self._borrow()
+            server, connection = pool.borrow(self._tls())
             self._revoked.refresh((deadline - time.monotonic()) / 2)
             left = max(deadline - time.monotonic(), FIRST_PAUSE_SECONDS)
             sent = False
@@ -117,16 +126,17 @@ class Transport:
                 connection.request(method, path, body, {"Content-Type": "application/json", **(headers or {})})
                 status, answer = self._read(connection.getresponse())
             except (OSError, http.client.HTTPException) as failure:
-                self._leave(server, connection)
+                pool.leave(server, connection)
                 in_doubt |= sent and method != "GET"
                 causes[server] = f"{connection.host}:{connection.port}: {failure!r}"
-                if isinstance(failure, ssl.SSLCertVerificationError):
-                    untrusted.add(server)
-                if len(untrusted) == len(self._servers):
+                untrusted = [*untrusted, server] if isinstance(failure, ssl.SSLCertVerificationError) else []
+                last = len(untrusted) >= UNTRUSTED_IN_A_ROW or time.monotonic() + pause >= deadline
+                if last and len(set(untrusted)) == len(self._servers):
                     raise HopmailError("untrusted", "; ".join(causes.values()), in_doubt=in_doubt) from failure
             else:
+                untrusted = []
                 # A server that is cut off from the others still answers.
-                (self._leave if status >= 500 else self._give_back)(server, connection)
+                (pool.leave if status >= 500 else pool.give_back)(server, connection)
                 if status < 300:
                     return answer
                 in_doubt |= method != "GET" and (status >= 500 or answer.get("outcome") == "unknown")
@@ -150,35 +160,15 @@ class Transport:
         return response.status, {"status": response.status, "code": f"http-{response.status}",
                                  "detail": response.reason}
 
-    def _borrow(self) -> tuple[int, http.client.HTTPSConnection]:
-        with self._lock:
-            self._follow_renewal()
-            while self._idle:
-                connection, since = self._idle.pop()
-                if time.monotonic() - since < IDLE_SECONDS and connection.sock and connection.sock.context is self._tls:
-                    return self._current, connection
-                connection.close()
-            host, port = self._servers[self._current]
-            return self._current, http.client.HTTPSConnection(host, port, context=self._tls)
-
-    def _give_back(self, server: int, connection: http.client.HTTPSConnection) -> None:
-        with self._lock:
-            if server == self._current:
-                self._idle.append((connection, time.monotonic()))
-            else:
-                connection.close()
-
-    def _leave(self, server: int, connection: http.client.HTTPSConnection) -> None:
-        connection.close()
-        with self._lock:
-            if server == self._current:
-                self._current = (server + 1) % len(self._servers)
-                self._close_idle()
-
-    def _close_idle(self) -> None:
-        while self._idle:
-            self._idle.pop()[0].close()
+    def _pool(self) -> Pool:
+        """A forked child must not use its parent's connections, on which each could read the other's answers."""
+        pid = os.getpid()
+        if pid not in self._pools:
+            self._pools.setdefault(pid, Pool(self._servers))
+        return self._pools[pid]
 
     def close(self) -> None:
-        with self._lock:
-            self._close_idle()
+        self._pool().close()
+
+    def __reduce__(self) -> NoReturn:
+        raise TypeError("a client cannot be deep-copied or pickled; make one in each process")

@@ -1,8 +1,10 @@
 """The client against scripted servers, for the answers that a real cluster cannot be made to give at will."""
 
+import copy
 import http.server
 import itertools
 import json
+import os
 import pickle
 import shutil
 import ssl
@@ -32,9 +34,9 @@ def saved(count):
     return 200, {"receipts": [{"outcome": "saved"}] * count}
 
 
-def issue(folder):
+def issue(folder, name="test"):
     subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
-                    "-subj", "/CN=test", "-addext", "subjectAltName=IP:127.0.0.1", "-keyout", "key.pem",
+                    "-subj", f"/CN={name}", "-addext", "subjectAltName=IP:127.0.0.1", "-keyout", "key.pem",
                     "-out", "cert.pem"], cwd=folder, check=True, capture_output=True)
     shutil.copy(folder / "cert.pem", folder / "ca.pem")
     return folder
@@ -44,6 +46,7 @@ class ClientTest(unittest.TestCase):
     def setUp(self):
         self.answers = []
         self.requests = []
+        self.peers = []
         self.revoked = {}
         self.credentials = issue(self.folder())
         self.servers = [self.serve(), self.serve()]
@@ -59,18 +62,22 @@ class ClientTest(unittest.TestCase):
         self.addCleanup(client.close)
         return client
 
-    def serve(self):
+    def serve(self, choose=None, keeps_alive=False):
         """Starts a server that gives the test's answers in turn, and then hangs up on everyone."""
         test = self
 
         class Handler(http.server.BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1" if keeps_alive else "HTTP/1.0"
+
             def do_GET(self):
+                self.accusing = test.revoked.get(f"127.0.0.1:{self.server.server_port}", [])
                 if self.path == "/v1/revoked-servers":
-                    self.give((200, {"servers": test.revoked.get(f"127.0.0.1:{self.server.server_port}", [])}))
+                    self.give((200, {"servers": self.accusing}))
                     return
                 self.text = self.rfile.read(int(self.headers.get("Content-Length", 0)))
                 self.body = json.loads(self.text or "null")
                 test.requests.append(self)
+                test.peers.append(self.client_address)
                 self.give(test.answers.pop(0) if test.answers else HANG_UP)
 
             def give(self, answer):
@@ -84,9 +91,10 @@ class ClientTest(unittest.TestCase):
 
             do_POST = do_PUT = do_DELETE = do_GET
 
-        server = http.server.HTTPServer(("127.0.0.1", 0), Handler)
+        server = (http.server.ThreadingHTTPServer if keeps_alive else http.server.HTTPServer)(("127.0.0.1", 0), Handler)
         tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         tls.load_cert_chain(self.credentials / "cert.pem", self.credentials / "key.pem")
+        tls.sni_callback = choose and (lambda connection, *_: choose(connection))
         server.socket = tls.wrap_socket(server.socket, server_side=True)
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
         self.addCleanup(server.server_close)
@@ -370,6 +378,94 @@ class ClientTest(unittest.TestCase):
             self.assertEqual(self.failure(HopmailError, self.client.era).code, "untrusted")
             self.revoked.clear()
             self.assertEqual(self.client.era(), 8)
+
+    def balanced(self, answering):
+        """A client of one address, at which `answering` names the server for each connection. "good" accuses "bad"."""
+        contexts = {}
+        for name in ("good", "bad"):
+            folder = issue(self.folder(), name)
+            with open(self.credentials / "ca.pem", "a") as trusted:
+                trusted.write((folder / "cert.pem").read_text())
+            contexts[name] = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+            contexts[name].load_cert_chain(folder / "cert.pem", folder / "key.pem")
+
+        def choose(connection):
+            connection.context = contexts[name := answering()]
+            self.revoked[self.servers[0]] = ["bad"] if name == "good" else []
+
+        self.servers = [self.serve(choose)]
+        return self.connect()
+
+    def test_behind_a_load_balancer_a_revoked_server_is_passed_over(self):
+        client = self.balanced(itertools.cycle(["bad", "bad", "good"]).__next__)
+        self.answers = [(200, {"era": 7})] * 3
+
+        with mock.patch("hopmail.revoked.PATIENCE_SECONDS", 10):
+            self.assertEqual([client.era() for _ in range(3)], [7] * 3)
+        self.assertEqual([request.accusing for request in self.requests], [["bad"]] * 3)
+
+    def test_behind_a_load_balancer_a_revoked_server_cannot_clear_its_name(self):
+        answering = ["good"]
+        client = self.balanced(lambda: answering[0])
+        self.answers = [(200, {"era": 7})] * 2
+
+        with mock.patch.multiple("hopmail.revoked", REFRESH_SECONDS=0, PATIENCE_SECONDS=10):
+            self.assertEqual(client.era(), 7)
+            answering[0] = "bad"
+            self.assertEqual(self.failure(HopmailError, client.era).code, "untrusted")
+
+    def in_child(self, action):
+        """Gives the text of what the action returns or raises in a forked child."""
+        reading, writing = os.pipe()
+        if not (child := os.fork()):
+            try:
+                os.write(writing, str(action()).encode())
+            except Exception as error:
+                os.write(writing, str(error).encode())
+            finally:
+                os._exit(0)
+        os.close(writing)
+        with open(reading) as pipe:
+            os.waitpid(child, 0)
+            return pipe.read()
+
+    def test_a_forked_sender_or_source_fails_at_once_and_its_parent_goes_on(self):
+        self.answers = [OPENED, DONE, DONE]
+        client = self.connect(timeout=2)
+        sender, source = client.sender(), client.source("meters", 1)
+        receipt = sender.send("a", NOTE)
+
+        for action in (lambda: sender.send("a", NOTE), lambda: sender.reply(receipt), lambda: sender.last_number("a"),
+                       sender.flush, sender.close, lambda: source.send("a", 1, NOTE), source.flush):
+            self.assertRegex(self.in_child(action), "^forked: ")
+        self.assertEqual(len(self.requests), 2)
+        self.assertEqual(sender.send("a", NOTE).number, 6)
+
+    def test_a_forked_client_shares_no_connection_with_its_parent(self):
+        self.servers = [self.serve(keeps_alive=True)]
+        client = self.connect()
+        self.answers = [(200, {"era": era}) for era in (1, 2, 3)]
+
+        self.assertEqual([client.era(), self.in_child(client.era), client.era()], [1, "2", 3])
+        first, childs, second = self.peers
+        self.assertEqual(first, second)
+        self.assertNotEqual(first, childs)
+
+    def test_a_sender_or_source_cannot_be_copied(self):
+        for original in (self.client.sender(), self.client.source("meters", 1)):
+            for duplicate in (copy.copy, copy.deepcopy, pickle.dumps):
+                self.assertIn("in each process", str(self.failure(TypeError, duplicate, original)))
+
+    def test_arguments_that_would_be_ignored_are_refused(self):
+        client = self.connect(timeout=1)
+        self.failure(ValueError, lambda: client.sender().send("a", NOTE, traceparent="my-trace"))
+        self.failure(ValueError, lambda: client.feed("commands", device=""))
+        self.failure(ValueError, lambda: client.agents(phase=""))
+        for timeout in (0, -1, float("nan")):
+            self.failure(ValueError, Client, self.servers, self.credentials, timeout)
+        for address in ("ada:secret@core:7401", "core:7401?verify=no", "core:7401#a", "core:0", "core"):
+            self.failure(ValueError, Client, address, self.credentials)
+        Client(["core_1:7401", " https://core.plant.test.:7401/", "[::1]:7401"], self.credentials)
 
     def test_credentials_that_are_replaced_are_used_without_a_restart(self):
         right, self.credentials = self.credentials, issue(self.folder())
