@@ -31,6 +31,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [History is mail to the agent's home](feeds.md) |
 | | [The map travels as edits](map-edits.md) |
 | | [Rolling upgrades](rolling-upgrades.md) |
+| | [Opening data from below the live levels](old-level-folders.md) |
 | | [Each agent keeps each source's position](sources.md) |
 | | [Rejecting a message](rejecting-messages.md) |
 | | [The control plane](control-plane.md) |

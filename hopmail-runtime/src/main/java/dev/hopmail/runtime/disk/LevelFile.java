@@ -25,7 +25,7 @@ public final class LevelFile {
 
     private LevelFile() {}
 
-    /** Gives 0 if the folder names none, and refuses one at which this release cannot work. */
+    /** Gives 0 if the folder names none, and refuses one that is too new for this release. */
     public static int read(Path folder) throws IOException {
         Path file = folder.resolve("level");
         if (Files.notExists(file)) {
@@ -41,12 +41,6 @@ public final class LevelFile {
         } else if (level < Codec.FIRST_LEVEL
                 || !line.group(2).equals(Release.firstOf(level).name())) {
             throw damaged(file);
-        } else if (level < Release.CURRENT.oldest()) {
-            throw new IOException(
-                    folder + " is at level " + level + ", and release " + Release.CURRENT.name() + " needs "
-                            + Release.CURRENT.oldest() + ". Install release "
-                            + Release.firstOf(level + 1).name()
-                            + " first, and run: hopmail upgrade finalize");
         }
         return level;
     }

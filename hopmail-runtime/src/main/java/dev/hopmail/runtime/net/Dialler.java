@@ -2,7 +2,9 @@ package dev.hopmail.runtime.net;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.local.LocalChannel;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -84,6 +86,8 @@ final class Dialler {
             if (done.isSuccess()) {
                 return;
             } else if (remotes.size() == 1 || link.ended()) {
+                link.nobodyListens =
+                        done.cause() instanceof ConnectException && !(done.cause() instanceof ConnectTimeoutException);
                 link.lost(Sockets.describe(done.cause()));
                 return;
             }

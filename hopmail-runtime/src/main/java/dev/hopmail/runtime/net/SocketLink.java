@@ -40,6 +40,10 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
 
     /** For its loop, which numbers its bursts. */
     long writtenInBurst;
+    /** What the server that it dialled said of itself, even in a refusal. */
+    Greeting.@Nullable Standing standing;
+    /** Whether the machine that it dialled refused the connection. */
+    boolean nobodyListens;
 
     private final NodeLoop loop;
     private final Network network;
@@ -344,6 +348,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
         if (welcome == null || (theirs == null && welcome.refusal().isEmpty())) {
             return;
         }
+        standing = theirs;
         peerRelease = theirs == null ? peerRelease : theirs.release();
         boolean sameEra = theirs != null && network.eras().welcomed(peer.name(), theirs.era(), loop.era());
         if (welcome.refusal().isEmpty() && sameEra) {

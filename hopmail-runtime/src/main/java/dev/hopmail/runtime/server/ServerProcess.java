@@ -109,10 +109,13 @@ public final class ServerProcess implements AutoCloseable {
                 network.hooks().disk());
         storage = files;
         MapFile maps = new MapFile(settings.data(), settings.seed().cluster(), name);
+        ClusterMap saved = maps.load();
+        ClusterMap newest = saved != null && saved.version() >= settings.seed().version() ? saved : settings.seed();
+        int level = Migration.levelOf(settings.data(), newest, network.credentials());
         // Only now, since a folder of an earlier release names its server nowhere but in the map.
-        files.adopt(eraOf(files, maps.load()));
+        files.adopt(eraOf(files, saved));
         eras.enter(files.identity().era());
-        network.levels().resume(LevelFile.read(settings.data()), level -> LevelFile.write(settings.data(), level));
+        network.levels().resume(level, higher -> LevelFile.write(settings.data(), higher));
         network.awaitNodes();
         eras.heard(files.identity().next());
         Seen seen = SeenFile.open(settings.data());

@@ -231,7 +231,7 @@ class KeptDataTest {
     }
 
     /** Its version is far ahead, so that the roster's map never brings the old ports back. */
-    private static ClusterMap atFreePorts(ClusterMap map) throws IOException {
+    static ClusterMap atFreePorts(ClusterMap map) throws IOException {
         Iterator<String> addresses = Ports.free(map.servers().size()).iterator();
         List<ClusterMap.Server> moved = map.servers().stream()
                 .map(old -> new ClusterMap.Server(old.name(), addresses.next(), old.region(), old.machine()))
@@ -247,7 +247,7 @@ class KeptDataTest {
                 .inEra(map.era(), map.restores());
     }
 
-    private static void unpack(Path archive, Path folder) throws IOException {
+    static void unpack(Path archive, Path folder) throws IOException {
         try (var zip = new ZipInputStream(Files.newInputStream(archive))) {
             for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
                 Path file = folder.resolve(entry.getName());

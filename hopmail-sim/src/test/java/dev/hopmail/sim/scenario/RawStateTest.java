@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.client.AgentState;
 import dev.hopmail.core.mail.RawValues;
+import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.Actions;
+import dev.hopmail.core.uplink.HostFrame;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -38,5 +42,22 @@ class RawStateTest {
                 .containsEntry("set", SEVENTEEN)
                 .containsEntry("patched", SEVENTEEN)
                 .containsEntry("like a mark", RawValues.marked(SEVENTEEN));
+    }
+
+    /** Hosts wrote no mark below level 7. */
+    @KnownIssue
+    void soAreThoseThatWereStoredWithoutAMark() {
+        Rig rig = Rig.brisk();
+        rig.on("write", (turn, _) -> turn.set(SET, SEVENTEEN));
+        rig.create("a", "host-1");
+        Actions unmarked = Actions.of(List.of(new Action.Put("set", SEVENTEEN)));
+        rig.network.forge((_, frame) -> frame instanceof HostFrame.Turned turn
+                ? new HostFrame.Turned(turn.attachment(), turn.turn(), turn.input(), unmarked)
+                : frame);
+        rig.await(rig.sender.ask("a", "write"));
+
+        AgentState state = rig.await(rig.client.read("a"));
+        assertThat(state.values()).containsEntry("set", SEVENTEEN);
+        ExpectedFailure.rightBehaviour(() -> assertThat(state.rawKeys()).contains("set"));
     }
 }

@@ -11,6 +11,7 @@ import dev.hopmail.core.backup.Backup;
 import dev.hopmail.core.backup.BackupJob;
 import dev.hopmail.core.backup.MemoryStore;
 import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
@@ -21,6 +22,7 @@ import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.restore.Remains;
+import dev.hopmail.core.restore.Restorer;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.roster.protocol.StagingRequest;
@@ -243,6 +245,31 @@ class RollingUpgradeTest {
 
         assertThat(progress().level()).isEqualTo(OLD.newest());
         assertThat(rig.cluster.hosts()).allMatch(SimHost::ready);
+    }
+
+    @Test
+    void aMajorityThatIsCutOffJustBeforeARestoreIsAnnouncedStopsServing() {
+        upgradeAllBut();
+        Remains remains = Remains.of(Backup.open(backUp()));
+        SimRestore restore = new SimRestore(rig.cluster);
+        Restorer restorer = restore.restorer(restore.plan(remains));
+        restorer.stage();
+        List<SimMachine> majority = List.of(machine("server-2"), machine("server-3"));
+        var _ = rig.network.partition(
+                majority,
+                rig.cluster.machines().stream()
+                        .filter(each -> !majority.contains(each))
+                        .toList(),
+                true);
+        rig.network.tap((_, to, frame, _) -> !(frame instanceof CallFrame.Call && majority.contains(to)));
+
+        var _ = restorer.announce();
+        restore.end();
+        rig.runSeconds(20);
+
+        assertThat(rig.cluster.servers())
+                .flatMap(server -> server.members().values())
+                .noneMatch(running -> running.member().leading());
     }
 
     @Test

@@ -31,12 +31,32 @@ class SilentDepotTest {
             new Shape(18, 3, 1, Shape.numberedHosts(2), 1, World.MILLI, 256 << 10, Tuning.DEFAULT, LogTuning.DEFAULT),
             new Software(Map.of("Idle", _ -> (_, _) -> {}), _ -> Map.of()));
     private final int home = cluster.founding().homes().getFirst();
-    private final int silent = cluster.founding().host("host-2").depot();
+
     private final List<SimMachine> servers =
             cluster.servers().stream().map(SimServer::machine).toList();
-    private final List<SimMachine> others = cluster.machines().stream()
-            .filter(machine -> !cluster.founding().members(silent).contains(machine.name()))
-            .toList();
+    private String silentHost;
+    private String otherHost;
+    private int silent;
+    private List<SimMachine> others;
+
+    SilentDepotTest() {
+        silence("host-2", "host-1");
+    }
+
+    /** One of the roster's founders is in the depot of host-2, so the roster does not form without that depot. */
+    private void silence(String host, String other) {
+        silentHost = host;
+        otherHost = other;
+        silent = cluster.founding().host(host).depot();
+        others = cluster.machines().stream()
+                .filter(machine -> !cluster.founding().members(silent).contains(machine.name()))
+                .toList();
+    }
+
+    private void startOthersAndFormTheRoster() {
+        silence("host-1", "host-2");
+        start(others);
+    }
 
     private void start(List<SimMachine> machines) {
         machines.forEach(cluster::restart);
@@ -67,29 +87,29 @@ class SilentDepotTest {
 
     @Test
     void oneThatHasNeverStartedHoldsUpOnlyItsOwnAgents() {
-        start(others);
-        create("first", "host-1");
+        startOthersAndFormTheRoster();
+        create("first", otherHost);
         cutPower();
-        create("second", "host-1");
+        create("second", otherHost);
         create("anywhere", "");
         assertThat(awaited()).isEmpty();
-        assertThatThrownBy(() -> create("there", "host-2"))
+        assertThatThrownBy(() -> create("there", silentHost))
                 .hasMessageContaining("depot " + silent + " has not answered");
 
         start(servers);
-        create("there", "host-2");
+        create("there", silentHost);
     }
 
     @Test
     void oneThatHasRunHoldsUpAllUntilItIsBackAndStatusNamesIt() {
         start(cluster.machines());
         cutPower();
-        assertThatThrownBy(() -> create("first", "host-1"))
+        assertThatThrownBy(() -> create("first", otherHost))
                 .hasMessageContaining("depot " + silent + " has not answered");
         assertThat(awaited()).containsExactly(silent);
 
         start(servers);
-        create("first", "host-1");
+        create("first", otherHost);
         assertThat(awaited()).isEmpty();
     }
 
@@ -98,17 +118,17 @@ class SilentDepotTest {
         start(cluster.machines());
         servers.forEach(SimMachine::kill);
         start(others);
-        create("first", "host-1");
+        create("first", otherHost);
     }
 
     private void createInALateDepotThatFallsSilent() {
         List<String> witnesses =
-                cluster.founding().members(cluster.founding().host("host-1").depot());
+                cluster.founding().members(cluster.founding().host(otherHost).depot());
         servers.stream().filter(server -> witnesses.contains(server.name())).forEach(SimMachine::cutPower);
         List<SimMachine> late =
                 servers.stream().filter(server -> !others.contains(server)).toList();
         start(late);
-        create("twice", "host-2");
+        create("twice", silentHost);
         late.forEach(SimMachine::cutPower);
     }
 
@@ -120,21 +140,23 @@ class SilentDepotTest {
         images.putBack();
         start(others);
 
-        assertThatThrownBy(() -> create("twice", "host-1"))
+        assertThatThrownBy(() -> create("twice", otherHost))
                 .hasMessageContaining("depot " + silent + " has not answered");
     }
 
     @KnownIssue
     void norDoesOneWhoseRosterWentBackAsFar() {
+        startOthersAndFormTheRoster();
         Throwable refusal = createAgainAfterAllGoBackBut(List.of());
         ExpectedFailure.rightBehaviour(() -> assertThat(refusal).isNotNull());
     }
 
     /** The images are from before the roster first formed, since one of its founders is in that depot. */
-    @KnownIssue
+    @Test
     void norOneWhoseRosterIsSilentWhileNoRunningServerKnowsOfTheDepot() {
-        Throwable refusal = createAgainAfterAllGoBackBut(cluster.founding().members(ClusterMap.ROSTER));
-        ExpectedFailure.rightBehaviour(() -> assertThat(refusal).isNotNull());
+        start(others);
+        assertThat(createAgainAfterAllGoBackBut(cluster.founding().members(ClusterMap.ROSTER)))
+                .hasMessageContaining("has not answered");
     }
 
     @Test
@@ -146,14 +168,13 @@ class SilentDepotTest {
                 .filter(server -> !others.contains(server) || !roster.contains(server.name()))
                 .toList());
         assertThat(awaited()).containsExactly(ClusterMap.ROSTER);
-        assertThat(catchThrowable(() -> create("first", "host-1"))).isNotNull();
+        assertThat(catchThrowable(() -> create("first", otherHost))).isNotNull();
 
         start(servers);
-        create("second", "host-1");
+        create("second", otherHost);
     }
 
     private Throwable createAgainAfterAllGoBackBut(List<String> off) {
-        start(others);
         Map<SimServer, Folder> images = new LinkedHashMap<>();
         cluster.servers().stream()
                 .filter(server ->
@@ -161,10 +182,10 @@ class SilentDepotTest {
                 .forEach(server -> images.put(server, server.folder().copy()));
         createInALateDepotThatFallsSilent();
         servers.stream().filter(SimMachine::up).forEach(SimMachine::cutPower);
-        cluster.host("host-1").machine().kill();
+        cluster.host(otherHost).machine().kill();
         images.forEach(SimServer::swapFolder);
         start(images.keySet().stream().map(SimServer::machine).toList());
 
-        return catchThrowable(() -> create("twice", "host-1"));
+        return catchThrowable(() -> create("twice", otherHost));
     }
 }
