@@ -10,8 +10,8 @@ export class ApiError extends Error {
     readonly status: number,
     detail: string,
     readonly code = "",
-    /** `etag` names a lane that someone holds, and `outcome` is what became of a message. */
-    readonly more: { etag?: string; outcome?: string } = {},
+    /** `etag` names a lane that someone holds, `outcome` is what became of a message, and a feed goes on at `cursor`. */
+    readonly more: { etag?: string; outcome?: string; cursor?: string } = {},
     /** A read has no effect to be in doubt about. */
     readonly read = false,
   ) {

@@ -38,6 +38,23 @@ async function act(label: string, fields: Record<string, string> = {}, shown?: s
   await dialog.waitFor({ state: "detached" });
 }
 
+/** Answers the dialog's question about a message that has been sent before. */
+async function declare(meaning: "Repeat that one" | "as a new message", tab = page): Promise<void> {
+  await tab.getByRole("dialog").getByLabel(meaning).check();
+  await tab.getByRole("dialog").getByRole("button", { name: "Send" }).click();
+}
+
+async function confirmRepeat(fields: Record<string, string>): Promise<void> {
+  await confirm("Send", fields);
+  await declare("Repeat that one");
+}
+
+async function repeat(fields: Record<string, string>, shown: string | RegExp): Promise<void> {
+  await confirmRepeat(fields);
+  await see(shown, "dialog [role]");
+  await closeDialog();
+}
+
 /** Holds matching requests, as a hung connection would, until the returned function lets them go. */
 async function hang(pattern: string): Promise<() => Promise<void>> {
   let release = () => {};
@@ -176,7 +193,7 @@ async function neverDoublesASendInDoubt(): Promise<void> {
   await sendUnheard(reading);
   await page.reload();
   assert.equal(await elsewhere("/v1/lanes", { agent: "meter-03", sender: "admin/console" }), 201);
-  await act("Send", { ...reading, Value: '{ "number":100 }' }, /Saved.* as message 1\b/);
+  await repeat({ ...reading, Value: '{ "number":100 }' }, /Saved.* as message 1\b/);
   await sendUnheard({ ...reading, Value: '{"number": 200}' });
   await act("Send", { ...reading, Value: '{"number": 300}' }, /Message 2.*was saved.*Saved as message 3/s);
   await see(/\[\s*100,\s*200,\s*300\s*]/, card("State"));
@@ -196,12 +213,16 @@ async function neverDoublesASendInDoubt(): Promise<void> {
   await act("Send", { ...reading, Value: '{"number": 450}' }, "Saved as message 5");
   await page.unrouteAll({ behavior: "wait" });
   await page.reload();
-  await act("Send", { ...reading, Value: '{"number": 400}' }, "Saved earlier, as message 4");
+  await button("Send").click();
+  assert.equal(await dialog.getByLabel("Value").inputValue(), '{"number": 400}');
+  await button("Cancel").click();
+  await dialog.waitFor({ state: "detached" });
+  await repeat({ ...reading, Value: '{"number": 400}' }, "Saved earlier, as message 4");
 
   await sendUnheard({ ...reading, Value: '{"number": 500}' });
   const release = await hang("**/v1/status?*");
   await page.reload();
-  await confirm("Send", { ...reading, Value: '{"number": 500}' });
+  await confirmRepeat({ ...reading, Value: '{"number": 500}' });
   await release();
   await see("Saved earlier, as message 6", "dialog [role]");
   await dialog.getByRole("button", { name: "Close" }).click();
@@ -220,7 +241,7 @@ async function neverDoublesASendWhoseLaneIsSlowToOpen(): Promise<void> {
   let release = await hang("**/v1/lanes");
   await confirm("Send", trip(1));
   await closeDialog();
-  await confirm("Send", trip(1));
+  await confirmRepeat(trip(1));
   await release();
   await see(/Saved.* as message 1\b/, "dialog [role]");
   await see(/Saved.* as message 1\b/, ".toast");
@@ -233,7 +254,7 @@ async function neverDoublesASendWhoseLaneIsSlowToOpen(): Promise<void> {
   await release();
   await see("Saved as message 2", ".toast");
   await page.reload();
-  await act("Send", trip(2), "Saved earlier, as message 2");
+  await repeat(trip(2), "Saved earlier, as message 2");
 
   // A second tab promises, and the first then settles it.
   release = await hang("**/v1/lanes");
@@ -247,6 +268,7 @@ async function neverDoublesASendWhoseLaneIsSlowToOpen(): Promise<void> {
   await see("Saved as message 3", "dialog [role]");
   await closeDialog();
   await second.getByRole("dialog").getByRole("button", { name: "Send" }).click();
+  await declare("Repeat that one", second);
   await second.getByText("Saved earlier, as message 3").waitFor();
   await second.getByRole("button", { name: "Close" }).click();
   await second.getByRole("dialog").waitFor({ state: "detached" });
@@ -454,7 +476,7 @@ async function neverDoublesASendInAnOutage(): Promise<void> {
       await confirm("Send", trip(round));
       await page.waitForTimeout(millis);
       await closeDialog();
-      await confirm("Send", trip(round));
+      await confirmRepeat(trip(round));
     } finally {
       signal("SIGCONT");
     }
@@ -500,7 +522,7 @@ async function neverForgetsASendInDoubt(): Promise<void> {
     }
   });
   await act("Send", trip(1), /Nothing was sent.*48 earlier sends/);
-  await act("Send", trip(0), "Saved earlier, as message 1");
+  await repeat(trip(0), "Saved earlier, as message 1");
   await act("Send", trip(1), "Saved as message 2");
   await page.context().clearCookies();
 }
@@ -509,14 +531,84 @@ async function neverSettlesAnUnknownFate(): Promise<void> {
   await openAgent("meter-13");
   await sendUnheard(trip(0));
   await refuse("**/messages/1", 410, { outcome: "unknown" });
-  await act("Send", trip(0), "too long ago");
-  await confirm("Send", trip(0));
+  await repeat(trip(0), "too long ago");
+  await confirmRepeat(trip(0));
   await see("too long ago", "dialog [role]");
-  await dialog.getByLabel("as a new message").check();
-  await dialog.getByRole("button", { name: "Send" }).click();
+  await declare("as a new message");
   await see("Saved as message 2", "dialog [role]");
   await closeDialog();
   await page.unrouteAll({ behavior: "wait" });
+}
+
+async function neverTakesANewMessageForAnOldOne(): Promise<void> {
+  await openAgent("meter-16");
+  await confirm("Send", trip(1));
+  await see("Saved as message 1", "dialog [role]");
+  await page.reload();
+  await act("Send", trip(2), "Saved as message 2");
+  await act("Send", trip(1), "Saved as message 3");
+
+  const release = await hang("**/messages/4");
+  await confirm("Send", trip(3));
+  await page.keyboard.press("Escape");
+  await release();
+  await see("Saved as message 4", ".toast");
+  await act("Send", trip(2), "Saved as message 5");
+  await confirm("Send", trip(3));
+  await see("Nothing was sent yet", "dialog [role]");
+  await shoot("repeat-or-new");
+  await declare("as a new message");
+  await see("Saved as message 6", "dialog [role]");
+  await closeDialog();
+  await see(/\[\s*1,\s*2,\s*1,\s*3,\s*2,\s*3\s*]/, card("State"));
+}
+
+async function neverCallsALockedClusterFree(): Promise<void> {
+  await tab("locks");
+  await see("Nothing is locked");
+  await alter<{ total: number }>("**/v1/locks", (locks) => {
+    locks.total = 2;
+  });
+  await page.getByLabel("Only this host").fill("host-1");
+  await see(/No device of host-1 .* 2 locks/);
+  assert.equal(await page.getByText("Nothing is locked").count(), 0);
+  await page.unrouteAll({ behavior: "wait" });
+  await alter<{ unreported: string[] }>("**/v1/locks", ({ unreported }) => unreported.push("host-2"));
+  await see("No lock is known yet");
+  await page.unrouteAll({ behavior: "wait" });
+}
+
+async function showsWhatIsKeptAfterAGap(): Promise<void> {
+  await refuse("**/v1/feeds/*?after=end", 410, { code: "gap", detail: "some were trimmed", cursor: "start" });
+  await tab("history");
+  await see("some were trimmed");
+  await see("meter-14", "table");
+  await page.unrouteAll({ behavior: "wait" });
+}
+
+async function keepsAndForgivesSearches(): Promise<void> {
+  await tab("hosts");
+  await page.getByLabel("Name, region or state").fill("host-3");
+  await page.getByLabel("Show only").selectOption("up");
+  await page.getByRole("link", { name: "host-3" }).click();
+  await see("Agents on host-3");
+  await page.goBack();
+  assert.equal(await page.getByLabel("Name, region or state").inputValue(), "host-3");
+  assert.equal(await page.getByLabel("Show only").inputValue(), "up");
+  await page.getByLabel("Find an agent").fill("Meter-1");
+  await page.keyboard.press("Enter");
+  await see("meter-19", "table");
+}
+
+async function fitsItsHeader(): Promise<void> {
+  const header = page.locator("header");
+  await page.setViewportSize({ width: 1280, height: 800 });
+  await shoot("laptop");
+  assert.ok(await header.evaluate((bar) => bar.clientHeight < 64));
+  await page.setViewportSize({ width: 360, height: 740 });
+  await shoot("phone");
+  assert.ok(await header.evaluate((bar) => bar.scrollWidth <= innerWidth));
+  await page.setViewportSize({ width: 1440, height: 900 });
 }
 
 async function showsARejectionAsFinal(): Promise<void> {
@@ -599,7 +691,12 @@ try {
     neverSettlesAnUnknownFate,
     showsARejectionAsFinal,
     givesOneVerdictOnAnUnsentMessage,
+    neverTakesANewMessageForAnOldOne,
     keepsANoteForEachBrokenFeed,
+    neverCallsALockedClusterFree,
+    showsWhatIsKeptAfterAGap,
+    keepsAndForgivesSearches,
+    fitsItsHeader,
     takesNoOtherSubjectForAnAgent,
     namesTheWayToEarlierHistory,
     namesTheTimeZone,

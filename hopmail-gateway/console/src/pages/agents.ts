@@ -37,12 +37,12 @@ export const agentsPage: Page = (visit) => {
   let after = given("after");
   const search = async () => {
     const ticket = ++latest;
-    const query = new URLSearchParams({ ...filters(), after, limit: "50" });
-    const shown = await poll<AgentPage>(`/v1/agents?${query}`).then(
-      (page) => [
+    const typed = filters();
+    const shown = await list(typed, after).then(
+      ([page, used]) => [
+        used.prefix !== typed.prefix && empty(`No name starts with ${typed.prefix}. These start with ${used.prefix}.`),
         table(HEADINGS, page.agents.map(row), "No agent matches."),
-        page.next &&
-          el("a", { className: "more", href: href("agents", { ...filters(), after: page.next }) }, "Next page"),
+        page.next && el("a", { className: "more", href: href("agents", { ...used, after: page.next }) }, "Next page"),
       ],
       (error) => [el("p", "problem", describe(error))],
     );
@@ -67,7 +67,18 @@ export const agentsPage: Page = (visit) => {
   return el("div", "stack", host, form, results);
 };
 
-function retrying({ prefix = "", type = "", host = "", phase = "" }: Record<string, string>) {
+type Filters = Record<string, string>;
+
+/** Gives a page, and the filters that found it. Names are exact, but a phone's keyboard begins a search with a capital. */
+async function list(filters: Filters, after: string): Promise<[AgentPage, Filters]> {
+  const read = (used: Filters) => poll<AgentPage>(`/v1/agents?${new URLSearchParams({ ...used, after, limit: "50" })}`);
+  const exact = await read(filters);
+  const lower = { ...filters, prefix: filters.prefix?.toLowerCase() ?? "" };
+  const loose = exact.agents.length === 0 && !after && lower.prefix !== filters.prefix ? await read(lower) : undefined;
+  return loose?.agents.length ? [loose, lower] : [exact, filters];
+}
+
+function retrying({ prefix = "", type = "", host = "", phase = "" }: Filters) {
   const error = el("input", { autocomplete: "off" });
   const among = [prefix && `whose name starts with ${prefix}`, type && `of the type ${type}`, host && `on ${host}`];
   return {

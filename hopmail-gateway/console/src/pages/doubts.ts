@@ -26,6 +26,9 @@ const SENDS_KEPT = 48;
 const CHARS_KEPT = 50_000;
 /** The longest that browsers allow. */
 const COOKIE_SECONDS = 400 * 86_400;
+const DRAFT = "hopmail-draft";
+const DRAFT_CHARS = 2_000;
+const DRAFT_SECONDS = 86_400;
 
 /**
  * The sends of this browser, oldest first. They outlast dialogs and tabs. Each is a cookie, which unlike local storage is
@@ -80,17 +83,40 @@ export function update(id: string, change: Partial<Send>): void {
   }
   if (change.settled) {
     localStorage.removeItem(PREFIX + id);
+    if (sharedDraft(id)) {
+      setCookie(DRAFT, "", 0);
+    }
   }
 }
 
+/**
+ * Lets a console on another port fill in a message whose answer was lost. Every port of this host name is sent the
+ * cookie, so it holds one short message, and only until that is settled.
+ */
+export function shareDraft({ id }: Send, typed: Typed): void {
+  const text = encodeURIComponent(JSON.stringify(typed));
+  if (text.length <= DRAFT_CHARS) {
+    setCookie(DRAFT, `${id}.${text}`, DRAFT_SECONDS);
+  }
+}
+
+function sharedDraft(id: string): string | undefined {
+  const start = `${DRAFT}=${id}.`;
+  const cookie = document.cookie.split("; ").find((each) => each.startsWith(start));
+  return cookie && decodeURIComponent(cookie.slice(start.length));
+}
+
 export function typedFor({ id }: Send): Typed | null {
-  return JSON.parse(localStorage.getItem(PREFIX + id) ?? "null");
+  return JSON.parse(localStorage.getItem(PREFIX + id) ?? sharedDraft(id) ?? "null");
 }
 
 function write({ id, lane, content, number, time, settled }: Send, seconds: number): void {
-  const value = [lane, content, number, time, Number(settled)].join(".");
+  setCookie(PREFIX + id, [lane, content, number, time, Number(settled)].join("."), seconds);
+}
+
+function setCookie(name: string, value: string, seconds: number): void {
   // biome-ignore lint/suspicious/noDocumentCookie: the Cookie Store API is asynchronous, and older browsers lack it.
-  document.cookie = `${PREFIX}${id}=${value}; Path=/; SameSite=Strict; Max-Age=${seconds}`;
+  document.cookie = `${name}=${value}; Path=/; SameSite=Strict; Max-Age=${seconds}`;
 }
 
 /** The same for messages that the gateway stores alike, which is without white space and with their keys sorted. */

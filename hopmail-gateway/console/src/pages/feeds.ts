@@ -116,8 +116,9 @@ function liveView({ signal }: Visit): HTMLElement {
   const cursors = new Map<string, string>();
   const notes = new Map<string, string>();
   let latest: FeedRecord[] = [];
-  const skip = (feed: string, why: string) => {
-    cursors.set(feed, "end");
+  let complete = true;
+  const skip = (feed: string, why: string, to = "end") => {
+    cursors.set(feed, to);
     notes.set(`${feed} ${why}`, `Records of ${feed} were left out at ${clock(new Date().toISOString())}: ${why}.`);
     fill(missed, ...[...notes.values()].map((note) => el("p", "problem", note)));
   };
@@ -137,7 +138,7 @@ function liveView({ signal }: Visit): HTMLElement {
       if (!(error instanceof ApiError && ["gap", "went-back"].includes(error.code))) {
         throw error;
       }
-      skip(feed, error.message);
+      skip(feed, error.message, error.more.cursor);
     }
   };
   const readAll = async () => {
@@ -153,7 +154,9 @@ function liveView({ signal }: Visit): HTMLElement {
   repeat(async () => {
     problem.textContent = await readAll().then(() => "", describe);
     latest = latest.toSorted((a, b) => Date.parse(a.time) - Date.parse(b.time)).slice(-ROWS_SHOWN);
-    fill(list, table(HEADINGS, latest.toReversed().map(row), "Nothing has happened since this page was opened."));
+    complete &&= notes.size === 0 && !problem.textContent;
+    const whenEmpty = complete ? "Nothing has happened since this page was opened." : "No record has been read.";
+    fill(list, table(HEADINGS, latest.toReversed().map(row), whenEmpty));
   }, signal);
   return el("div", "stack", problem, missed, list);
 }

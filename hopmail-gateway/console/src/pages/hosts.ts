@@ -2,7 +2,7 @@ import { badge, el, empty, fill, table } from "../dom";
 import { drainProgress, hostDrainButton, tallyOf } from "../drain";
 import { count, counted } from "../format";
 import { watchHosts } from "../host-watch";
-import { hostLink } from "../links";
+import { hostLink, href } from "../links";
 import type { Caller, Host } from "../model";
 import type { Page } from "../page";
 import { total } from "../regions";
@@ -20,7 +20,9 @@ export const hostsPage: Page = (visit) => {
     autocomplete: "off",
     value: query.get("text") ?? "",
   });
-  const choices = ["unusual", "up", ...UNUSUAL].map((value) => el("option", { value }, value));
+  const choices = ["unusual", "up", ...UNUSUAL].map((value) =>
+    el("option", { value, selected: value === query.get("state") }, value),
+  );
   const only = el("select", { ariaLabel: "Show only" }, el("option", { value: "" }, "all hosts"), ...choices);
   const [totals, list] = [el("span", "muted"), el("div", "card")];
   /** Where each page after the first begins, up to the one that is shown. */
@@ -59,6 +61,7 @@ export const hostsPage: Page = (visit) => {
     );
   });
   const oninput = () => {
+    history.replaceState(null, "", href("hosts", { text: input.value.trim(), state: only.value }));
     starts = [];
     refresh();
   };

@@ -45,8 +45,11 @@ export const locksPage: Page = ({ caller, signal }) => {
   const list = el("div", "stack");
   const show = async () => {
     const host = input.value.trim();
-    const parts = await poll<Locks>(host ? `/v1/locks?${new URLSearchParams({ host })}` : "/v1/locks").then(
-      (locks) => cards(caller, locks),
+    const parts = await Promise.all([
+      poll<Locks>("/v1/locks"),
+      host ? poll<Locks>(`/v1/locks?${new URLSearchParams({ host })}`) : undefined,
+    ]).then(
+      ([all, own = all]) => cards(caller, own, noLockText(host, all)),
       (error) => [el("p", "problem", describe(error))],
     );
     if (host === input.value.trim()) {
@@ -58,16 +61,20 @@ export const locksPage: Page = ({ caller, signal }) => {
   return el("div", "stack", el("div", "title", el("h1", "", "Locked devices")), el("div", "filters", input), list);
 };
 
-function cards(caller: Caller, { locks, total, unreported, restoreOpen }: Locks): HTMLElement[] {
+/** An empty list proves little: the filter may be mistyped, or a host may have locks that it has yet to report. */
+function noLockText(host: string, { total, unreported }: Locks): string {
+  if (total > 0) {
+    return `No device of ${host} is known to be locked, but the cluster has ${counted(total, "lock")}. Clear the filter to see all.`;
+  }
+  return unreported.length > 0
+    ? "No lock is known yet, but not every host has been heard since the restore."
+    : "Nothing is locked. A restore locks each device that may have been commanded after its backup.";
+}
+
+function cards(caller: Caller, { locks, total, unreported, restoreOpen }: Locks, whenEmpty: string): HTMLElement[] {
   const parts = locks.slice(0, SHOWN).map((lock) => lockCard(caller, lock));
   if (total === 0) {
-    parts.push(
-      el(
-        "div",
-        "card",
-        empty("Nothing is locked. A restore locks each device that may have been commanded after its backup."),
-      ),
-    );
+    parts.push(el("div", "card", empty(whenEmpty)));
   } else if (total > SHOWN) {
     parts.push(empty(`and ${count(total - SHOWN)} more. Name a host to see its own.`));
   }

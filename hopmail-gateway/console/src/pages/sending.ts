@@ -1,10 +1,22 @@
 import { type Action, field } from "../actions";
 import { ApiError, call, describe, inDoubt, poll } from "../api";
 import { el } from "../dom";
+import { clock } from "../format";
 import type { Message } from "../model";
 import type { Visit } from "../page";
 import { messageView } from "../values";
-import { contentDigest, digest, find, record, type Send, sends, type Typed, typedFor, update } from "./doubts";
+import {
+  contentDigest,
+  digest,
+  find,
+  record,
+  type Send,
+  sends,
+  shareDraft,
+  type Typed,
+  typedFor,
+  update,
+} from "./doubts";
 
 const ADVICE =
   `It may be saved. Send the same message again from this window, at ${location.hostname}: it cannot double. ` +
@@ -30,8 +42,8 @@ class Final extends Error {}
 class Forgotten extends Error {}
 
 /**
- * A send is recorded before its lane opens, and is settled only when the operator closes a dialog that shows its fate.
- * Until then the same content, from any tab, is the same message.
+ * A send is recorded before its lane opens, and is settled only when the operator leaves a dialog that shows its fate.
+ * Until then the same content, from any other dialog, may be a repeat or a new message, and the operator must say which.
  */
 export function sending({ caller }: Visit, agent: string): Action {
   const lane = { agent, sender: `${caller.name}/console` };
@@ -45,30 +57,60 @@ export function sending({ caller }: Visit, agent: string): Action {
   const placeholder = "The message's class, such as Reading";
   const kind = el("input", { required: true, placeholder, value: draft?.kind ?? "" });
   const value = el("textarea", { required: true, value: draft?.value || "{}", rows: 5, spellcheck: false });
-  const anew = el("input", { type: "checkbox" });
-  const choice = el("div");
-  let forgotten: Send | undefined;
+  const radio = () => el("input", { type: "radio", name: "meaning" });
+  const [again, anew] = [radio(), radio()];
+  const choice = el("div", "stack");
+  /** The send that the two choices refer to. */
+  let offered: Send | undefined;
+  /** The last that this dialog has tried, which pressing Send again repeats. */
+  let tried = "";
+  const offer = (send: Send) => {
+    offered = send;
+    tried = "";
+    choice.replaceChildren(
+      el("label", "", again, " Repeat that one, so that it acts only once."),
+      el("label", "", anew, " Send this as a new message, even if that one has acted."),
+    );
+  };
+
+  /** The send that this content repeats, or undefined for a new message. It throws until the operator has said which. */
+  const repeatedBy = (content: string): Send | undefined => {
+    const twin =
+      promised?.content === content
+        ? (find(promised.id) ?? promised)
+        : ofLane().findLast((send) => send.content === content && !send.settled);
+    const chosen = twin?.id === offered?.id ? [again, anew].find((input) => input.checked) : undefined;
+    again.checked = anew.checked = false;
+    choice.replaceChildren();
+    if (twin && chosen === anew) {
+      update(twin.id, { settled: true });
+      promised = undefined;
+      return undefined;
+    }
+    if (twin && !chosen && twin.id !== tried) {
+      offer(twin);
+      const time = clock(new Date(twin.time).toISOString());
+      throw new Error(`Nothing was sent yet. You sent the same message at ${time}. Say which this is, and press Send.`);
+    }
+    return twin;
+  };
 
   const perform = async (closed: AbortSignal) => {
     const typed = { kind: kind.value.trim(), value: value.value };
     const content = contentDigest(typed);
-    if (anew.checked && forgotten?.content === content) {
-      update(forgotten.id, { settled: true });
-      promised = undefined;
-    }
-    anew.checked = false;
-    choice.replaceChildren();
+    const repeated = repeatedBy(content);
     const known = ofLane();
-    const repeated =
-      promised?.content === content
-        ? (find(promised.id) ?? promised)
-        : known.findLast((send) => send.content === content && !send.settled);
     const fresh = { id: crypto.randomUUID().slice(0, 8), lane: laneKey, content, number: 0 };
     const send = record({ ...(repeated ?? fresh), settled: false }, typed);
-    const settleOnClose = () => closed.addEventListener("abort", () => update(send.id, { settled: true }));
+    tried = send.id;
+    const settle = () => update(send.id, { settled: true });
     try {
       const saved = await deliver(lane, send, typed);
-      settleOnClose();
+      closed.addEventListener("abort", settle);
+      // A reload closes no dialog. In a tab that is out of sight, the operator may never read the answer.
+      if (!document.hidden) {
+        addEventListener("pagehide", settle, { signal: closed });
+      }
       return savedView(saved, repeated ? undefined : known.at(-1));
     } catch (error) {
       const now = find(send.id);
@@ -76,16 +118,16 @@ export function sending({ caller }: Visit, agent: string): Action {
       if (error instanceof Final || neverLeft) {
         promised = undefined;
         if (!closed.aborted || neverLeft) {
-          update(send.id, { settled: true });
+          settle();
         }
         throw new Error(error instanceof Final ? error.message : notSent(error));
       }
       // The advice must hold from now on, whatever another tab has shown.
       promised = now ?? send;
       update(send.id, { settled: false });
+      shareDraft(send, typed);
       if (error instanceof Forgotten) {
-        forgotten = send;
-        choice.replaceChildren(el("label", "", anew, " I have looked at the agent. Send this as a new message."));
+        offer(send);
         throw error;
       }
       throw new Error(`${describe(error)} ${ADVICE}`);
