@@ -44,6 +44,7 @@ import dev.hopmail.cli.demo.DemoCommand;
 import dev.hopmail.cli.project.DeployCommand;
 import dev.hopmail.cli.project.NewCommand;
 import dev.hopmail.runtime.Jvm;
+import dev.hopmail.runtime.log.ProcessLog;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -116,6 +117,9 @@ public final class Main {
             VerifyCommand.class,
             CommandLine.HelpCommand.class);
 
+    /** Those that run until they are stopped, and whose output is only a log. */
+    private static final List<String> SERVICES = List.of("server", "host", "bridge", "start", "up", "console");
+
     private Main() {}
 
     public static void main(String[] args) {
@@ -124,6 +128,9 @@ public final class Main {
         } catch (IllegalArgumentException mixed) {
             System.err.println("hopmail: " + mixed.getMessage());
             System.exit(CommandLine.ExitCode.USAGE);
+        }
+        if (args.length > 0 && SERVICES.contains(args[0])) {
+            ProcessLog.neverBlock();
         }
         System.exit(commandLine(args).execute(args));
     }

@@ -4,6 +4,7 @@ import dev.hopmail.bridges.Bridge;
 import dev.hopmail.cli.Connection;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.client.SourceWriters;
+import dev.hopmail.runtime.log.ProcessLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -86,6 +87,7 @@ final class MailOptions {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> {
                 reader.interrupt();
                 closed.completeOnTimeout(false, 3, TimeUnit.SECONDS).join();
+                ProcessLog.flush();
             }));
         }
 

@@ -84,7 +84,7 @@ public final class ServerCommand implements Callable<Integer> {
         // There is no orderly shutdown: all that was acknowledged is synced, and one way to stop is one way to test.
         Runnable exit = () -> {
             LOG.info("an operator asked for a restart");
-            Runtime.getRuntime().halt(Halt.RESTART_STATUS);
+            Halt.now(Halt.RESTART_STATUS);
         };
         ServerProcess.start(
                 network,

@@ -1,5 +1,7 @@
 package dev.hopmail.gateway.metrics;
 
+import dev.hopmail.runtime.log.ProcessLog;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -32,6 +34,9 @@ public final class Metrics implements AutoCloseable {
                         new FileDescriptorMetrics(),
                         new UptimeMetrics())
                 .forEach(binder -> binder.bindTo(registry));
+        FunctionCounter.builder("hopmail.log.lines.dropped", ProcessLog.class, _ -> ProcessLog.droppedLines())
+                .description("Log lines that were dropped because their reader did not keep up")
+                .register(registry);
         MultiCollector collector = () -> MemberMetrics.of(members.get());
         registry.getPrometheusRegistry().register(collector);
     }

@@ -3,6 +3,8 @@ package dev.hopmail.runtime.cluster;
 import dev.hopmail.runtime.net.Halt;
 import dev.hopmail.runtime.net.ProcessHooks;
 import java.io.BufferedReader;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
@@ -14,7 +16,8 @@ import org.slf4j.LoggerFactory;
 public final class ParentProcess {
     static final String READY = "@hopmail-ready";
 
-    private final PrintStream output = System.out;
+    // Not System.out, which may drop lines.
+    private final PrintStream output = new PrintStream(new FileOutputStream(FileDescriptor.out));
 
     /** The hooks of a process that only says when it is ready. */
     public static ProcessHooks supervised() {
@@ -36,7 +39,7 @@ public final class ParentProcess {
                 LoggerFactory.getLogger(ParentProcess.class).error("stopping: cannot follow the parent's orders", e);
             }
             Halt.orderly();
-            Runtime.getRuntime().halt(1);
+            Halt.now(1);
         });
     }
 

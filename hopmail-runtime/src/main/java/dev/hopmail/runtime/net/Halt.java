@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.net;
 
+import dev.hopmail.runtime.log.ProcessLog;
 import org.slf4j.LoggerFactory;
 
 /** The end of a process whose own code has failed. Its peers cope with a crash, but not with a wrong answer. */
@@ -28,7 +29,16 @@ public final class Halt {
             LoggerFactory.getLogger(Halt.class)
                     .error("stopping, because {} failed", Thread.currentThread().getName(), bug);
         } finally {
-            Runtime.getRuntime().halt(STATUS);
+            now(STATUS);
+        }
+    }
+
+    /** Ends the process without its shutdown hooks, once its last lines are written. */
+    public static void now(int status) {
+        try {
+            ProcessLog.flush();
+        } finally {
+            Runtime.getRuntime().halt(status);
         }
     }
 }

@@ -4,6 +4,7 @@ import dev.hopmail.client.HopmailException;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.roster.protocol.SupervisorCaller;
 import dev.hopmail.core.roster.protocol.SupervisorRequest;
+import dev.hopmail.runtime.log.ProcessLog;
 import dev.hopmail.runtime.net.Halt;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.net.NodeLoop;
@@ -108,6 +109,7 @@ public final class ShutdownDrain {
                 drain(timeout);
             }
             stopHost();
+            ProcessLog.flush();
             return;
         }
         List<CompletableFuture<Boolean>> reports = Thread.getAllStackTraces().entrySet().stream()
@@ -148,7 +150,7 @@ public final class ShutdownDrain {
             LOG.error("restarting, because {}", why);
             drain(timeout);
             stopHost();
-            Runtime.getRuntime().halt(Halt.RESTART_STATUS);
+            Halt.now(Halt.RESTART_STATUS);
         });
     }
 }
