@@ -143,3 +143,4 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [What one key can do](one-key.md) |
 | | [When a client repeats a call](client-repeats.md) |
 | | [Naming a failure, and remembering trouble](skips-and-events.md) |
+| | [A leader that nobody new can reach](unreachable-leader.md) |

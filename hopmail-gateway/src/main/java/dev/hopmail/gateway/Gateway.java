@@ -1,6 +1,7 @@
 package dev.hopmail.gateway;
 
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.supervisor.Watchdog;
 import dev.hopmail.gateway.access.CertificateDoor;
 import dev.hopmail.gateway.api.Api;
 import dev.hopmail.gateway.http.Handlers;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A server's HTTPS port: the API, the console, metrics and health. */
 public final class Gateway implements AutoCloseable {
@@ -34,10 +36,13 @@ public final class Gateway implements AutoCloseable {
     private final CertificateDoor door;
     private final ClientNode watcher;
     private final Supplier<OwnMembers> members;
+    private final Supplier<Watchdog.@Nullable Verdict> verdicts;
     private final Metrics metrics;
     private final Javalin site;
 
-    private Gateway(Network network, String address, List<String> seeds) {
+    private Gateway(
+            Network network, String address, List<String> seeds, Supplier<Watchdog.@Nullable Verdict> verdicts) {
+        this.verdicts = verdicts;
         String server = network.credentials().identity().name();
         door = new CertificateDoor(network::isRevoked, caller -> Hopmail.client(network, seeds, CALL_TIMEOUT, caller));
         watcher = Hopmail.client(network, seeds, WATCH_TIMEOUT, null);
@@ -67,8 +72,9 @@ public final class Gateway implements AutoCloseable {
      *
      * @param network the server's own, since only a server may act on a client's behalf
      */
-    public static Gateway start(Network network, String address, List<String> seeds) {
-        return new Gateway(network, address, seeds);
+    public static Gateway start(
+            Network network, String address, List<String> seeds, Supplier<Watchdog.@Nullable Verdict> verdicts) {
+        return new Gateway(network, address, seeds, verdicts);
     }
 
     public int port() {
@@ -76,12 +82,21 @@ public final class Gateway implements AutoCloseable {
     }
 
     private void mountMonitoring(RoutesConfig routes) {
-        Handlers.get(routes, "/healthz", context -> Json.respond(context, 200, Map.of("status", "alive")));
+        Handlers.get(
+                routes, "/healthz", context -> Json.respond(context, 200, Map.of("status", liveness(verdicts.get()))));
         Handlers.get(routes, "/readyz", this::readiness);
         Handlers.get(routes, "/metrics", context -> {
             door.identify(context);
             context.contentType(Metrics.CONTENT_TYPE).result(metrics.scrape());
         });
+    }
+
+    /** A supervisor restarts a server that fails this. That cures a stuck loop, but would add to a stalled group's trouble. */
+    static String liveness(Watchdog.@Nullable Verdict verdict) {
+        if (verdict != null && !verdict.stuck().isEmpty()) {
+            throw new HttpProblem(503, "stuck", "one of this server's loops has stopped working, so restart it");
+        }
+        return verdict == null || verdict.stalled().isEmpty() ? "alive" : "commits-stalled";
     }
 
     /** Anyone may ask, but the causes name servers, so only a client of the cluster hears them. */

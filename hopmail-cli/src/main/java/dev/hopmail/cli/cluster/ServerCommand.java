@@ -86,7 +86,7 @@ public final class ServerCommand implements Callable<Integer> {
             LOG.info("an operator asked for a restart");
             Halt.now(Halt.RESTART_STATUS);
         };
-        ServerProcess.start(
+        ServerProcess server = ServerProcess.start(
                 network,
                 new ServerProcess.Settings(
                         seed,
@@ -99,7 +99,7 @@ public final class ServerCommand implements Callable<Integer> {
                         folder.foundingMarks()));
 
         if (!"off".equals(http)) {
-            Gateway.start(network, http == null ? Names.httpAddressOf(address) : http, seed.seeds());
+            Gateway.start(network, http == null ? Names.httpAddressOf(address) : http, seed.seeds(), server::verdict);
         }
         network.hooks().ready();
         return ProcessOptions.serveForever();

@@ -1,6 +1,7 @@
 package dev.hopmail.core.cluster;
 
 import dev.hopmail.core.cluster.ClusterMap.Host;
+import dev.hopmail.core.store.Footprint;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -30,6 +31,7 @@ final class HostIndex {
     private List<Host> moving = List.of();
     private int draining;
     private long digest;
+    private long footprint;
 
     private HostIndex() {
         shards = Collections.nCopies(SHARDS, new HashMap<>());
@@ -44,6 +46,7 @@ final class HostIndex {
         all = new ArrayList<>(old.all);
         draining = old.draining;
         digest = old.digest;
+        footprint = old.footprint;
         BitSet copied = new BitSet(SHARDS);
         Map<Integer, List<Host>> touched = new HashMap<>();
         for (Host host : changed) {
@@ -79,6 +82,7 @@ final class HostIndex {
 
     private void count(Host host, int position, int sign) {
         draining += host.draining() ? sign : 0;
+        footprint += sign * (Footprint.NAME + 2L * Footprint.ofTexts(host.name(), host.region(), host.machine()));
         digest += sign * Digests.of(host, position);
     }
 
@@ -128,6 +132,11 @@ final class HostIndex {
 
     int inService() {
         return all.size() - draining;
+    }
+
+    /** The heap that its hosts take, here and in the edits that a {@link MapHistory} keeps. */
+    long footprint() {
+        return footprint;
     }
 
     long digest() {

@@ -142,9 +142,7 @@ public final class Topology {
         if (footprint == 0) {
             long all = (long) Footprint.AGENT
                     * (1 + map.servers().size() + map.groups().size());
-            for (ClusterMap.Host host : map.hosts()) {
-                all += Footprint.NAME + 2 * Footprint.ofTexts(host.name(), host.region(), host.machine());
-            }
+            all += hosts.footprint();
             for (String entry : map.revoked()) {
                 all += Footprint.NAME + 2 * Footprint.ofTexts(entry);
             }

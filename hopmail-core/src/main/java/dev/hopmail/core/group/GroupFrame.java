@@ -64,6 +64,11 @@ public sealed interface GroupFrame extends Frame {
     @Tag(67)
     record Lagging(String why) implements GroupFrame, Control {}
 
+    /** From a follower to a leader whose server takes no new links from it, with the members whose servers take them at once. */
+    @Tag(187)
+    @Since(8)
+    record Unreachable(List<String> prompt) implements GroupFrame, Control {}
+
     /** From a depot's member to a host, to measure how far away its hosts are. {@code sentAt} comes back in the answer. */
     @Tag(68)
     record Probe(long sentAt) implements GroupFrame, Control {}

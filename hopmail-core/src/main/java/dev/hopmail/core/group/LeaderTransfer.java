@@ -16,6 +16,7 @@ final class LeaderTransfer {
     private final ReplicatedLog log;
     private final Peers peers;
     private final StandbyLinks standbyLinks;
+    private final GroupHealth health;
     private final Succession succession = new Succession();
     private final Lag lag = new Lag();
     final SlownessGauge gauge;
@@ -31,7 +32,13 @@ final class LeaderTransfer {
     private boolean skippedReport;
 
     LeaderTransfer(
-            GroupContext<?> context, Service<?> service, ReplicatedLog log, Peers peers, StandbyLinks standbyLinks) {
+            GroupContext<?> context,
+            Service<?> service,
+            ReplicatedLog log,
+            Peers peers,
+            StandbyLinks standbyLinks,
+            GroupHealth health) {
+        this.health = health;
         this.context = context;
         this.service = service;
         this.log = log;
@@ -86,6 +93,9 @@ final class LeaderTransfer {
     /** Why this member leads in place of the group's first, if that is for being slow, or else empty. */
     String passedOver() {
         String first = members().getFirst();
+        if (context.leading() && health.onProbation(first)) {
+            return first + " has lately taken no new connections";
+        }
         String why = context.leading()
                 ? succession.objectionTo(first, gauge.strict(), gauge.typical(), context.server())
                 : "";
@@ -100,13 +110,16 @@ final class LeaderTransfer {
     void review() {
         Slowness own = judged();
         List<String> relief = succession.relief(
-                members(),
+                members().stream().filter(member -> !health.onProbation(member)).toList(),
                 own,
                 gauge.loadMatched() ? gauge.typical() : null,
                 service.hostsHeard(),
                 context.env().nanos());
         outclassed = !relief.isEmpty();
         String leader = log.leader();
+        if (context.leading() && leaveIfUnreachable()) {
+            return;
+        }
         if (context.leading()) {
             lag.leads(log.syncedIndex(), context.env().nanos());
             if (handover == null && !(outclassed && leave(relief, own))) {
@@ -119,6 +132,14 @@ final class LeaderTransfer {
             standBy(leader);
             reportLag();
         }
+    }
+
+    /** At once, since a handover's briefing may be what its line drops. */
+    private boolean leaveIfUnreachable() {
+        List<String> heirs = health.reachableHeirs().stream()
+                .filter(member -> succession.hearsAboutAsMany(member, service.hostsHeard()))
+                .toList();
+        return !heirs.isEmpty() && log.stepDownFor(heirs);
     }
 
     /** A queue on its line is taken for its load's doing, unless it comes as a server that was too slow leads again. */

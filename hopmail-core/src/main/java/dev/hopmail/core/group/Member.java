@@ -42,6 +42,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One server's member of one group: a replicated log, the service that it drives, and the links around them. */
@@ -59,6 +60,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final StandbyLinks standbyLinks;
     private final SteadyClock steadyClock;
     private final LeaderTransfer leaderTransfer;
+    private final GroupHealth health;
     private final LongSteps longSteps;
     private final long[] counters = new long[Counter.values().length];
     private final Service<R> service;
@@ -122,7 +124,8 @@ public final class Member<R> implements Node, GroupContext<R> {
         sourceWaits = new SourceWaits(env);
         this.crossCheck = new CrossCheck(this, leaders, log);
         this.longSteps = new LongSteps(env::nanos, this::beatNow);
-        this.leaderTransfer = new LeaderTransfer(this, service, log, peers, standbyLinks);
+        this.health = new GroupHealth(this, log, peers, this::label);
+        this.leaderTransfer = new LeaderTransfer(this, service, log, peers, standbyLinks, health);
     }
 
     @Override
@@ -157,6 +160,12 @@ public final class Member<R> implements Node, GroupContext<R> {
     public void linesMeasured(LineQuality lines) {
         leaderTransfer.linesMeasured(lines);
         gatherNanos = lines.gatherNanos();
+    }
+
+    /** Gives false if it leads, and has committed nothing for seconds. */
+    public boolean checkHealth(ServerHealth others) {
+        health.check(others);
+        return health.commits();
     }
 
     @Override
@@ -275,6 +284,7 @@ public final class Member<R> implements Node, GroupContext<R> {
                 }
             }
             case GroupFrame.Hearing hearing -> leaderTransfer.heard(peer.server, hearing);
+            case GroupFrame.Unreachable complaint -> health.heard(peer.server, complaint);
             case GroupFrame.Briefing briefing -> {
                 if (peer.group == group) {
                     service.briefed(briefing.piece());
@@ -481,7 +491,8 @@ public final class Member<R> implements Node, GroupContext<R> {
                 service.rosterStatus(),
                 leaderTransfer.passedOver(),
                 leading ? crossCheck.overdue() : List.of(),
-                sourceWaits.alerts());
+                Stream.concat(sourceWaits.alerts().stream(), health.alerts().stream())
+                        .toList());
     }
 
     @Override

@@ -68,7 +68,7 @@ final class Succession {
                 .filter(member -> {
                     GroupFrame.Hearing other = hearingOf(member);
                     return other != null
-                            && ownHosts <= withMargin(other.hosts())
+                            && hearsAboutAsMany(member, ownHosts)
                             && (outclasses(other, own) || (typical != null && typical.outclassedBy(other.typical())));
                 })
                 .toList();
@@ -92,6 +92,12 @@ final class Succession {
         int weight = gross ? GROSS_WEIGHT : SLOW_WEIGHT;
         slowScore = Math.clamp(slowScore + (better.isEmpty() ? -1L : weight), 0, SLOW_PATIENCE * SLOW_WEIGHT);
         return slowScore == SLOW_PATIENCE * SLOW_WEIGHT ? better : List.of();
+    }
+
+    /** A member that hears clearly fewer hosts would only hand the lead back. */
+    boolean hearsAboutAsMany(String member, int ownHosts) {
+        GroupFrame.Hearing other = hearingOf(member);
+        return other != null && ownHosts <= withMargin(other.hosts());
     }
 
     private boolean outclasses(GroupFrame.Hearing other, Slowness own) {

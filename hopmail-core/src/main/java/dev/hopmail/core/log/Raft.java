@@ -161,6 +161,11 @@ public final class Raft implements ReplicatedLog {
     }
 
     @Override
+    public long commitIndex() {
+        return replica().log.commit();
+    }
+
+    @Override
     public long appliedIndex() {
         return replica().applier.applied();
     }

@@ -77,6 +77,9 @@ public interface ReplicatedLog {
 
     long appliedIndex();
 
+    /** The last entry that this member knows to be committed. */
+    long commitIndex();
+
     /** To use at once, since it is of this boot. */
     CommittedLog committed();
 

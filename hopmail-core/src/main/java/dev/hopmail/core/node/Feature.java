@@ -23,6 +23,9 @@ public enum Feature {
     /** Servers' certificates carry a generation, which a take-over raises. */
     GENERATIONS(8),
 
+    /** Servers dial each other afresh, and tell each other of stuck members. */
+    HEALTH_CHECKS(8),
+
     /** A group grants credit to the groups that send to it. */
     RECEIVER_CREDIT(8);
 

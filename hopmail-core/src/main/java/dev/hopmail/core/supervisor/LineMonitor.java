@@ -28,6 +28,7 @@ final class LineMonitor {
     private final String server;
     private final Members members;
     private final Peers peers;
+    private final Watchdog watchdog;
     private final Map<String, RoundTrips> fellows = new TreeMap<>();
     private final Map<String, String> addresses = new HashMap<>();
     private final Gathering gathering = new Gathering();
@@ -38,6 +39,7 @@ final class LineMonitor {
         this.env = env;
         this.server = server;
         this.members = members;
+        this.watchdog = new Watchdog(env, members);
         this.peers = new Peers(env, server, addresses::get);
     }
 
@@ -47,6 +49,7 @@ final class LineMonitor {
                 .flatMap(group -> group.members().stream())
                 .filter(name -> !name.equals(server))
                 .collect(Collectors.toSet());
+        watchdog.watch(names);
         fellows.keySet().retainAll(names);
         names.forEach(name -> fellows.computeIfAbsent(name, _ -> new RoundTrips()));
         for (ClusterMap.Server other : topology.map().servers()) {
@@ -109,6 +112,10 @@ final class LineMonitor {
         env.schedule(env.random().nextLong(WAKE_NANOS), this::ping);
     }
 
+    Watchdog.Verdict checkHealth(Set<Integer> groups) {
+        return watchdog.beat(groups, addresses);
+    }
+
     private void ping() {
         long now = env.nanos();
         fellows.forEach((name, trips) -> {
@@ -120,10 +127,14 @@ final class LineMonitor {
     void pinged(Link link, RosterFrame.Ping ping) {
         RoundTrips trips = fellows.get(link.peer().name());
         int losses = trips == null ? 0 : trips.losses.ownLately(env.nanos());
-        link.send(new RosterFrame.Pong(ping.sentAt(), surge.trafficPerSecond(), lateness.quantile(1), losses));
+        link.send(new RosterFrame.Pong(
+                ping.sentAt(), surge.trafficPerSecond(), lateness.quantile(1), losses, watchdog.stuckToReport()));
     }
 
     void answered(Link link, RosterFrame.Pong pong) {
+        if (watchdog.takes(link, pong)) {
+            return;
+        }
         peers.heard(link);
         RoundTrips trips = fellows.get(link.peer().name());
         if (trips != null) {
@@ -132,6 +143,7 @@ final class LineMonitor {
     }
 
     void closed(Link link) {
+        watchdog.closed(link);
         peers.closed(link);
     }
 }

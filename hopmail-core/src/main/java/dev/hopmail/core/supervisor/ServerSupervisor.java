@@ -60,6 +60,7 @@ public final class ServerSupervisor implements Node {
     private boolean tidied;
     private boolean removed;
     private @Nullable Runnable exit;
+    private volatile Watchdog.@Nullable Verdict verdict;
 
     /**
      * Makes a server's supervisor.
@@ -115,6 +116,11 @@ public final class ServerSupervisor implements Node {
         this.exit = exit;
     }
 
+    /** As of its last beat, or null if it has had none. On any thread. */
+    public Watchdog.@Nullable Verdict verdict() {
+        return verdict;
+    }
+
     /** The newest map that this server has. */
     public Topology topology() {
         return topology;
@@ -158,6 +164,7 @@ public final class ServerSupervisor implements Node {
         promises.beat();
         env.levels().takeRefused().forEach((who, release) -> roster.send(new RosterFrame.TooOld(who, release)));
         lines.beat(running);
+        verdict = lines.checkHealth(running);
     }
 
     private void adopt() {

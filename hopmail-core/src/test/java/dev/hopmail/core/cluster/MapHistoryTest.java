@@ -66,6 +66,7 @@ class MapHistoryTest {
             assertThat(edited.map().hosts()).isEqualTo(List.copyOf(expected.values()));
             assertThat(edited.host(host.name())).isEqualTo(expected.get(host.name()));
             assertThat(edited.stamp()).isEqualTo(fresh.stamp());
+            assertThat(edited.footprint()).isEqualTo(fresh.footprint());
             assertThat(edited.movingHosts())
                     .isEqualTo(expected.values().stream()
                             .filter(each -> each.move() != null)

@@ -68,9 +68,7 @@ public record OwnMembers(
         }
         List<String> obstacles = new ArrayList<>();
         for (Member member : members) {
-            String obstacle = member.status() == null
-                    ? "it does not answer"
-                    : obstacle(member.status().server(), member.status().log());
+            String obstacle = member.status() == null ? "it does not answer" : obstacle(member.status());
             if (!obstacle.isEmpty()) {
                 obstacles.add(member.group().label() + ": " + obstacle);
             }
@@ -78,7 +76,8 @@ public record OwnMembers(
         return obstacles;
     }
 
-    private static String obstacle(String server, LogStatus log) {
+    private static String obstacle(MemberStatus member) {
+        LogStatus log = member.log();
         if (!log.waitingFor().isEmpty()) {
             return log.waitingFor();
         }
@@ -88,6 +87,9 @@ public record OwnMembers(
         if (!log.verified()) {
             return "it is not verified yet";
         }
-        return log.behind().contains(server) ? "it is still replaying its log" : "";
+        if (member.alerts().stream().anyMatch(alert -> alert.kind().equals("commits-stalled"))) {
+            return "it leads, and cannot commit";
+        }
+        return log.behind().contains(member.server()) ? "it is still replaying its log" : "";
     }
 }

@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.LoggerFactory;
 
@@ -39,7 +38,7 @@ public final class ProcessLog {
 
     /** A console appender is left alone, since it writes to a standard stream. */
     static List<LogQueue> queueAppenders(LoggerContext context) {
-        Map<Appender<ILoggingEvent>, QueuedAppender> queued = new IdentityHashMap<>();
+        IdentityHashMap<Appender<ILoggingEvent>, QueuedAppender> queued = new IdentityHashMap<>();
         for (Logger logger : context.getLoggerList()) {
             List<Appender<ILoggingEvent>> appenders = new ArrayList<>();
             logger.iteratorForAppenders().forEachRemaining(appenders::add);

@@ -196,9 +196,12 @@ public record ClusterStatus(
             if (leader != null && !leader.awaited().isEmpty()) {
                 alerts.add(creationsWait(group, leader.awaited()));
             }
-            if (leader != null) {
-                alerts.addAll(leader.alerts());
-            }
+            members.stream()
+                    // Only its fellows can speak for a member that is stuck or out of reach.
+                    .flatMap(member -> member.alerts().stream()
+                            .filter(alert -> member.equals(leader) || group.runsOn(alert.subject())))
+                    .filter(alert -> !alerts.contains(alert))
+                    .forEach(alerts::add);
             if (leader != null && leader.roster() != null) {
                 alerts.addAll(leader.roster().alerts());
             }

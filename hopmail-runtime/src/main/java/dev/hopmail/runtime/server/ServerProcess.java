@@ -9,6 +9,7 @@ import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.SpillDamage;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.supervisor.ServerSupervisor;
+import dev.hopmail.core.supervisor.Watchdog;
 import dev.hopmail.runtime.disk.EraFolders;
 import dev.hopmail.runtime.disk.FileStorage;
 import dev.hopmail.runtime.disk.FoundingMarkFiles;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +49,7 @@ public final class ServerProcess implements AutoCloseable {
     private @Nullable FileStorage storage;
     private @Nullable RunningMembers members;
     private @Nullable NodeLoop supervisor;
+    private volatile Supplier<Watchdog.@Nullable Verdict> verdict = () -> null;
     private boolean listening;
     private long stoppedFor;
     private boolean noting;
@@ -142,8 +145,18 @@ public final class ServerProcess implements AutoCloseable {
         }
         CompletableFuture<Void> membersStarted = new CompletableFuture<>();
         loop.execute(() -> membersStarted.complete(null));
+        verdict = () -> {
+            Watchdog.Verdict last = steward.verdict();
+            boolean silent = last != null && loop.nanos() - last.nanos() > Watchdog.Verdict.STUCK_NANOS;
+            return silent ? new Watchdog.Verdict(loop.nanos(), List.of(Link.SUPERVISOR), List.of()) : last;
+        };
         loop.start(steward);
         membersStarted.join();
+    }
+
+    /** How its loops are, or null while it runs none. It waits for none of them. */
+    public Watchdog.@Nullable Verdict verdict() {
+        return verdict.get();
     }
 
     private Era eraOf(FileStorage files, @Nullable ClusterMap saved) {
@@ -197,6 +210,7 @@ public final class ServerProcess implements AutoCloseable {
     }
 
     private void stopNodes() {
+        verdict = () -> null;
         Objects.requireNonNull(supervisor).close();
         Objects.requireNonNull(members).stopAll();
     }

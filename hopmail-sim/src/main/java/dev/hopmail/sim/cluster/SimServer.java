@@ -25,6 +25,7 @@ import dev.hopmail.core.node.SpillDisk;
 import dev.hopmail.core.store.MemorySpill;
 import dev.hopmail.core.supervisor.Members;
 import dev.hopmail.core.supervisor.ServerSupervisor;
+import dev.hopmail.core.supervisor.Watchdog;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.SimNode;
 import dev.hopmail.sim.world.SimProcess;
@@ -81,6 +82,10 @@ public final class SimServer {
         machine = new SimMachine(cluster.world(), server.name(), server.region());
         folder = new Folder(cluster.world(), cluster.shape().snapshotBytes());
         cluster.network().listen(server.address(), machine);
+    }
+
+    public Watchdog.@Nullable Verdict verdict() {
+        return steward == null ? null : steward.verdict();
     }
 
     public SimMachine machine() {

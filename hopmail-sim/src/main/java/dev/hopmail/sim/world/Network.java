@@ -60,6 +60,7 @@ public final class Network {
     private final long nearNanos;
     private final long farNanos;
     private final Map<String, SimMachine> listeners = new HashMap<>();
+    private final List<SimMachine> withoutNewLinks = new ArrayList<>();
     private final List<Cut> cuts = new ArrayList<>();
     private final Set<SimLink> stalled = new LinkedHashSet<>();
     private final Map<SimMachine, Long> detours = new HashMap<>();
@@ -163,6 +164,13 @@ public final class Network {
         };
     }
 
+    /** No new link to or from that machine is made, while those that are open work, until the returned action is run. */
+    public Runnable blockNewLinks(SimMachine machine) {
+        world.trace(() -> machine.name() + " gets no new links");
+        withoutNewLinks.add(machine);
+        return () -> withoutNewLinks.remove(machine);
+    }
+
     private static List<String> names(Collection<SimMachine> machines) {
         return machines.stream().map(SimMachine::name).toList();
     }
@@ -185,6 +193,8 @@ public final class Network {
         boolean silent = !remote.powered()
                 || blocked(local, remote)
                 || blocked(remote, local)
+                || withoutNewLinks.contains(local)
+                || withoutNewLinks.contains(remote)
                 || (process != null && process.pausedUntil() > world.now());
         if (silent && world.now() < deadline) {
             world.after(CONNECT_RETRY_NANOS, () -> handshake(link, local, remote, deadline));

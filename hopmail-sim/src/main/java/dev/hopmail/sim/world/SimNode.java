@@ -235,6 +235,11 @@ public final class SimNode implements LinkOwner {
         }
     }
 
+    /** Its thread takes no step for that long, while the rest of its process runs. */
+    public void stall(long nanos) {
+        busyUntil = Math.max(busyUntil, world.now() + nanos);
+    }
+
     @Override
     public boolean warmingUp() {
         return process.machine().warmingUp;

@@ -109,9 +109,15 @@ public sealed interface RosterFrame extends Frame {
      * @param trafficBytes about what its line carries in a second
      * @param stallNanos its worst stall
      * @param losses how many of its own pings on this line were lost
+     * @param stuck the groups whose loops are stuck on it
      */
     @Tag(116)
-    record Pong(long sentAt, long trafficBytes, long stallNanos, int losses) implements RosterFrame, Control {}
+    record Pong(
+            long sentAt,
+            long trafficBytes,
+            long stallNanos,
+            int losses,
+            @Since(8) List<Integer> stuck) implements RosterFrame, Control {}
 
     /** From a server that is bound by a promise to that era's restore, and has lost the command. Answered with {@link NotWaiting}. */
     @Tag(117)

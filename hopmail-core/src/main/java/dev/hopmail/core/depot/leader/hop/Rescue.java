@@ -233,6 +233,9 @@ public final class Rescue {
         if (uplink == null) {
             return uplinks.ticks() > UNHEARD_TICKS && ticks > RECONNECT_TICKS;
         }
+        if (uplinks.excuses(uplink)) {
+            return false;
+        }
         if (!uplink.open && !uplink.expired) {
             return uplink.silentTicks > CLOSED_TICKS && ticks > RECONNECT_TICKS;
         }

@@ -31,6 +31,10 @@ public final class Uplinks {
     // Several times the longest wait of a host that dials again.
     private static final int RIVAL_TICKS = 300;
     private static final int USUAL_ELECTION_TICKS = 70;
+    // A follower answers only some beats, so a host may hang up on one that stands still for not much longer than this.
+    private static final long STALL_NANOS = 1_000_000_000;
+    // A dial that began during the stall may first have to time out.
+    private static final int REDIAL_TICKS = 400;
 
     /** One host's link, kept after it has closed. */
     public static final class Uplink {
@@ -62,6 +66,9 @@ public final class Uplinks {
 
         public final long boot;
         private long beats;
+        /** The tick until which its host may still be dialling again, after a stall of this member. */
+        private long excusedUntil;
+
         private boolean resting;
         /** The tick of its last beat, or of the last answer that stood in for one. */
         private long beatAt;
@@ -121,6 +128,7 @@ public final class Uplinks {
     private final Map<String, HostClock> clocks = new HashMap<>();
 
     private long ticks;
+    private long tickedAt;
     private long wakings;
     private long bundle;
     private @Nullable Canary canary;
@@ -155,7 +163,9 @@ public final class Uplinks {
             if (uplink != null) {
                 close(uplink);
             }
+            long excusedUntil = uplink == null ? 0 : uplink.excusedUntil;
             uplink = new Uplink(name, link, first.boot());
+            uplink.excusedUntil = excusedUntil;
             uplink.noteMove(host, ticks);
             byHost.put(name, uplink);
         }
@@ -308,10 +318,22 @@ public final class Uplinks {
     }
 
     public void tick() {
+        long now = context.env().nanos();
+        boolean stalled = ticks > 0 && now - tickedAt > STALL_NANOS;
+        tickedAt = now;
         ticks++;
         for (Uplink uplink : byHost.values()) {
+            // Not one that was silent before, or a member that keeps stalling would never give a dead host up.
+            if (stalled && uplink.silentTicks <= HEARD_TICKS) {
+                uplink.excusedUntil = ticks + REDIAL_TICKS;
+            }
             uplink.silentTicks = Math.min(uplink.silentTicks + 1, 1 << 20);
         }
+    }
+
+    /** Whether its host may only have hung up because this member stood still. */
+    public boolean excuses(Uplink uplink) {
+        return ticks < uplink.excusedUntil;
     }
 
     /** Null if this member has never heard that host. */
