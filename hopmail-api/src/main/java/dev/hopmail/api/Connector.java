@@ -64,7 +64,7 @@ public interface Connector {
         String host();
 
         /**
-         * The source {@code HOST/CONNECTOR/name}, usually for one device. It sends each record until it is settled, so
+         * The source {@code device:NAME}, for a device that the device register assigns to this host. It sends each record until it is settled, so
          * acknowledge an event to its device once {@link Source#settles} holds for its receipt.
          */
         Source source(String name);

@@ -8,8 +8,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param number its number in the lane, or 0 if it never got one. For a source's record, its position
  * @param problem the cause, unless it is acknowledged
+ * @param missed how many positions a {@linkplain Source#counting counter} jumped just before this record, and otherwise 0
  */
-public record Receipt(Status status, long number, @Nullable Problem problem, String detail) {
+public record Receipt(Status status, long number, @Nullable Problem problem, String detail, long missed) {
+    public Receipt(Status status, long number, @Nullable Problem problem, String detail) {
+        this(status, number, problem, detail, 0);
+    }
+
     public enum Status {
         /** It takes effect exactly once. */
         SAVED,

@@ -7,6 +7,9 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Sends records under their own positions, such as a log's offsets. Each takes effect once and in order, however many
  * programs replay it, if each program starts at or before the oldest record that is not {@linkplain #settles settled}.
+ *
+ * <p>Declare how the positions go on, with {@link #neverRestarts}, {@link #boot} or {@link #epoch}. Otherwise a replayed record
+ * that its agent can no longer compare is answered {@link Problem#TOO_OLD}.
  */
 public interface Source {
     /**
@@ -22,6 +25,30 @@ public interface Source {
     default CompletableFuture<Receipt> send(String agent, long position, Instant time, Object message) {
         return send(new SourceRecord(agent, position, time, Payload.of(message), null));
     }
+
+    /** The same source, declared to use no position twice, whatever restarts. */
+    Source neverRestarts();
+
+    /**
+     * The same source, for the records of one boot of a device whose positions start again. It needs level 8.
+     *
+     * @param id up to 64 characters that no other boot has had. Ids need not rise
+     */
+    Source boot(String id);
+
+    /**
+     * The same source, for the records that a log got in one epoch. A log that is cut uses offsets again, but in a higher
+     * epoch. Once an agent has a record of a higher epoch, it takes no new one of a lower.
+     */
+    Source epoch(long number);
+
+    /**
+     * The same source, whose positions rise by one from each of an agent's records to the next. Each jump is then reported,
+     * in {@link Receipt#missed} and to operators. It needs level 8.
+     *
+     * @param first the position with which each boot begins
+     */
+    Source counting(long first);
 
     /** The same source, whose records create their agents with that type. That needs a grant, or the admin role. */
     Source creating(String type);

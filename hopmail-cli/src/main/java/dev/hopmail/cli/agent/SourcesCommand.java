@@ -1,5 +1,6 @@
 package dev.hopmail.cli.agent;
 
+import java.util.ArrayList;
 import dev.hopmail.cli.Table;
 import dev.hopmail.client.SourcePosition;
 import dev.hopmail.core.client.ClientNode;
@@ -36,12 +37,23 @@ public final class SourcesCommand extends AgentCommand {
         }
         List<SourcePosition> sources = client.sources(agent).join();
         output.print(new Listing(agent, sources), () -> {
-            Table table = new Table("SOURCE", "POSITION", "PROBLEM");
+            Table table = new Table("SOURCE", "EPOCH", "POSITION", "PROBLEM");
             sources.forEach(each -> table.row(
-                    each.source(),
+                    each.source(), each.epoch(),
                     each.position() < 0 ? "forgotten" : each.position(),
-                    each.reused() ? "has sent new records under old positions" : ""));
+                    problemsOf(each)));
             table.print(output.out());
         });
+    }
+
+    private static String problemsOf(SourcePosition source) {
+        List<String> problems = new ArrayList<>();
+        if (source.reused()) {
+            problems.add("has sent new records under old positions");
+        }
+        if (source.missed() > 0) {
+            problems.add(source.missed() + " missed, last " + source.lastGap());
+        }
+        return String.join("; ", problems);
     }
 }

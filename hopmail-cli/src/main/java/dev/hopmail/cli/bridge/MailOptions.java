@@ -66,7 +66,6 @@ final class MailOptions {
             client = connection.open();
             // A bridge bounds what waits by reading less.
             client.limitWaitingMail(Long.MAX_VALUE / 2);
-            client.ownSources().allowLullInReplays(lull);
             try {
                 bridge = new Bridge(
                         client,
@@ -76,7 +75,7 @@ final class MailOptions {
                                 () -> client.confirmedTopology()
                                         .handle((_, failure) -> failure == null)
                                         .join(),
-                                SourceWriters::lacksOnlyRestOfReplay),
+                                _ -> false),
                         new Bridge.Settings(
                                 connection.identity().name(), agent, kind, createAs, skipsUnknown, deadLetters));
             } catch (IOException | RuntimeException e) {

@@ -1,5 +1,6 @@
 package dev.hopmail.core.call;
 
+import dev.hopmail.core.source.Gap;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
@@ -78,7 +79,11 @@ public sealed interface AgentAnswer extends Answer {
 
     /** What has become of a source's first letters. Any others are unsettled, for that {@code hindrance}. */
     @Tag(210)
-    record Ingested(List<Fate> fates, ServerAnswer.@Nullable Refused hindrance) implements AgentAnswer {}
+    record Ingested(List<Fate> fates, ServerAnswer.@Nullable Refused hindrance, @Since(8) List<Gap> gaps) implements AgentAnswer {
+        public Ingested(List<Fate> fates, ServerAnswer.@Nullable Refused hindrance) {
+            this(fates, hindrance, List.of());
+        }
+    }
 
     @Tag(211)
     record Sources(List<SourcePosition> sources) implements AgentAnswer {}

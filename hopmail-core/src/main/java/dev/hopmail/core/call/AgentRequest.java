@@ -1,5 +1,6 @@
 package dev.hopmail.core.call;
 
+import dev.hopmail.core.source.Declaration;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
@@ -211,6 +212,7 @@ public sealed interface AgentRequest extends Request {
      * @param createAs the type with which to create the agent if its name is free, or empty
      * @param byAdmin whether it needs no grant for that. The leader that takes the call sets it
      * @param byHost whether they are a device's events. That leader sets it too
+     * @param declared null for {@link Declaration#NONE}
      */
     @Tag(20)
     record Ingest(
@@ -220,7 +222,7 @@ public sealed interface AgentRequest extends Request {
             String createAs,
             boolean byAdmin,
             List<SourceLetter> letters,
-            @Since(Ingest.NAMESAKES_LEVEL) boolean byHost)
+            @Since(Ingest.NAMESAKES_LEVEL) boolean byHost, @Since(8) @Nullable Declaration declared)
             implements Op {
         public static final int MOST_LETTERS = 256;
 
@@ -228,16 +230,25 @@ public sealed interface AgentRequest extends Request {
 
         public Ingest(
                 String source, long era, long after, String createAs, boolean byAdmin, List<SourceLetter> letters) {
-            this(source, era, after, createAs, byAdmin, letters, false);
+            this(source, era, after, createAs, byAdmin, letters, false, null);
+        }
+
+        public Declaration declaration() {
+            return declared == null ? Declaration.NONE : declared;
+        }
+
+        /** The same records, under that name and declaration. */
+        public Ingest as(String name, Declaration said) {
+            return new Ingest(name, era, after, createAs, byAdmin, letters, byHost, said.equals(Declaration.NONE) ? null : said);
         }
 
         public Ingest by(Identity caller) {
             boolean host = caller.role() == Identity.Role.HOST;
-            return new Ingest(source, era, after, createAs, caller.may(Identity.Role.ADMIN), letters, host);
+            return new Ingest(source, era, after, createAs, caller.may(Identity.Role.ADMIN), letters, host, declared);
         }
 
         public int bytes() {
-            int bytes = 0;
+            int bytes = declared == null ? 0 : declared.bytes();
             for (SourceLetter letter : letters) {
                 bytes += letter.bytes();
             }

@@ -402,10 +402,7 @@ public final class ClientNode implements Node, Client {
 
     /** Sources that keep no order with this client's others, as for one request to a gateway. They must not be told to retry. */
     public SourceWriters separateSources() {
-        SourceWriters separate = newSources();
-        // No page follows the records of one request.
-        separate.allowLullInReplays(Duration.ofMillis(20));
-        return separate;
+        return newSources();
     }
 
     private SourceWriters newSources() {

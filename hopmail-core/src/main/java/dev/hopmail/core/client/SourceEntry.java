@@ -1,5 +1,7 @@
 package dev.hopmail.core.client;
 
+import dev.hopmail.core.source.Epoch;
+import dev.hopmail.core.source.Gap;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
@@ -20,10 +22,10 @@ final class SourceEntry {
      *
      * @param after a position that must be saved first, or {@link SourceMark#NONE}
      */
-    record Id(long position, int digest, long after, String createAs, boolean patient) {}
+    record Id(long position, int digest, long after, SourceOptions options, boolean patient) {}
 
-    static final String UNPROVEN =
-            "cannot tell whether it had this record, since the replay stopped short of its latest";
+    private static final String CANNOT_TELL = "cannot tell whether it had this record";
+    private static final String RESTARTS = "; a counter that starts again must give each boot its own id";
 
     final SourceRecord record;
     final SourceLetter letter;
@@ -38,7 +40,7 @@ final class SourceEntry {
             SourceRecord record,
             SourceLetter letter,
             long after,
-            String createAs,
+            SourceOptions options,
             Source.@Nullable Patience patience,
             Runnable freeRoom,
             BiConsumer<SourceRecord, Receipt> listener) {
@@ -46,7 +48,7 @@ final class SourceEntry {
         this.letter = letter;
         this.patience = patience;
         this.freeRoom = freeRoom;
-        id = new Id(letter.position(), letter.digest(), after, createAs, patience != null);
+        id = new Id(letter.position(), letter.digest(), after, options, patience != null);
         listeners.add(listener);
     }
 
@@ -58,9 +60,13 @@ final class SourceEntry {
         return id.position();
     }
 
+    Epoch epoch() {
+        return id.options().declaration().epoch();
+    }
+
     /** It gets one attempt, which fails unless that position has passed. */
     void tryOnceAfter(long position) {
-        id = new Id(id.position(), id.digest(), Math.max(id.after(), position), id.createAs(), false);
+        id = new Id(id.position(), id.digest(), Math.max(id.after(), position), id.options(), false);
         tentative = true;
     }
 
@@ -85,8 +91,9 @@ final class SourceEntry {
         end(receipt(failure), receipt(failure));
     }
 
-    void settle(Fate fate) {
-        end(receiptOf(fate), receiptOf(fate == Fate.SAVED ? Fate.DUPLICATE : fate));
+    /** {@code epochKnown} is false if the agent judged it without its epoch, as below level 8. */
+    void settle(Fate fate, @Nullable Gap gap, boolean epochKnown) {
+        end(receiptOf(fate, gap, epochKnown), receiptOf(fate == Fate.SAVED ? Fate.DUPLICATE : fate, gap, epochKnown));
     }
 
     private void end(Receipt first, Receipt ofRepeats) {
@@ -96,38 +103,48 @@ final class SourceEntry {
         }
     }
 
-    private Receipt receiptOf(Fate fate) {
+    private Receipt receiptOf(Fate fate, @Nullable Gap gap, boolean epochKnown) {
         return switch (fate) {
-            case SAVED -> new Receipt(Receipt.Status.SAVED, position(), null, "");
-            case DUPLICATE -> new Receipt(Receipt.Status.DUPLICATE, position(), null, "");
-            case PRESUMED_DUPLICATE ->
-                new Receipt(
-                        Receipt.Status.DUPLICATE,
-                        position(),
-                        null,
-                        "its position is too old for its content to be compared");
-            case REUSED -> passed(Receipt.Status.REFUSED, Problem.NUMBER_REUSED, "never had this record");
-            case UNPROVEN -> passed(Receipt.Status.UNKNOWN, Problem.TOO_OLD, UNPROVEN);
-            case DOUBTFUL -> passed(Receipt.Status.UNKNOWN, Problem.TOO_OLD, "cannot tell whether it had this record");
+            case SAVED -> acknowledged(Receipt.Status.SAVED, gap);
+            case DUPLICATE -> acknowledged(Receipt.Status.DUPLICATE, gap);
+            case PRESUMED_DUPLICATE, UNPROVEN -> ofUncompared(fate, gap, epochKnown);
+            case REUSED -> passed(Receipt.Status.REFUSED, Problem.NUMBER_REUSED, "never had this record" + RESTARTS);
+            case DOUBTFUL -> passed(Receipt.Status.UNKNOWN, Problem.TOO_OLD, CANNOT_TELL + RESTARTS);
             case REPORTED_ELSEWHERE ->
                 new Receipt(
                         Receipt.Status.UNKNOWN,
                         position(),
                         Problem.TOO_OLD,
                         record.agent()
-                                + " may have had this event from another host; another device, or a counter that starts again,"
-                                + " needs another source name");
+                                + " may have had this record from another host, or before its source declared its epochs;"
+                                + " see: hopmail sources " + record.agent());
             case RETIRED ->
                 new Receipt(Receipt.Status.REFUSED, position(), Problem.RETIRED, record.agent() + " has retired");
         };
     }
 
+    private Receipt acknowledged(Receipt.Status status, @Nullable Gap gap) {
+        return gap == null
+                ? new Receipt(status, position(), null, "")
+                : new Receipt(status, position(), null, record.agent() + " has missed " + gap.text(), gap.missed());
+    }
+
+    private Receipt ofUncompared(Fate fate, @Nullable Gap gap, boolean epochKnown) {
+        boolean declared = id.options().declaresRestarts();
+        if (declared && epochKnown) {
+            return acknowledged(Receipt.Status.DUPLICATE, gap);
+        } else if (declared || (fate == Fate.PRESUMED_DUPLICATE && letter.micros() != SourceLetter.NO_TIME)) {
+            return new Receipt(
+                    Receipt.Status.DUPLICATE, position(), null, "its position is too old for its content to be compared");
+        }
+        return passed(
+                Receipt.Status.UNKNOWN,
+                Problem.TOO_OLD,
+                CANNOT_TELL + "; declare that its source never restarts, or give its boot or epoch");
+    }
+
     private Receipt passed(Receipt.Status status, Problem problem, String verdict) {
         return new Receipt(
-                status,
-                position(),
-                problem,
-                record.agent() + " has passed position " + position() + ", and " + verdict
-                        + "; a counter that starts again needs a new source name for its new records");
+                status, position(), problem, record.agent() + " has passed position " + position() + ", and " + verdict);
     }
 }

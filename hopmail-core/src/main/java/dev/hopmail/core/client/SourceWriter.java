@@ -1,5 +1,10 @@
 package dev.hopmail.core.client;
 
+import dev.hopmail.core.source.Epoch;
+import dev.hopmail.core.source.Gap;
+import dev.hopmail.core.source.Declaration;
+import java.util.Comparator;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Source;
@@ -31,6 +36,22 @@ final class SourceWriter {
     private static final long FIRST_PAUSE_NANOS = 20_000_000;
     private static final long LONGEST_PAUSE_NANOS = 2_000_000_000;
 
+    /** Among a log's records the order is theirs. Boots have none, so no record waits for another boot's. */
+    private record Place(Epoch epoch, long position) {
+        static final Comparator<Place> ORDER = Comparator.comparing((Place place) -> place.epoch.boot())
+                .thenComparingLong(place -> place.epoch.number())
+                .thenComparingLong(Place::position);
+
+        Place(SourceEntry entry) {
+            this(entry.epoch(), entry.position());
+        }
+
+        /** Those of the places that come before this one. */
+        NavigableSet<Place> predecessorsIn(NavigableSet<Place> places) {
+            return places.subSet(new Place(epoch.isOfLog() ? Epoch.ofLog(0) : epoch, SourceMark.NONE), true, this, false);
+        }
+    }
+
     private final Env env;
     private final SourceWriters.Carrier carrier;
     private final SourceWriters.Key key;
@@ -38,22 +59,19 @@ final class SourceWriter {
     private final SequencedMap<SourceEntry.Id, SourceEntry> entries = new LinkedHashMap<>(2);
     private final SequencedCollection<SourceEntry> queue = entries.sequencedValues();
     /** The positions of records that ended unsettled, and have not been sent again. */
-    private final NavigableSet<Long> owed = new TreeSet<>();
+    private final NavigableSet<Place> owed = new TreeSet<>(Place.ORDER);
     /** The positions that later records may pass, until one has told the agent so. */
-    private final NavigableSet<Long> givenUp = new TreeSet<>();
+    private final NavigableSet<Place> givenUp = new TreeSet<>(Place.ORDER);
 
-    private final Replay replay;
     private boolean busy;
     private boolean withdrawn;
     private boolean agentUnknown;
-    private long batches;
     private long pauseNanos = FIRST_PAUSE_NANOS;
 
-    SourceWriter(Env env, SourceWriters.Carrier carrier, SourceWriters.Key key, ReplayLull lull, Runnable onIdle) {
+    SourceWriter(Env env, SourceWriters.Carrier carrier, SourceWriters.Key key, Runnable onIdle) {
         this.env = env;
         this.carrier = carrier;
         this.key = key;
-        this.replay = new Replay(lull);
         this.onIdle = onIdle;
     }
 
@@ -72,18 +90,19 @@ final class SourceWriter {
     }
 
     private void addNew(SourceEntry entry) {
-        Long earlier = owed.lower(entry.position());
+        Place place = new Place(entry);
+        Place earlier = owed.isEmpty() ? null : place.predecessorsIn(owed).descendingSet().stream().findFirst().orElse(null);
         if (earlier == null) {
-            owed.remove(entry.position());
-        } else if (queue.isEmpty()) {
+            owed.remove(place);
+        } else if (queue.isEmpty() && earlier.epoch().equals(entry.epoch())) {
             // Another copy of the owed record may be saved, and then nobody sends it again. Only its depot knows.
-            entry.tryOnceAfter(earlier);
-            owed.add(entry.position());
+            entry.tryOnceAfter(earlier.position());
+            owed.add(place);
         } else {
             leaveUnsettled(
                     entry,
                     new HopmailException(
-                            Problem.OUT_OF_ORDER, "position " + owed.first() + " must be sent again first"));
+                            Problem.OUT_OF_ORDER, "position " + place.predecessorsIn(owed).first().position() + " must be sent again first"));
             return;
         }
         entries.put(entry.id(), entry);
@@ -97,7 +116,7 @@ final class SourceWriter {
     private void leaveUnsettled(SourceEntry entry, HopmailException failure) {
         // After a restore no later record can be saved either, and each should say why.
         if (failure.problem() != Problem.WENT_BACK) {
-            owed.add(entry.position());
+            owed.add(new Place(entry));
         }
         entry.fail(failure);
     }
@@ -114,49 +133,39 @@ final class SourceWriter {
     }
 
     /** An agent that is created later need not be told, since it knows its first position. */
-    private void letPass(long position) {
+    private void letPass(Place place) {
         if (!agentUnknown) {
-            givenUp.add(position);
+            givenUp.add(place);
         }
     }
 
     private void endIfIdle() {
-        if (!busy && owed.isEmpty() && givenUp.isEmpty() && !replay.holdsAny()) {
+        if (!busy && owed.isEmpty() && givenUp.isEmpty()) {
             onIdle.run();
         }
     }
 
     private void sendBatch() {
-        batches++;
         if (queue.isEmpty()) {
             busy = false;
             withdrawn = false;
-            awaitRestOfReplay(env.nanos());
             endIfIdle();
             return;
         }
         SourceEntry.Id first = queue.getFirst().id();
-        var _ = carrier.carry(
-                        key.agent(),
-                        new AgentRequest.Ingest(
-                                key.source(), key.era(), first.after(), first.createAs(), false, nextLetters()))
-                .whenComplete(this::answered);
+        Declaration sent = sendable(first.options().declaration());
+        AgentRequest.Ingest ingest = new AgentRequest.Ingest(
+                key.source(), key.era(), first.after(), first.options().createAs(), false, nextLetters());
+        var _ = carrier.carry(key.agent(), ingest.as(key.source(), sent))
+                .whenComplete((answer, thrown) -> answered(first.options().declaration(), sent, answer, thrown));
     }
 
-    /** It asks again after each wait, since other agents' records may have earned more time. */
-    private void awaitRestOfReplay(long quietSince) {
-        long left = replay.holdsAny() ? quietSince + replay.lullNanos(env.nanos()) - env.nanos() : 0;
-        if (left <= 0) {
-            replay.endUnproven();
-            return;
-        }
-        long before = batches;
-        env.schedule(left, () -> {
-            if (batches == before && !busy) {
-                awaitRestOfReplay(quietSince);
-                endIfIdle();
-            }
-        });
+    /** Below level 8 a log goes by its offsets alone. A client that has reached no server yet tries with the epoch. */
+    private Declaration sendable(Declaration declared) {
+        int level = env.levels().known();
+        boolean hasEpochs = Feature.SOURCE_EPOCHS.existsAt(
+                level == 0 ? env.levels().release().newest() : level);
+        return hasEpochs || !declared.epoch().isOfLog() ? declared : declared.in(Epoch.ONLY);
     }
 
     private List<SourceLetter> nextLetters() {
@@ -171,45 +180,58 @@ final class SourceWriter {
                             || letters.size() == AgentRequest.Ingest.MOST_LETTERS
                             || first.tentative()
                             || entry.id().after() > previous
-                            || !entry.id().createAs().equals(first.id().createAs()))) {
+                            || !entry.id().options().equals(first.id().options()))) {
                 break;
             }
-            Long passed = givenUp.lower(entry.position());
-            letters.add(passed != null && passed > previous && mayTell() ? entry.letter.passingOne() : entry.letter);
+            Place passed = givenUp.lower(new Place(entry));
+ boolean passesOne = passed != null && passed.epoch().equals(entry.epoch()) && passed.position() > previous;
+            letters.add(passesOne ? entry.letter.passingOne() : entry.letter);
             previous = entry.position();
         }
         return letters;
     }
 
-    /** A client that has reached no server yet tells, and at worst is refused once. */
-    private boolean mayTell() {
-        Levels levels = env.levels();
-        return (levels.known() == 0 ? levels.release().newest() : levels.known()) >= SourceLetter.PASSING_LEVEL;
-    }
-
-    private void answered(@Nullable Answer answer, @Nullable Throwable thrown) {
-        if (!(answer instanceof AgentAnswer.Ingested ingested)) {
-            failed(Calls.cause(Objects.requireNonNull(thrown)));
-            return;
+    private void answered(Declaration declared, Declaration sent, @Nullable Answer answer, @Nullable Throwable thrown) {
+        HopmailException failure;
+        if (answer instanceof AgentAnswer.Ingested ingested) {
+            settle(ingested, sent.equals(declared));
+            ServerAnswer.Refused hindrance = ingested.hindrance();
+            failure = hindrance == null ? null : new HopmailException(hindrance.problem(), hindrance.detail());
+        } else {
+            failure = Calls.cause(Objects.requireNonNull(thrown));
         }
-        agentUnknown = false;
-        for (Fate fate : ingested.fates()) {
-            SourceEntry entry = queue.removeFirst();
-            owed.remove(entry.position());
-            // A doubtful record may be from before the source was forgotten, and then says nothing of lower positions.
-            if (fate != Fate.DOUBTFUL && fate != Fate.REPORTED_ELSEWHERE) {
-                owed.headSet(entry.position()).clear();
-                givenUp.headSet(entry.position(), true).clear();
-            }
-            replay.take(entry, fate, env.nanos());
-        }
-        ServerAnswer.Refused hindrance = ingested.hindrance();
-        if (hindrance == null) {
+        if (failure == null || (failure.problem() == Problem.CONFLICT && !sent.equals(sendable(declared)))) {
             pauseNanos = FIRST_PAUSE_NANOS;
             sendBatch();
         } else {
-            failed(new HopmailException(hindrance.problem(), hindrance.detail()));
+            failed(failure);
         }
+    }
+
+    private void settle(AgentAnswer.Ingested ingested, boolean epochKnown) {
+        agentUnknown = false;
+        // An answer may come after its records were abandoned.
+        for (Fate fate : ingested.fates().subList(0, Math.min(queue.size(), ingested.fates().size()))) {
+            SourceEntry entry = queue.removeFirst();
+            Place place = new Place(entry);
+            owed.remove(place);
+            // A doubtful record may be from before the source was forgotten, and then says nothing of lower positions.
+            if (fate != Fate.DOUBTFUL && fate != Fate.REPORTED_ELSEWHERE && !(owed.isEmpty() && givenUp.isEmpty())) {
+                place.predecessorsIn(owed).clear();
+                place.predecessorsIn(givenUp).clear();
+                givenUp.remove(place);
+            }
+            entry.settle(fate, gapBefore(entry, ingested.gaps()), epochKnown);
+        }
+    }
+
+    private static @Nullable Gap gapBefore(SourceEntry entry, List<Gap> gaps) {
+        for (Gap gap : gaps) {
+            if (gap.position() == entry.position()) {
+                return gap;
+            }
+        }
+        return null;
     }
 
     private void failed(HopmailException failure) {
@@ -229,7 +251,7 @@ final class SourceWriter {
             env.schedule(pauseNanos, this::sendBatch);
             pauseNanos = Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
         } else {
-            letPass(first.position());
+            letPass(new Place(first));
             queue.removeFirst().fail(failure);
             env.execute(this::sendBatch);
         }
@@ -247,8 +269,6 @@ final class SourceWriter {
 
     /** Ends every record that waits. An earlier copy of one may still be saved, which a replay will show. */
     void abandon(HopmailException failure) {
-        batches++;
-        replay.drain(entry -> leaveUnsettled(entry, failure));
         while (!queue.isEmpty()) {
             leaveUnsettled(queue.removeFirst(), failure);
         }

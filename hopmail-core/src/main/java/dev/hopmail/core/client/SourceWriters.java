@@ -1,5 +1,6 @@
 package dev.hopmail.core.client;
 
+import dev.hopmail.core.source.Epoch;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.HopmailException;
@@ -52,7 +53,6 @@ public final class SourceWriters {
     private final Predicate<Runnable> handOver;
     private final Observer observer;
     private final Map<Key, SourceWriter> writers = new LinkedHashMap<>();
-    private final ReplayLull replayLull = new ReplayLull();
     private volatile BooleanSupplier pause = () -> false;
     private volatile boolean closed;
 
@@ -74,16 +74,6 @@ public final class SourceWriters {
         this(env, carrier, new SourceRoom.OfHost(mostBytes), handOver, observer);
     }
 
-    /** Sets how long the records that a {@link Replay} holds wait for the next to be sent. */
-    public void allowLullInReplays(Duration lull) {
-        replayLull.fix(lull.toNanos());
-    }
-
-    /** Whether its record would have been a duplicate, had its run gone on through the latest that its agent keeps. */
-    public static boolean lacksOnlyRestOfReplay(Receipt receipt) {
-        return receipt.problem() == Problem.TOO_OLD && receipt.detail().contains(SourceEntry.UNPROVEN);
-    }
-
     /** Makes the caller of a retrying source wait for room. {@code pause} lets a moment pass, or says that this thread may not wait. */
     public void awaitRoomWith(BooleanSupplier pause) {
         this.pause = pause;
@@ -91,7 +81,7 @@ public final class SourceWriters {
 
     /** From any thread. */
     public Handle open(String name, long era) {
-        return new Handle(Limits.checkName("a source's", name), era, "", null);
+        return new Handle(Limits.checkName("a source's", name), era, SourceOptions.NONE, null);
     }
 
     /** Ends those records, unsettled, at their next failure. The caller sends no more meanwhile, and keeps their order. From any thread. */
@@ -111,7 +101,7 @@ public final class SourceWriters {
 
     private SourceWriter writer(Key key) {
         return writers.computeIfAbsent(
-                key, _ -> new SourceWriter(env, carrier, key, replayLull, () -> writers.remove(key)));
+                key, _ -> new SourceWriter(env, carrier, key, () -> writers.remove(key)));
     }
 
     private void enqueue(List<Prepared> all) {
@@ -153,24 +143,44 @@ public final class SourceWriters {
     public final class Handle implements Source {
         private final String name;
         private final long era;
-        private final String createAs;
+        private final SourceOptions options;
         private final @Nullable Patience patience;
 
-        private Handle(String name, long era, String createAs, @Nullable Patience patience) {
+        private Handle(String name, long era, SourceOptions options, @Nullable Patience patience) {
             this.name = name;
             this.era = era;
-            this.createAs = createAs;
+            this.options = options;
             this.patience = patience;
         }
 
         @Override
+        public Handle neverRestarts() {
+            return new Handle(name, era, options.in(Epoch.ONLY), patience);
+        }
+
+        @Override
+        public Handle boot(String id) {
+            return new Handle(name, era, options.in(Epoch.ofBoot(id)), patience);
+        }
+
+        @Override
+        public Handle epoch(long number) {
+            return new Handle(name, era, options.in(Epoch.ofLog(number)), patience);
+        }
+
+        @Override
+        public Handle counting(long first) {
+            return new Handle(name, era, options.counting(first), patience);
+        }
+
+        @Override
         public Handle creating(String type) {
-            return new Handle(name, era, Limits.checkText("a type's", type), patience);
+            return new Handle(name, era, options.creating(Limits.checkText("a type's", type)), patience);
         }
 
         @Override
         public Handle retrying(Patience wanted) {
-            return new Handle(name, era, createAs, wanted);
+            return new Handle(name, era, options, wanted);
         }
 
         @Override
@@ -183,7 +193,7 @@ public final class SourceWriters {
             return prepare(after, record, patience != null, one -> enqueue(List.of(one)));
         }
 
-        /** Sends them all in one step, so that no pause of this thread can end a {@link Replay}. It never waits for room. */
+        /** Sends them all in one step, so that they share calls. It never waits for room. */
         public List<CompletableFuture<Receipt>> sendTogether(List<Following> records) {
             List<Prepared> all = new ArrayList<>();
             try {
@@ -210,7 +220,7 @@ public final class SourceWriters {
             CompletableFuture<Receipt> receipt = new CompletableFuture<>();
             boolean admitted = admit(key.agent(), letter.payload(), waitsForRoom);
             Runnable freeRoom = admitted ? () -> room.release(key.agent(), letter.payload()) : () -> {};
-            SourceEntry entry = new SourceEntry(record, letter, after, createAs, patience, freeRoom, (sent, given) -> {
+            SourceEntry entry = new SourceEntry(record, letter, after, options, patience, freeRoom, (sent, given) -> {
                 observer.ended(name, sent, given);
                 receipt.complete(given);
             });

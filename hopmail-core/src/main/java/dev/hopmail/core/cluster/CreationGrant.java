@@ -1,13 +1,34 @@
 package dev.hopmail.core.cluster;
 
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.node.Identity;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.NavigableSet;
 import java.util.UUID;
 
-/** Lets the sources of one client or host create agents of one type, under names with that prefix. */
-public record CreationGrant(String sender, String type, String prefix) {
+/**
+ * Lets the sources of one client or host create agents of one type, under names with that prefix. A grant with a
+ * {@code source} has neither, and instead lets it send under that source's name and every name below.
+ */
+public record CreationGrant(String sender, String type, String prefix, @Since(8) String source) {
+    public CreationGrant(String sender, String type, String prefix) {
+        this(sender, type, prefix, "");
+    }
+
+    public static CreationGrant ofSource(String sender, String source) {
+        return new CreationGrant(sender, "", "", source);
+    }
+
+    public boolean coversSource(String caller, String name) {
+        return !source.isEmpty() && sender.equals(caller) && new Identity(Identity.Role.SEND, source).owns(name);
+    }
+
+    /** What it allows, for the audit trail. */
+    public String text() {
+        return source.isEmpty() ? "create " + type + " as " + prefix + "*" : "send as " + source;
+    }
+
     public boolean covers(String caller, String agentType, String agent) {
         // Or a sender could use up the id of a broadcast that has yet to be made.
         boolean reserved = agent.startsWith(Names.BROADCASTS) && !prefix.startsWith(Names.BROADCASTS);
@@ -28,7 +49,7 @@ public record CreationGrant(String sender, String type, String prefix) {
     /** A digest, since names are long and entries are kept for good. */
     private String removalPrefix() {
         return "grant:"
-                + UUID.nameUUIDFromBytes(String.join("\n", sender, type, prefix).getBytes(StandardCharsets.UTF_8))
+                + UUID.nameUUIDFromBytes(String.join("\n", sender, type, prefix + source).getBytes(StandardCharsets.UTF_8))
                 + ":";
     }
 

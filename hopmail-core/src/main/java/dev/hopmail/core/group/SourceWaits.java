@@ -1,5 +1,7 @@
 package dev.hopmail.core.group;
 
+import dev.hopmail.core.source.Gap;
+import java.util.stream.Stream;
 import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.DepotStatus;
@@ -11,11 +13,13 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 
-/** Notices records that a leader sees refused again and again. They wait outside the cluster, where no status looks. */
+/** Notices records that a leader sees refused again and again, and counters that jump. Both happen where no status looks. */
 public final class SourceWaits {
     private static final long LONG_NANOS = 30_000_000_000L;
     /** Well over a sender's longest pause between two attempts. */
     private static final long QUIET_NANOS = 15_000_000_000L;
+
+    private static final long GAP_NANOS = 3_600_000_000_000L;
 
     private static final int MOST_KEPT = 4_096;
     private static final int MOST_ALERTS = 20;
@@ -26,10 +30,15 @@ public final class SourceWaits {
 
     private record Wait(Line line, long since, long latest, String reason) {}
 
+    private record Jump(Gap gap, long nanos) {}
+
     private final Env env;
     private final SequencedMap<Call, Line> calls = new LinkedHashMap<>();
     /** The one that has been quiet for longest is first. */
     private final SequencedMap<Line, Wait> waits = new LinkedHashMap<>();
+
+    /** The oldest is first. */
+    private final SequencedMap<Line, Jump> jumps = new LinkedHashMap<>();
 
     SourceWaits(Env env) {
         this.env = env;
@@ -51,6 +60,9 @@ public final class SourceWaits {
             case ServerAnswer.Refused refusal -> refused(line, refusal);
             case AgentAnswer.CopyRefused copy -> refused(line, copy.refusal());
             case AgentAnswer.Ingested ingested -> {
+                if (!ingested.gaps().isEmpty()) {
+                    jumped(line, ingested.gaps().getLast());
+                }
                 ServerAnswer.Refused hindrance = ingested.hindrance();
                 if (hindrance != null && ingested.fates().isEmpty()) {
                     refused(line, hindrance);
@@ -59,6 +71,13 @@ public final class SourceWaits {
                 }
             }
             default -> {}
+        }
+    }
+
+    private void jumped(Line line, Gap gap) {
+        jumps.putLast(line, new Jump(gap, env.nanos()));
+        if (jumps.size() > MOST_ALERTS) {
+            jumps.pollFirstEntry();
         }
     }
 
@@ -78,6 +97,16 @@ public final class SourceWaits {
     }
 
     List<DepotStatus.Alert> alerts() {
+        jumps.values().removeIf(jump -> env.nanos() - jump.nanos() > GAP_NANOS);
+        Stream<DepotStatus.Alert> gaps = jumps.entrySet().stream()
+                .map(each -> new DepotStatus.Alert(
+                        "source-gap",
+                        each.getKey().agent(),
+                        "the counter of " + each.getKey().source() + " has jumped over " + each.getValue().gap().text()));
+        return Stream.concat(waitAlerts(), gaps).toList();
+    }
+
+    private Stream<DepotStatus.Alert> waitAlerts() {
         dropQuiet();
         return waits.values().stream()
                 .filter(wait -> wait.latest() - wait.since() >= LONG_NANOS)
@@ -88,7 +117,6 @@ public final class SourceWaits {
                         wait.line().agent(),
                         "the records of " + wait.line().source() + " have been refused for "
                                 + TimeUnit.NANOSECONDS.toSeconds(wait.latest() - wait.since()) + " s: "
-                                + wait.reason()))
-                .toList();
+                                + wait.reason()));
     }
 }

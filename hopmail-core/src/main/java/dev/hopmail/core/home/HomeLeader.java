@@ -1,5 +1,6 @@
 package dev.hopmail.core.home;
 
+import dev.hopmail.core.route.SourceChecks;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentRequest;
@@ -82,6 +83,12 @@ final class HomeLeader {
     void call(Link link, long id, Identity caller, Request request) {
         switch (request) {
             case AgentRequest.ToAgent toAgent -> {
+                if (toAgent.op() instanceof AgentRequest.Ingest ingest
+                        && SourceChecks.needsRegister(caller, ingest.source(), context.topology())) {
+                    link.send(CallFrame.Return.of(
+                            id, new ServerAnswer.Refused(Problem.DENIED, "a host sends its events through its depot")));
+                    return;
+                }
                 Envelope envelope = desk.admit(link, id, caller, toAgent);
                 if (envelope != null) {
                     route(envelope);

@@ -1,11 +1,15 @@
 package dev.hopmail.core.home;
 
+import dev.hopmail.core.source.Declaration;
+import dev.hopmail.core.source.Deduplicator;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer.Refused;
-import dev.hopmail.core.depot.state.Namesakes;
 import dev.hopmail.core.route.LastLane;
 import dev.hopmail.core.source.Fate;
 import dev.hopmail.core.source.SourceLetter;
@@ -18,7 +22,7 @@ import java.util.stream.Stream;
 
 /** What a home tells the callers of a retired agent. Of a message that was saved, it never says just "retired". */
 final class RetiredAnswers {
-    /** Namesakes are read from disk at each call. With more, one that was not read may have had the event. */
+    /** Other hosts' marks are read from disk at each call. With more, one that was not read may have had the event. */
     private static final int MOST_COMPARED = 16;
 
     private RetiredAnswers() {}
@@ -54,32 +58,45 @@ final class RetiredAnswers {
     }
 
     private static Answer to(AgentRequest.Ingest ingest, Function<String, Stream<LastLane>> lanesOf) {
-        SourceMark mark = lanesOf.apply(ingest.source())
-                .flatMap(lane -> Optional.ofNullable(lane.mark()).stream())
-                .findAny()
-                .orElse(SourceMark.EMPTY);
-        List<LastLane> namesakes = ingest.byHost()
-                ? lanesOf.apply(Namesakes.deviceOf(ingest.source()))
-                        .filter(lane -> lane.mark() != null && !lane.sender().equals(ingest.source()))
-                        .limit(MOST_COMPARED + 1)
-                        .toList()
-                : List.of();
-        return new AgentAnswer.Ingested(
-                ingest.letters().stream()
-                        .map(letter -> fateOf(letter, ingest.source(), mark, namesakes))
-                        .toList(),
-                null);
+        LastMarks marks = new LastMarks(lanesOf);
+        Declaration declared = ingest.declaration();
+        boolean underHostsName = ingest.byHost() && declared.formerName().isEmpty();
+        Deduplicator source = new Deduplicator(
+                ingest.source(), underHostsName ? declared.formerly(ingest.source()) : declared, marks);
+        List<Fate> fates = ingest.letters().stream()
+                .map(letter -> Objects.requireNonNullElse(source.judge(letter), Fate.RETIRED))
+                .map(fate -> marks.someUnread && (fate == Fate.RETIRED || fate == Fate.REUSED)
+                        ? Fate.REPORTED_ELSEWHERE
+                        : fate)
+                .toList();
+        return new AgentAnswer.Ingested(fates, null, source.gaps());
     }
 
-    private static Fate fateOf(SourceLetter letter, String source, SourceMark own, List<LastLane> namesakes) {
-        Fate fate = own.hasPassed(letter) ? own.ofRepeat(letter) : Fate.RETIRED;
-        if (fate != Fate.RETIRED && fate != Fate.REUSED) {
-            return fate;
+    private static final class LastMarks implements Deduplicator.Marks {
+        private final Function<String, Stream<LastLane>> lanesOf;
+        private boolean someUnread;
+
+        LastMarks(Function<String, Stream<LastLane>> lanesOf) {
+            this.lanesOf = lanesOf;
         }
-        boolean elsewhere = namesakes.size() > MOST_COMPARED
-                || namesakes.stream()
-                        .anyMatch(lane -> Namesakes.mayHaveHad(
-                                letter, source, own, lane.sender(), Objects.requireNonNull(lane.mark())));
-        return elsewhere ? Fate.REPORTED_ELSEWHERE : fate;
+
+        @Override
+        public @Nullable SourceMark of(String source) {
+            return lanesOf.apply(source)
+                    .flatMap(lane -> Stream.ofNullable(lane.mark()))
+                    .findAny()
+                    .orElse(null);
+        }
+
+        @Override
+        public Map<String, SourceMark> atAnyHost(String rest) {
+            Map<String, SourceMark> found = new LinkedHashMap<>();
+            lanesOf.apply(rest)
+                    .filter(lane -> lane.mark() != null)
+                    .limit(MOST_COMPARED + 2)
+                    .forEach(lane -> found.put(lane.sender(), Objects.requireNonNull(lane.mark())));
+            someUnread |= found.size() > MOST_COMPARED + 1;
+            return found;
+        }
     }
 }

@@ -3,7 +3,7 @@ package dev.hopmail.core.home;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.Out;
-import dev.hopmail.core.depot.state.Namesakes;
+import dev.hopmail.core.source.DeviceNames;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.SpillDisk;
 import dev.hopmail.core.route.LastLane;
@@ -82,7 +82,7 @@ final class Tombstones {
                 item -> item instanceof HomeItem.Name name && name.agent().equals(agent));
     }
 
-    /** Those of one sender, or of one {@linkplain Namesakes#deviceOf device}. Pages are read as they are needed. */
+    /** Those of one sender, or of one {@linkplain DeviceNames#withoutHost device}. Pages are read as they are needed. */
     Stream<LastLane> lastLanes(HomeItem.Name retired, String key) {
         long hash = hash(key, 0);
         return lanesOf(retired, page -> page.mayHave(hash))
@@ -90,7 +90,7 @@ final class Tombstones {
     }
 
     private static List<String> keysOf(LastLane lane) {
-        return List.of(lane.sender(), Namesakes.deviceOf(lane.sender()));
+        return List.of(lane.sender(), DeviceNames.withoutHost(lane.sender()));
     }
 
     private Stream<LastLane> lanesOf(HomeItem.Name retired, Predicate<Bucket> wanted) {

@@ -1,5 +1,8 @@
 package dev.hopmail.core.host;
 
+import dev.hopmail.core.source.DeviceNames;
+import dev.hopmail.core.node.Feature;
+import java.util.concurrent.ConcurrentHashMap;
 import dev.hopmail.api.Connector;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
@@ -46,6 +49,10 @@ final class Inlets {
     /** Handed over by other threads. They must run even if the host's thread ends first, so that every record has a receipt. */
     private final Queue<Runnable> handed = new ConcurrentLinkedQueue<>();
 
+    private final Map<String, String> connectorOf = new ConcurrentHashMap<>();
+    /** By source, the events that were unsettled when the host stopped. */
+    private final Map<String, Long> dropped = new ConcurrentHashMap<>();
+
     private final Set<String> warned = new HashSet<>();
     private final SourceWriters sources;
     private @Nullable Link uplink;
@@ -54,6 +61,7 @@ final class Inlets {
     private String lastUnlogged = "";
     private boolean started;
     private boolean ended;
+    private volatile boolean stopping;
 
     Inlets(Env env, String host, Map<String, Connector> connectors) {
         this.env = env;
@@ -76,6 +84,11 @@ final class Inlets {
 
                 @Override
                 public Source source(String device) {
+                    String other = connectorOf.putIfAbsent(device, name);
+                    if (other != null && !other.equals(name)) {
+                        throw new IllegalArgumentException("the connectors " + other + " and " + name
+                                + " both report a device named " + device + "; give each device a name of its own");
+                    }
                     return sources.open(host + "/" + name + "/" + device, era).retrying(Inlets.this::keepsTrying);
                 }
             }));
@@ -106,8 +119,19 @@ final class Inlets {
         pending.put(id, answer);
         env.schedule(
                 PATIENCE_NANOS + PATIENCE_NANOS_A_BYTE * (uplink.backlogBytes() + ingest.bytes()), () -> expire(id));
-        uplink.send(new CallFrame.Call(id, new AgentRequest.ToAgent(agent, 0, ingest), null));
+        uplink.send(new CallFrame.Call(id, new AgentRequest.ToAgent(agent, 0, named(ingest, uplink)), null));
         return answer;
+    }
+
+    /** Writers know a device as {@code HOST/CONNECTOR/DEVICE}, which is also its source's name below level 8. */
+    private static AgentRequest.Ingest named(AgentRequest.Ingest ingest, Link link) {
+        return Feature.SOURCE_EPOCHS.existsAt(link.level())
+                ? ingest.as(deviceSource(ingest.source()), ingest.declaration().formerly(ingest.source()))
+                : ingest;
+    }
+
+    private static String deviceSource(String formerName) {
+        return DeviceNames.sourceOf(formerName.split("/", 3)[2]);
     }
 
     void sessionEnded() {
@@ -135,13 +159,19 @@ final class Inlets {
 
     /** Its connector may not look at receipts. From any thread. */
     private void report(String source, SourceRecord event, Receipt receipt) {
-        if (receipt.status() == Receipt.Status.SAVED) {
+        String device = deviceSource(source);
+        if (receipt.status() == Receipt.Status.SAVED && receipt.missed() == 0) {
             return;
         }
-        boolean compared = receipt.detail().isEmpty();
-        String text = "Event " + event.position() + " of " + source + " was not delivered to " + event.agent() + ": "
-                + (compared ? "it has had that one" : receipt.detail());
-        var _ = handOver(() -> warn(source + " " + receipt.problem() + " " + compared, text));
+        String text = receipt.missed() > 0
+                ? "The counter of " + device + " has jumped: " + receipt.detail()
+                : "Event " + event.position() + " of " + device + " was not delivered to " + event.agent() + ": "
+                        + (receipt.detail().isEmpty() ? "it has had that one" : receipt.detail());
+        String subject = device + " " + receipt.problem() + " " + receipt.detail().isEmpty();
+        if (stopping && !Source.settles(receipt)) {
+            dropped.merge(device, 1L, Long::sum);
+        }
+        var _ = handOver(() -> warn(subject, text));
     }
 
     private void warn(String subject, String text) {
@@ -172,8 +202,14 @@ final class Inlets {
             }
             ended = true;
         }
+        stopping = true;
         runHanded();
         sources.close();
+        new TreeMap<>(dropped)
+                .forEach((source, count) -> LOG.warn(
+                        "This host stops with {} events of {} that may not be saved. They are lost unless the device reports them again",
+                        count,
+                        source));
         if (started) {
             connectors.values().forEach(Connector::stop);
         }

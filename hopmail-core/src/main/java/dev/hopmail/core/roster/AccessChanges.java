@@ -77,7 +77,11 @@ final class AccessChanges {
         }
         if (allowed) {
             Limits.checkName("a sender's", grant.sender());
-            Limits.checkText("a type's", grant.type());
+            if (grant.source().isEmpty()) {
+                Limits.checkText("a type's", grant.type());
+            } else if (!grant.equals(CreationGrant.ofSource(grant.sender(), Limits.checkName("a source's", grant.source())))) {
+                throw new IllegalArgumentException("a grant names a type or a source, and not both");
+            }
             if (!grant.prefix().isEmpty()) {
                 Limits.checkName("an agent's", grant.prefix());
             }
@@ -98,7 +102,7 @@ final class AccessChanges {
         decision.audit(
                 allowed ? "allow" : "disallow",
                 grant.sender(),
-                "create " + grant.type() + " as " + grant.prefix() + "*");
+                grant.text());
     }
 
     void put(RosterRequest.PutToken token, Headroom headroom) {

@@ -1,5 +1,7 @@
 package dev.hopmail.core.route;
 
+import dev.hopmail.core.source.Declaration;
+import dev.hopmail.core.source.DeviceNames;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentRequest;
@@ -18,6 +20,13 @@ public final class SourceChecks {
     /** Links join one era only, so records that enter in the right one are judged in it. */
     static ServerAnswer.@Nullable Refused refusal(
             Identity caller, AgentRequest.Ingest ingest, Era era, Topology topology) {
+        String source = Limits.checkName("a source's", ingest.source());
+        Declaration declared = ingest.declaration();
+        declared.epoch().check();
+        if (!declared.formerName().isEmpty()
+                && !(caller.role() == Identity.Role.HOST && caller.owns(Limits.checkName("a source's", declared.formerName())))) {
+            throw new IllegalArgumentException("only a host's own events have a former name");
+        }
         // Agents keep a removed host's positions, so this client's records could pass for duplicates.
         if (caller.may(Identity.Role.READ) && topology.removedHost(caller.name())) {
             return new ServerAnswer.Refused(
@@ -25,11 +34,11 @@ public final class SourceChecks {
                     caller.name()
                             + " was a host's name, and its sources are that host's; give this client another name");
         }
-        if (!caller.owns(Limits.checkName("a source's", ingest.source()))) {
+        if (!caller.owns(source) && !isGranted(caller, source, topology) && !needsRegister(caller, source, topology)) {
             return new ServerAnswer.Refused(
                     Problem.DENIED,
-                    "the sources of %1$s are named %1$s or %1$s/NAME, not %2$s"
-                            .formatted(caller.name(), ingest.source()));
+                    "the sources of %1$s are named %1$s or %1$s/NAME, not %2$s; an admin can allow that with: hopmail allow %1$s --source %3$s"
+                            .formatted(caller.name(), source, source.split("/", 2)[0]));
         }
         if (ingest.era() != era.number()) {
             return new ServerAnswer.Refused(
@@ -46,6 +55,17 @@ public final class SourceChecks {
         }
         ingest.letters().forEach(SourceChecks::check);
         return null;
+    }
+
+    /** Whether only the device register can let that caller send under that name. A depot's leader asks it. */
+    public static boolean needsRegister(Identity caller, String source, Topology topology) {
+        return caller.role() == Identity.Role.HOST
+                && !DeviceNames.deviceOf(source).isEmpty()
+                && !isGranted(caller, source, topology);
+    }
+
+    private static boolean isGranted(Identity caller, String source, Topology topology) {
+        return topology.map().grants().stream().anyMatch(grant -> grant.coversSource(caller.name(), source));
     }
 
     /** Throws {@link IllegalArgumentException} for a letter that can never be saved. */

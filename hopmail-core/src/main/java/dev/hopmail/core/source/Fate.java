@@ -7,17 +7,17 @@ public enum Fate {
     SAVED,
     /** The record that was saved at its position is this very one. */
     DUPLICATE,
-    /** Its position is no longer remembered, and it has no time, or none later than the last record's. */
+    /** As {@link #UNPROVEN}, and its time is no later than the last record's. Only given below level 8. */
     PRESUMED_DUPLICATE,
     /** It was never saved, and its position has passed. */
     REUSED,
     /** It cannot be compared, and its source has reused positions, left some out near it, or been forgotten. */
     DOUBTFUL,
     RETIRED,
-    /** Its position is no longer remembered, and its time is later than the last record's, though not the newest. */
+    /** Its position has passed, and nothing contradicts it. It is a duplicate if its source has declared how it numbers. */
     @Since(value = 7, earlier = "DOUBTFUL")
     UNPROVEN,
-    /** It was not saved, since another host seems to have reported it for the same device. */
+    /** It was not saved, since it may have come before its source declared its epochs or took its device's name. */
     @Since(value = 7, earlier = "DOUBTFUL")
     REPORTED_ELSEWHERE
 }

@@ -7,12 +7,14 @@ import java.util.Optional;
  * The stretches of a source in which records were left out, as pairs of the saved positions around them. Past four, the
  * oldest two become one, which then covers saved records too.
  */
-final class Holes {
+public final class Holes {
+    public static final long[] NONE = {};
+
     private static final int MOST_BOUNDS = 8;
 
     private Holes() {}
 
-    static long[] with(long[] holes, long below, long above) {
+    public static long[] with(long[] holes, long below, long above) {
         if (above == below + 1) {
             return holes;
         }
@@ -25,7 +27,7 @@ final class Holes {
         return next;
     }
 
-    static Optional<Fate> fateAt(long[] holes, long position) {
+    public static Optional<Fate> fateAt(long[] holes, long position) {
         for (int i = 0; i < holes.length; i += 2) {
             if (position > holes[i] && position < holes[i + 1]) {
                 return Optional.of(i == 0 && holes.length == MOST_BOUNDS ? Fate.DOUBTFUL : Fate.REUSED);

@@ -15,8 +15,7 @@ public record SourceLetter(
         int digest,
         Payload payload,
         @Nullable String traceparent,
-        @Since(PASSING_LEVEL) boolean passesOne) {
-    public static final int PASSING_LEVEL = 7;
+        @Since(7) boolean passesOne) {
     public static final long NO_TIME = 0;
 
     public SourceLetter(long position, long micros, int digest, Payload payload, @Nullable String traceparent) {

@@ -1,5 +1,6 @@
 package dev.hopmail.core.source;
 
+import java.util.Optional;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.Out;
 
@@ -7,21 +8,15 @@ import dev.hopmail.core.codec.Out;
  * Which positions a source has saved, as far back as fits. It holds the saved positions around each step of more than one,
  * newest first, and each as its distance from the one before. So a counter that leaves nothing out takes one step.
  */
-final class Stretches {
-    enum Finding {
-        SAVED,
-        LEFT_OUT,
-        UNKNOWN
-    }
-
-    static final byte[] NONE = {};
+public final class Stretches {
+    public static final byte[] NONE = {};
 
     private static final int ENOUGH_BYTES = 256;
 
     private Stretches() {}
 
     /** {@code below} is {@link SourceMark#NONE} for a source's first record, which begins the first stretch. */
-    static byte[] with(byte[] stretches, long below, long above) {
+    public static byte[] with(byte[] stretches, long below, long above) {
         if (above == below + 1 && stretches.length > 0) {
             return stretches;
         }
@@ -36,17 +31,17 @@ final class Stretches {
         return next.toBytes();
     }
 
-    /** For a position up to the last that was saved. */
-    static Finding at(byte[] stretches, long position) {
+    /** The fate of a record that was or may have been left out, at a position up to the last. Beyond their reach, the holes decide. */
+    public static Optional<Fate> ofLeftOut(byte[] stretches, long[] holes, long position) {
         In steps = new In(stretches);
         long below = 0;
         for (boolean newest = true; steps.hasMore(); newest = false) {
             long above = newest ? steps.readLong() : below - steps.readLong();
             below = above - steps.readLong();
             if (position >= below) {
-                return position > below && position < above ? Finding.LEFT_OUT : Finding.SAVED;
+                return position > below && position < above ? Optional.of(Fate.REUSED) : Optional.empty();
             }
         }
-        return Finding.UNKNOWN;
+        return Holes.fateAt(holes, position);
     }
 }

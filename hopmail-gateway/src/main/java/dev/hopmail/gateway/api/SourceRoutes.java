@@ -52,14 +52,14 @@ final class SourceRoutes {
                     Stream.of("agent", "position", "after", "time"), Payloads.FIELDS.stream())
             .toList();
 
-    /** As a {@link Verdict}. {@code retry} says that the record must be sent again before any later one, and {@code provable} that a later request may show it to be a duplicate. */
+    /** As a {@link Verdict}. {@code retry} says that the record must be sent again before any later one. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     record RecordReceipt(
             String agent,
             long position,
             Verdict.Outcome outcome,
             @Nullable Boolean retry,
-            @Nullable Boolean provable,
+            @Nullable Long missed,
             @Nullable String code,
             @Nullable String detail) {
         static RecordReceipt of(SourceRecord record, Receipt receipt) {
@@ -69,7 +69,7 @@ final class SourceRoutes {
                     record.position(),
                     verdict.outcome(),
                     receipt.acknowledged() ? null : needsRetry(receipt),
-                    SourceWriters.lacksOnlyRestOfReplay(receipt) ? true : null,
+                    receipt.missed() == 0 ? null : receipt.missed(),
                     verdict.code(),
                     receipt.detail().isEmpty() ? null : receipt.detail());
         }
@@ -78,12 +78,12 @@ final class SourceRoutes {
     private SourceRoutes() {}
 
     private static void send(Call call) {
-        Fields body = call.body("source", "era", "createAs", "messages");
+        Fields body = call.body("source", "era", "neverRestarts", "boot", "epoch", "countsFrom", "createAs", "messages");
         body.require(
                 body.has("era"),
                 "era",
                 "the era that is stored with the source's offset, or for a new source that of GET /v1/era");
-        SourceWriters.Handle plain = call.client().separateSources().open(body.text("source"), body.integer("era"));
+        SourceWriters.Handle plain = declared(call.client().separateSources().open(body.text("source"), body.integer("era")), body);
         SourceWriters.Handle source = body.has("createAs") ? plain.creating(body.text("createAs")) : plain;
         List<Fields> messages = body.objects("messages", FIELDS);
         body.require(
@@ -112,6 +112,22 @@ final class SourceRoutes {
                     .with("receipts", told);
         }
         call.answer(Map.of("receipts", told));
+    }
+
+    private static SourceWriters.Handle declared(SourceWriters.Handle plain, Fields body) {
+        boolean neverRestarts = body.has("neverRestarts") && body.bool("neverRestarts");
+        body.require(!body.has("boot") || !body.has("epoch"), "epoch", "left out if there is a boot");
+        body.require(
+                !neverRestarts || !(body.has("boot") || body.has("epoch")),
+                "neverRestarts",
+                "left out if there is a boot or an epoch");
+        SourceWriters.Handle source = body.has("countsFrom") ? plain.counting(body.integer("countsFrom")) : plain;
+        if (body.has("boot")) {
+            return source.boot(body.text("boot"));
+        } else if (body.has("epoch")) {
+            return source.epoch(body.integer("epoch"));
+        }
+        return neverRestarts ? source.neverRestarts() : source;
     }
 
     private static boolean needsRetry(Receipt receipt) {
@@ -148,8 +164,9 @@ final class SourceRoutes {
     }
 
     private static void allow(Call call, boolean allowed) {
-        Fields body = call.body("sender", "type", "prefix");
-        CreationGrant grant = new CreationGrant(body.text("sender"), body.text("type"), body.text("prefix"));
+        Fields body = call.body("sender", "type", "prefix", "source");
+        body.require(!body.has("source") || !(body.has("type") || body.has("prefix")), "source", "left out if there is a type or a prefix");
+        CreationGrant grant = body.has("source") ? CreationGrant.ofSource(body.text("sender"), body.text("source")) : new CreationGrant(body.text("sender"), body.text("type"), body.text("prefix"));
         call.operator(grant).allow(grant, allowed);
         call.context().status(204);
     }

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.host;
 
+import dev.hopmail.core.source.DeviceNames;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Payload;
@@ -96,11 +97,11 @@ final class ConnectorThread implements Connector, AutoCloseable {
 
                     @Override
                     public Source source(String device) {
-                        String source = inlet.host() + "/" + name + "/" + device;
+                        String source = DeviceNames.sourceOf(device);
                         return new Relayed(
                                 inlet.source(device),
                                 receipts,
-                                (event, receipt) -> deadEvents.review(source, event, receipt));
+                                (epoch, event, receipt) -> deadEvents.review(source, epoch, event, receipt), "");
                     }
                 }));
     }
@@ -117,8 +118,12 @@ final class ConnectorThread implements Connector, AutoCloseable {
         });
     }
 
+    private interface Review {
+        Receipt apply(String epoch, SourceRecord event, Receipt receipt);
+    }
+
     /** Gives receipts off the host's thread, since a connector may block as it acknowledges an event. */
-    private record Relayed(Source source, Executor receipts, BiFunction<SourceRecord, Receipt, Receipt> review)
+    private record Relayed(Source source, Executor receipts, Review review, String epoch)
             implements Source {
         @Override
         public CompletableFuture<Receipt> send(SourceRecord given) {
@@ -127,17 +132,37 @@ final class ConnectorThread implements Connector, AutoCloseable {
                     new Payload(given.payload().kind(), given.payload().bytes().clone());
             SourceRecord record =
                     new SourceRecord(given.agent(), given.position(), given.time(), payload, given.traceparent());
-            return source.send(record).thenApplyAsync(receipt -> review.apply(record, receipt), receipts);
+            return source.send(record).thenApplyAsync(receipt -> review.apply(epoch, record, receipt), receipts);
+        }
+
+        @Override
+        public Source neverRestarts() {
+            return new Relayed(source.neverRestarts(), receipts, review, epoch);
+        }
+
+        @Override
+        public Source boot(String id) {
+            return new Relayed(source.boot(id), receipts, review, "boot " + id);
+        }
+
+        @Override
+        public Source epoch(long number) {
+            return new Relayed(source.epoch(number), receipts, review, "epoch " + number);
+        }
+
+        @Override
+        public Source counting(long first) {
+            return new Relayed(source.counting(first), receipts, review, epoch);
         }
 
         @Override
         public Source creating(String type) {
-            return new Relayed(source.creating(type), receipts, review);
+            return new Relayed(source.creating(type), receipts, review, epoch);
         }
 
         @Override
         public Source retrying(Patience patience) {
-            return new Relayed(source.retrying(patience), receipts, review);
+            return new Relayed(source.retrying(patience), receipts, review, epoch);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.host;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Source;
@@ -24,6 +25,7 @@ final class DeadEvents {
 
     record Mail(
             String source,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) String epoch,
             String agent,
             long position,
             @Nullable String time,
@@ -40,10 +42,10 @@ final class DeadEvents {
     }
 
     /** The receipt for its connector. It settles a dead letter only once that is synced, since the device then forgets it. */
-    Receipt review(String source, SourceRecord event, Receipt receipt) {
+    Receipt review(String source, String epoch, SourceRecord event, Receipt receipt) {
         return folder == null || receipt.acknowledged() || !Source.settles(receipt)
                 ? receipt
-                : keep(folder, lineOf(source, event, receipt), receipt);
+                : keep(folder, lineOf(source, epoch, event, receipt), receipt);
     }
 
     private synchronized Receipt keep(Path in, Line line, Receipt receipt) {
@@ -64,14 +66,14 @@ final class DeadEvents {
         }
     }
 
-    private static Line lineOf(String source, SourceRecord event, Receipt receipt) {
+    private static Line lineOf(String source, String epoch, SourceRecord event, Receipt receipt) {
         return new Line(
                 Instant.now().toString(),
                 String.valueOf(receipt.problem()).toLowerCase(Locale.ROOT).replace('_', '-'),
                 receipt.status() == Receipt.Status.UNKNOWN ? "maybe" : "never",
                 receipt.detail(),
                 new Mail(
-                        source,
+                        source, epoch,
                         event.agent(),
                         event.position(),
                         Objects.toString(event.time(), null),

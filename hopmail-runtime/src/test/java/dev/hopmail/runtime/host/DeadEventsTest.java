@@ -21,8 +21,8 @@ class DeadEventsTest {
     void aDeadLetterFollowsATornLineWhole(@TempDir Path folder) throws IOException {
         Path file = Files.writeString(folder.resolve(DeadEvents.FILE), "{\"ti");
         DeadEvents dead = new DeadEvents(folder);
-        dead.review("h/rtu/r", TRIP, new Receipt(Receipt.Status.SAVED, 41, null, ""));
-        assertThat(dead.review("h/rtu/r", TRIP, RETIRED)).isEqualTo(RETIRED);
+        dead.review("h/rtu/r", "", TRIP, new Receipt(Receipt.Status.SAVED, 41, null, ""));
+        assertThat(dead.review("h/rtu/r", "", TRIP, RETIRED)).isEqualTo(RETIRED);
         assertThat(Files.readAllLines(file))
                 .hasSize(2)
                 .last()
@@ -32,7 +32,7 @@ class DeadEventsTest {
 
     @Test
     void oneThatCannotBeKeptStaysUnsettled(@TempDir Path folder) {
-        assertThat(Source.settles(new DeadEvents(folder.resolve("missing")).review("h/rtu/r", TRIP, RETIRED)))
+        assertThat(Source.settles(new DeadEvents(folder.resolve("missing")).review("h/rtu/r", "", TRIP, RETIRED)))
                 .isFalse();
     }
 }

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader;
 
+import dev.hopmail.core.depot.leader.host.DeviceRights;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
@@ -113,6 +114,7 @@ public final class DepotLeader implements DepotEvents {
     private final Uplinks uplinks;
     private final Distributions distributions;
     private final Desk desk;
+    private final DeviceRights deviceRights;
     private final Router router;
     private final OutboxSender outboxes;
     private final EarlyDelivery earlyDelivery;
@@ -169,6 +171,7 @@ public final class DepotLeader implements DepotEvents {
         this.uplinks = uplinks;
         this.distributions = distributions;
         desk = new Desk(context);
+        deviceRights = new DeviceRights(context, mapCheck);
         router = new Router(context, state, hints, this::deliver, this::fromGroup);
         memory = new MemoryGuard(context);
         copies = new StateCopies(context);
@@ -257,6 +260,7 @@ public final class DepotLeader implements DepotEvents {
         rounds.stop();
         router.stop();
         rescue.stop();
+        deviceRights.stop();
         leavingHosts.stop();
         state.forEach(state.totals.directory, agent -> agent.session = null);
     }
@@ -266,7 +270,7 @@ public final class DepotLeader implements DepotEvents {
             case AgentRequest.ToAgent toAgent -> {
                 Envelope envelope = desk.admit(link, id, caller, toAgent);
                 if (envelope != null) {
-                    router.route(envelope);
+                    deviceRights.admit(caller, envelope, desk, router::route);
                 }
             }
             case ServerRequest.ListResidents list ->
@@ -582,6 +586,7 @@ public final class DepotLeader implements DepotEvents {
     }
 
     public void tick() {
+        deviceRights.tick();
         router.tick();
         earlyDelivery.tick(admission.holding());
         hosts.tick();

@@ -343,7 +343,7 @@ public final class ClientRules {
             }
             case FORGET_SOURCES, RESTART_SOURCES -> {
                 return SourceRules.forget(
-                        agent, command.argument(), command.verb() == AgentRequest.Verb.FORGET_SOURCES);
+                        rules, agent, command.argument(), command.verb() == AgentRequest.Verb.FORGET_SOURCES);
             }
             case RECALL, DISCARD -> {
                 String receiver = command.argument();

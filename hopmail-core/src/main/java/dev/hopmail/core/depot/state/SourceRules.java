@@ -1,5 +1,11 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.core.source.Deduplicator;
+import dev.hopmail.core.source.EpochMark;
+import dev.hopmail.core.source.Progress;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.Objects;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.SourcePosition;
@@ -7,7 +13,7 @@ import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer;
-import dev.hopmail.core.depot.state.compat.Format6Marks;
+import dev.hopmail.core.depot.state.compat.Format7Marks;
 import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.node.Identity;
@@ -18,58 +24,146 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Applies the records of sources. No source holds a lease or an epoch, so any number of its readers may run at once. */
+/** Applies the records of sources. No reader holds a lease, so any number of them may run at once. */
 public final class SourceRules {
+    private record ResidentMarks(Resident agent) implements Deduplicator.Marks {
+        @Override
+        public @Nullable SourceMark of(String source) {
+            return agent.sources.get(source);
+        }
+
+        @Override
+        public Map<String, SourceMark> atAnyHost(String rest) {
+            Map<String, SourceMark> found = new LinkedHashMap<>(0);
+            agent.sources.forEach((source, mark) -> {
+                if (source.endsWith(rest) && source.indexOf('/') == source.length() - rest.length()) {
+                    found.put(source, mark);
+                }
+            });
+            return found;
+        }
+    }
+
     private SourceRules() {}
 
     static Answer ingest(Rules rules, Resident agent, AgentRequest.Ingest ingest, String caller) {
-        SourceMark mark = markOf(agent, ingest.source());
-        boolean old = rules.follows(OldRule.MARKS_WITHOUT_HOLES);
-        String sender = "@" + ingest.source();
+        if (rules.follows(OldRule.SOURCES_GUESSED)) {
+            return ingestInFormat7(rules, agent, ingest, caller);
+        } else if (ingest.byHost() && ingest.declaration().formerName().isEmpty() && !agent.sources.isEmpty()) {
+            // It left its host below level 8, and a later copy may have been saved under the device's name.
+            return new AgentAnswer.Ingested(
+                    List.of(),
+                    new ServerAnswer.Refused(Problem.OVERLOADED, "its host must send it under its device's name"));
+        }
+        Deduplicator source = deduplicator(agent, ingest);
         List<Fate> fates = new ArrayList<>(ingest.letters().size());
         ServerAnswer.Refused hindrance = null;
-        Namesakes namesakes = new Namesakes(agent, ingest);
+        boolean begun = false;
         for (SourceLetter letter : ingest.letters()) {
-            Fate fate = mark.hasPassed(letter) ? mark.ofRepeat(letter) : null;
-            if ((fate == null || fate == Fate.REUSED) && namesakes.mayHaveHad(letter, mark)) {
-                fates.add(Fate.REPORTED_ELSEWHERE);
-            } else if (fate != null) {
-                mark = fate == Fate.REUSED && (old || mark.showsReuse(letter)) ? mark.afterReuse() : mark;
-                fates.add(fate);
-            } else if (agent.mailbox().closed()) {
-                fates.add(Fate.RETIRED);
-            } else {
-                hindrance = hindrance(agent, ingest, mark, caller);
+            Fate fate = orRetired(agent, source.judge(letter));
+            if (fate == null) {
+                hindrance = begun ? null : begin(agent, ingest, source);
                 if (hindrance != null) {
                     break;
                 }
-                mark = namesakes.afterSaving(
-                        letter, mark, mark.with(letter, ingest.era(), old ? Format6Marks.FIRST : SourceMark.FIRST));
-                long sent = letter.micros() == SourceLetter.NO_TIME
-                        ? rules.micros
-                        : Math.min(letter.micros(), rules.micros);
-                rules.save(
-                        agent,
-                        new Entry.Letter(
-                                sender, agent.mailbox().nextNumber(), sent, letter.payload(), letter.traceparent()));
-                fates.add(Fate.SAVED);
+                begun = true;
+                source.saved(letter, ingest.era());
+                fate = save(rules, agent, ingest, letter);
             }
+            fates.add(fate);
         }
-        if (mark.last() != SourceMark.NONE) {
-            agent.markSource(ingest.source(), old ? Format6Marks.of(mark) : mark);
+        keep(agent, ingest, source.mark());
+        return new AgentAnswer.Ingested(fates, hindrance, source.gaps());
+    }
+
+    private static Answer ingestInFormat7(Rules rules, Resident agent, AgentRequest.Ingest ingest, String caller) {
+        Format7Marks source =
+                new Format7Marks(ingest, new ResidentMarks(agent), rules.follows(OldRule.MARKS_WITHOUT_HOLES));
+        List<Fate> fates = new ArrayList<>(ingest.letters().size());
+        ServerAnswer.Refused hindrance = null;
+        for (SourceLetter letter : ingest.letters()) {
+            Fate fate = orRetired(agent, source.judge(letter));
+            if (fate == null) {
+                hindrance = hindrance(agent, ingest, source.last(), caller);
+                if (hindrance != null) {
+                    break;
+                }
+                source.saved(letter);
+                fate = save(rules, agent, ingest, letter);
+            }
+            fates.add(fate);
         }
+        keep(agent, ingest, source.mark());
         return new AgentAnswer.Ingested(fates, hindrance);
     }
 
+    private static Deduplicator deduplicator(Resident agent, AgentRequest.Ingest ingest) {
+        return new Deduplicator(ingest.source(), ingest.declaration(), new ResidentMarks(agent));
+    }
+
+    private static @Nullable Fate orRetired(Resident agent, @Nullable Fate fate) {
+        return fate == null && agent.mailbox().closed() ? Fate.RETIRED : fate;
+    }
+
+    private static Fate save(Rules rules, Resident agent, AgentRequest.Ingest ingest, SourceLetter letter) {
+        long sent = letter.micros() == SourceLetter.NO_TIME ? rules.micros : Math.min(letter.micros(), rules.micros);
+        rules.save(
+                agent,
+                new Entry.Letter(
+                        "@" + ingest.source(),
+                        agent.mailbox().nextNumber(),
+                        sent,
+                        letter.payload(),
+                        letter.traceparent()));
+        return Fate.SAVED;
+    }
+
+    private static void keep(Resident agent, AgentRequest.Ingest ingest, @Nullable SourceMark mark) {
+        if (mark != null) {
+            agent.markSource(ingest.source(), mark);
+        }
+    }
+
+    /** Makes room for the call's first new letter, or says why that must wait. */
+    private static ServerAnswer.@Nullable Refused begin(
+            Resident agent, AgentRequest.Ingest ingest, Deduplicator source) {
+        String conflict = source.conflict();
+        if (conflict != null) {
+            return new ServerAnswer.Refused(Problem.CONFLICT, conflict);
+        }
+        // A device's name or a granted one is not its caller's own.
+        String owner = ingest.source().split("/", 2)[0];
+        ServerAnswer.Refused hindrance = hindrance(agent, ingest, source.last(), owner);
+        if (hindrance != null || !source.beginsEpoch() || !hasNoRoomForEpoch(agent, source.epochs())) {
+            return hindrance;
+        } else if (ingest.declaration().epoch().isOfLog()) {
+            source.dropOldestEpoch();
+            return null;
+        }
+        return new ServerAnswer.Refused(
+                Problem.OVERLOADED,
+                agent.name + " has no room for another boot of " + ingest.source() + ", of which it keeps "
+                        + source.epochs() + "; an admin can free it with: hopmail sources AGENT --forget SOURCE");
+    }
+
+    private static boolean hasNoRoomForEpoch(Resident agent, int kept) {
+        return kept >= Limits.EPOCHS
+                || (kept >= Limits.RESERVED_EPOCHS
+                        && agent.sources.values().stream()
+                                        .mapToLong(mark -> mark.current().epochs().size())
+                                        .sum()
+                                >= Limits.AGENTS_EPOCHS);
+    }
+
     private static ServerAnswer.@Nullable Refused hindrance(
-            Resident agent, AgentRequest.Ingest ingest, SourceMark mark, String caller) {
-        if (ingest.after() > mark.last()) {
+            Resident agent, AgentRequest.Ingest ingest, long last, String owner) {
+        if (ingest.after() > last) {
             return new ServerAnswer.Refused(
                     Problem.OUT_OF_ORDER, "position " + ingest.after() + " must be saved first");
         }
         if (!agent.sources.containsKey(ingest.source())
                 && agent.sources.size() >= Limits.SOURCES
-                && under(agent, caller).size() >= Limits.RESERVED_LANES) {
+                && under(agent, owner).size() >= Limits.RESERVED_LANES) {
             return new ServerAnswer.Refused(
                     Problem.OVERLOADED,
                     agent.name + " has its limit of " + Limits.SOURCES
@@ -78,31 +172,33 @@ public final class SourceRules {
         return null;
     }
 
-    /** Whether it has a letter that would need room in the mailbox. */
+    /** Whether it may have a letter that would need room in the mailbox. */
     public static boolean maySave(Resident agent, AgentRequest.Ingest ingest) {
-        SourceMark mark = markOf(agent, ingest.source());
-        return !agent.mailbox().closed() && !ingest.letters().stream().allMatch(mark::hasPassed);
-    }
-
-    private static SourceMark markOf(Resident agent, String source) {
-        return agent.sources.getOrDefault(source, SourceMark.EMPTY);
+        long last = deduplicator(agent, ingest).last();
+        return !agent.mailbox().closed() && ingest.letters().stream().anyMatch(letter -> letter.position() > last);
     }
 
     /** Obeys an order to forget, or says why it cannot. */
-    static @Nullable String forget(Resident agent, String name, boolean acceptsRepeats) {
+    static @Nullable String forget(Rules rules, Resident agent, String name, boolean acceptsRepeats) {
         List<String> sources = under(agent, name);
-        for (String source : sources) {
-            if (!acceptsRepeats && !markOf(agent, source).hasTimes()) {
-                return "the records of " + source + " have no time, so a late copy of one would take effect again;"
-                        + " give the source a new name, or accept repeats";
+        if (acceptsRepeats) {
+            sources.forEach(agent::forgetSource);
+        } else {
+            Map<String, SourceMark> next = new LinkedHashMap<>();
+            for (String source : sources) {
+                SourceMark mark = Objects.requireNonNull(agent.sources.get(source));
+                Progress forgotten = mark.current().forgotten();
+                if (forgotten == null) {
+                    return "the records of " + source + " have no time, so a late copy of one would take effect again;"
+                            + " give the source a new name, or accept repeats";
+                }
+                next.put(
+                        source,
+                        rules.follows(OldRule.SOURCES_GUESSED)
+                                ? Format7Marks.forgotten(mark)
+                                : SourceMark.of(forgotten));
             }
-        }
-        for (String source : sources) {
-            if (acceptsRepeats) {
-                agent.forgetSource(source);
-            } else {
-                agent.markSource(source, markOf(agent, source).forgotten());
-            }
+            next.forEach(agent::markSource);
         }
         return sources.isEmpty() ? agent.name + " has had no record of " + name : null;
     }
@@ -115,7 +211,17 @@ public final class SourceRules {
 
     public static Answer list(Resident agent) {
         List<SourcePosition> positions = new ArrayList<>();
-        agent.sources.forEach((source, mark) -> positions.add(new SourcePosition(source, mark.last(), mark.reused())));
+        agent.sources.forEach((source, mark) -> {
+            Progress progress = mark.current();
+            EpochMark latest = progress.latest();
+            positions.add(new SourcePosition(
+                    source,
+                    latest.last(),
+                    latest.reused(),
+                    latest.epoch().text(),
+                    progress.missed(),
+                    progress.gaps().isEmpty() ? "" : progress.gaps().getLast().text()));
+        });
         return new AgentAnswer.Sources(positions);
     }
 }

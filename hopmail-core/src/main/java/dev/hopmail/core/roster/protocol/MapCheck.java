@@ -1,5 +1,9 @@
 package dev.hopmail.core.roster.protocol;
 
+import java.util.concurrent.CompletableFuture;
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.group.GroupContext;
@@ -74,25 +78,29 @@ public final class MapCheck {
     }
 
     private void call(List<Question> served) {
-        if (caller == null) {
-            caller = new SupervisorCaller(context.env(), servers);
-        }
-        // Its own server's supervisor, since that is where its map comes from.
-        ClusterMap.Server own = context.topology().server(context.server());
-        if (own == null) {
-            return;
-        }
-        servers.clear();
-        servers.add(own.address());
         calling = true;
         calledNanos = context.env().nanos();
         long call = ++calls;
-        var _ = caller.call(new SupervisorRequest.ReadVersion(), PATIENCE).whenComplete((answer, _) -> {
+        var _ = askRoster(new SupervisorRequest.ReadVersion()).whenComplete((answer, _) -> {
             calling &= call != calls;
             if (answer instanceof RosterAnswer.Version(long version)) {
                 served.forEach(question -> question.version = Math.min(question.version, version));
             }
         });
+    }
+
+    /** Asks through this server's supervisor, since that is where its map comes from. */
+    public CompletableFuture<Answer> askRoster(SupervisorRequest request) {
+        if (caller == null) {
+            caller = new SupervisorCaller(context.env(), servers);
+        }
+        ClusterMap.Server own = context.topology().server(context.server());
+        if (own == null) {
+            return CompletableFuture.failedFuture(new HopmailException(Problem.TIMEOUT, "this server is not in the map"));
+        }
+        servers.clear();
+        servers.add(own.address());
+        return caller.call(request, PATIENCE);
     }
 
     /** Says whether the frame was the answer to a call, of which a member makes no others. */

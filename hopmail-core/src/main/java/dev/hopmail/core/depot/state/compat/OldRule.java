@@ -82,8 +82,10 @@ public enum OldRule {
     /** Deaths during different inputs added up. */
     STRIKES_ACROSS_INPUTS(1, 4),
 
-    /** A source's mark was as {@link Format6Marks} has it, and any record that it lacked counted as a restart. */
+    /** A source's mark had fewer samples and no holes, and any record that it lacked counted as a restart. */
     MARKS_WITHOUT_HOLES(5, 6),
+    /** A source had no epochs, and restarts and standbys were guessed at, as {@link Format7Marks} has it. */
+    SOURCES_GUESSED(5, 7),
 
     /** A client's oldest closed lane was forgotten to make room for another. */
     CLOSED_LANES_EVICTED(1, 6),

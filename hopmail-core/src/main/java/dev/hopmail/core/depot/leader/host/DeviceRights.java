@@ -1,0 +1,183 @@
+package dev.hopmail.core.depot.leader.host;
+
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.route.Desk;
+import dev.hopmail.core.route.Body;
+import dev.hopmail.core.route.Ticket;
+import dev.hopmail.core.route.SourceChecks;
+import dev.hopmail.core.call.AgentRequest;
+import dev.hopmail.core.source.DeviceNames;
+import dev.hopmail.api.HostFilter;
+import dev.hopmail.api.Limits;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.roster.protocol.MapCheck;
+import dev.hopmail.core.roster.protocol.RosterAnswer;
+import dev.hopmail.core.roster.protocol.SupervisorRequest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a host send under a device's name only if the device register gives it that device. Otherwise any host could raise
+ * the device's position, and its true events would never act. The roster is asked once, and again when the map shows that the
+ * host has lost a device.
+ */
+public final class DeviceRights {
+    private static final long DENIAL_NANOS = 1_000_000_000;
+    private static final long REPEAT_NANOS = 250_000_000;
+    private static final long PATIENCE_NANOS = 1_500_000_000;
+    private static final long MOST_WAITING_BYTES = 4 << 20;
+    private static final int CALL_BYTES = 512;
+    private static final int MOST_KNOWN = 65_536;
+
+    private record Claim(String host, String device) {}
+
+    /** {@code rewired} is the host's mark in the map from before the roster was asked. */
+    private record Finding(String assigned, long rewired, long nanos) {}
+
+    private record Waiting(Claim claim, long bytes, long sinceNanos, Consumer<ServerAnswer.@Nullable Refused> then) {}
+
+    private final GroupContext<?> context;
+    private final MapCheck roster;
+    private final SequencedMap<Claim, Finding> known = new LinkedHashMap<>();
+    private final List<Waiting> waiting = new ArrayList<>();
+    private long waitingBytes;
+    private boolean asking;
+    private long askedNanos;
+
+    public DeviceRights(GroupContext<?> context, MapCheck roster) {
+        this.context = context;
+        this.roster = roster;
+    }
+
+    /** Passes on a call that the desk has admitted, unless it has events of a device that is not its caller's. */
+    public void admit(Identity caller, Envelope envelope, Desk desk, Consumer<Envelope> route) {
+        if (!(envelope.body() instanceof Body.Query(Ticket ticket, AgentRequest.Ingest ingest))
+                || !SourceChecks.needsRegister(caller, ingest.source(), context.topology())) {
+            route.accept(envelope);
+            return;
+        }
+        check(caller.name(), DeviceNames.deviceOf(ingest.source()), ingest.bytes(), refusal -> {
+            if (refusal == null) {
+                route.accept(envelope);
+            } else {
+                desk.refuse(ticket, refusal.problem(), refusal.detail());
+            }
+        });
+    }
+
+    /** Gives {@code then} null or a refusal, now or on a later tick. {@code bytes} is the memory that it holds meanwhile. */
+    private void check(String host, String device, long bytes, Consumer<ServerAnswer.@Nullable Refused> then) {
+        Waiting call = new Waiting(new Claim(host, device), CALL_BYTES + bytes, context.env().nanos(), then);
+        if (decide(call)) {
+            return;
+        } else if (waitingBytes > MOST_WAITING_BYTES) {
+            then.accept(unanswered(device));
+            return;
+        }
+        waiting.add(call);
+        waitingBytes += call.bytes();
+        askIfDue();
+    }
+
+    private boolean decide(Waiting call) {
+        Claim claim = call.claim();
+        Finding finding = known.get(claim);
+        if (finding == null || finding.rewired() != rewiredOf(claim.host())) {
+            return false;
+        } else if (finding.assigned().equals(claim.host())) {
+            call.then().accept(null);
+        } else if (call.sinceNanos() - finding.nanos() < DENIAL_NANOS) {
+            call.then().accept(denial(claim, finding.assigned()));
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    private long rewiredOf(String name) {
+        ClusterMap.Host host = context.topology().host(name);
+        return host == null ? -1 : host.rewired();
+    }
+
+    public void tick() {
+        if (waiting.isEmpty()) {
+            return;
+        }
+        List<Waiting> calls = List.copyOf(waiting);
+        waiting.clear();
+        for (Waiting call : calls) {
+            if (decide(call)) {
+                waitingBytes -= call.bytes();
+            } else if (context.env().nanos() - call.sinceNanos() > PATIENCE_NANOS) {
+                waitingBytes -= call.bytes();
+                call.then().accept(unanswered(call.claim().device()));
+            } else {
+                waiting.add(call);
+            }
+        }
+        askIfDue();
+    }
+
+    private void askIfDue() {
+        long now = context.env().nanos();
+        if (waiting.isEmpty() || (asking && now - askedNanos < REPEAT_NANOS)) {
+            return;
+        }
+        asking = true;
+        askedNanos = now;
+        List<Claim> claims = waiting.stream()
+                .map(Waiting::claim)
+                .distinct()
+                .limit(Limits.HOST_FILTERS)
+                .toList();
+        Map<String, Long> marks = new HashMap<>();
+        claims.forEach(claim -> marks.put(claim.host(), rewiredOf(claim.host())));
+        List<HostFilter> filters = claims.stream()
+                .map(claim -> HostFilter.all().withDevice(claim.device()))
+                .toList();
+        var _ = roster.askRoster(new SupervisorRequest.FindHosts(filters)).whenComplete((answer, _) -> {
+            asking &= askedNanos != now;
+            if (answer instanceof RosterAnswer.Hosts(List<RosterAnswer.Found> lists)) {
+                for (int i = 0; i < lists.size(); i++) {
+                    Claim claim = claims.get(i);
+                    note(claim, new Finding(lists.get(i).assigned(), marks.getOrDefault(claim.host(), -1L), now));
+                }
+                tick();
+            }
+        });
+    }
+
+    private void note(Claim claim, Finding finding) {
+        known.putLast(claim, finding);
+        if (known.size() > MOST_KNOWN) {
+            known.pollFirstEntry();
+        }
+    }
+
+    /** Drops the calls that wait, when leadership ends. Their hosts send them again. */
+    public void stop() {
+        waiting.clear();
+    }
+
+    private static ServerAnswer.Refused unanswered(String device) {
+        return new ServerAnswer.Refused(Problem.OVERLOADED, "the roster has not yet said which host has " + device);
+    }
+
+    private static ServerAnswer.Refused denial(Claim claim, String assigned) {
+        String text = assigned.isEmpty()
+                ? "%2$s is assigned to no host; run: hopmail devices assign %1$s %2$s"
+                : "%2$s is assigned to %3$s; if %1$s is a standby for that very device, run: hopmail allow %1$s --source"
+                        + " device:%2$s. If it has another device, give that a name of its own";
+        return new ServerAnswer.Refused(Problem.DENIED, text.formatted(claim.host(), claim.device(), assigned));
+    }
+}

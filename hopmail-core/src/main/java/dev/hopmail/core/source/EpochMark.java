@@ -1,0 +1,107 @@
+package dev.hopmail.core.source;
+
+import dev.hopmail.core.codec.Since;
+import dev.hopmail.core.node.Invariant;
+
+/**
+ * What an agent remembers of one epoch. Only {@code last} decides whether a record is new. The rest can prove that a record
+ * whose position has passed was never saved, so that it is not called a duplicate.
+ *
+ * @param era the one in which the last record was saved
+ * @param holes as {@link Holes} has them
+ * @param reused whether a new record has come under an old position, which shows that the source's declaration is false
+ * @param oldestMicros no record had an earlier time, apart from those in {@code samples}
+ * @param newestMicros no record had a later time
+ * @param stretches as {@link Stretches} has them
+ */
+@Since(8)
+public record EpochMark(
+        Epoch epoch,
+        long first,
+        long last,
+        long era,
+        long[] holes,
+        boolean reused,
+        long oldestMicros,
+        long newestMicros,
+        Samples samples,
+        byte[] stretches) {
+    private static final int OBJECT_BYTES = 192;
+
+    static EpochMark empty(Epoch epoch) {
+        return new EpochMark(
+                epoch,
+                SourceMark.NONE,
+                SourceMark.NONE,
+                0,
+                Holes.NONE,
+                false,
+                Long.MAX_VALUE,
+                SourceLetter.NO_TIME,
+                Samples.NONE,
+                Stretches.NONE);
+    }
+
+    boolean isEmpty() {
+        return last == SourceMark.NONE;
+    }
+
+    /** This mark once that letter has been saved. The first of an era may pass records that a restore has lost. */
+    EpochMark with(SourceLetter letter, long savedIn, boolean jumped) {
+        long position = letter.position();
+        Invariant.check(position > last, "an epoch's position only rises");
+        boolean leavesHole = !isEmpty() && (jumped || letter.passesOne() || savedIn != era);
+        return new EpochMark(
+                epoch,
+                isEmpty() ? position : first,
+                position,
+                savedIn,
+                leavesHole ? Holes.with(holes, last, position) : holes,
+                reused,
+                Math.min(oldestMicros, letter.micros()),
+                Math.max(newestMicros, letter.micros()),
+                samples.with(letter, Samples.FIRST),
+                Stretches.with(stretches, last, position));
+    }
+
+    EpochMark as(Epoch other) {
+        return new EpochMark(other, first, last, era, holes, reused, oldestMicros, newestMicros, samples, stretches);
+    }
+
+    EpochMark afterReuse() {
+        return new EpochMark(epoch, first, last, era, holes, true, oldestMicros, newestMicros, samples, stretches);
+    }
+
+    EpochMark withoutDetail() {
+        return new EpochMark(
+                epoch, first, last, era, holes, reused, oldestMicros, newestMicros, Samples.NONE, Stretches.NONE);
+    }
+
+    /** Judges a letter at or below {@link #last}. */
+    Fate ofRepeat(SourceLetter letter) {
+        long position = letter.position();
+        if (position < first) {
+            return Fate.REUSED;
+        } else if (samples.covers(position)) {
+            return samples.keeps(position, letter.digest()) ? Fate.DUPLICATE : Fate.REUSED;
+        } else if (letter.micros() > newestMicros || letter.micros() < oldestMicros) {
+            return Fate.REUSED;
+        }
+        return Stretches.ofLeftOut(stretches, holes, position).orElse(reused ? Fate.DOUBTFUL : Fate.UNPROVEN);
+    }
+
+    /** Whether a letter that was never saved is from another run of the counter, and was not merely left out. */
+    boolean isContradictedBy(SourceLetter letter) {
+        return samples.has(letter.position())
+                || (letter.micros() > newestMicros
+                        && Holes.fateAt(holes, letter.position()).isEmpty());
+    }
+
+    long bytes() {
+        return OBJECT_BYTES
+                + 3L * epoch.boot().length()
+                + (long) Long.BYTES * holes.length
+                + samples.entries().length
+                + stretches.length;
+    }
+}

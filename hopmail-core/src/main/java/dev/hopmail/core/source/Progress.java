@@ -1,0 +1,91 @@
+package dev.hopmail.core.source;
+
+import dev.hopmail.core.codec.Since;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far an agent has got in one source.
+ *
+ * @param epochs the one that was written last comes last
+ * @param droppedThrough the highest of a log's epochs that is no longer kept, or -1
+ * @param forgottenMicros the latest time of any record from before an operator had the source forgotten
+ * @param missed how many positions its counter has jumped, in all
+ * @param gaps the latest of those jumps, oldest first
+ */
+@Since(8)
+public record Progress(List<EpochMark> epochs, long droppedThrough, long forgottenMicros, long missed, List<Gap> gaps) {
+    public static final Progress NONE = new Progress(List.of(), -1, SourceLetter.NO_TIME, 0, List.of());
+
+    private static final int DETAILED_EPOCHS = 2;
+    private static final int MOST_GAPS = 16;
+    private static final int GAP_BYTES = 96;
+
+    @Nullable
+    EpochMark of(Epoch epoch) {
+        for (EpochMark mark : epochs.reversed()) {
+            if (mark.epoch().equals(epoch)) {
+                return mark;
+            }
+        }
+        return null;
+    }
+
+    public EpochMark latest() {
+        return epochs.isEmpty() ? EpochMark.empty(Epoch.ONLY) : epochs.getLast();
+    }
+
+    /** Puts it last, if it has saved a record, and otherwise leaves it in its place. */
+    Progress with(EpochMark mark) {
+        List<EpochMark> next = new ArrayList<>(epochs);
+        EpochMark before = of(mark.epoch());
+        if (before != null && before.last() == mark.last()) {
+            next.replaceAll(each -> each.epoch().equals(mark.epoch()) ? mark : each);
+        } else {
+            next.removeIf(each -> each.epoch().equals(mark.epoch()));
+            next.add(mark);
+        }
+        int aged = next.size() - 1 - DETAILED_EPOCHS;
+        // Records from before the source named its epochs can be known only by their details.
+        if (aged >= 0 && !next.get(aged).epoch().isOnly()) {
+            next.set(aged, next.get(aged).withoutDetail());
+        }
+        return new Progress(List.copyOf(next), droppedThrough, forgottenMicros, missed, gaps);
+    }
+
+    /** A log's lower epochs take no new record, so to drop one costs only the knowledge of what it had. */
+    Progress withoutOldestOfLog() {
+        List<EpochMark> next = new ArrayList<>(epochs);
+        EpochMark dropped = next.remove(epochs.getFirst().epoch().isOnly() ? 1 : 0);
+        return new Progress(List.copyOf(next), dropped.epoch().number(), forgottenMicros, missed, gaps);
+    }
+
+    Progress with(Gap gap) {
+        List<Gap> next = new ArrayList<>(gaps.subList(gaps.size() == MOST_GAPS ? 1 : 0, gaps.size()));
+        next.add(gap);
+        long total = missed + Math.min(gap.missed(), Long.MAX_VALUE - missed);
+        return new Progress(epochs, droppedThrough, forgottenMicros, total, List.copyOf(next));
+    }
+
+    /** It takes any position, but only from a record that is later than all so far. Null if none had a time. */
+    public @Nullable Progress forgotten() {
+        long newest = epochs.stream().mapToLong(EpochMark::newestMicros).reduce(forgottenMicros, Math::max);
+        return newest == SourceLetter.NO_TIME ? null : new Progress(List.of(), -1, newest, missed, gaps);
+    }
+
+    boolean mayHaveForgotten(SourceLetter letter) {
+        return forgottenMicros != SourceLetter.NO_TIME && letter.micros() <= forgottenMicros;
+    }
+
+    long bytes() {
+        long bytes = 0;
+        for (EpochMark mark : epochs) {
+            bytes += mark.bytes();
+        }
+        for (Gap gap : gaps) {
+            bytes += GAP_BYTES + 3L * gap.epoch().boot().length();
+        }
+        return bytes;
+    }
+}
