@@ -32,14 +32,18 @@ public final class Limits {
     public static final int SOURCES = 4_096;
 
     /** The boots or epochs of one source that an agent keeps. */
+    @NeedsLevel(8)
     public static final int EPOCHS = 4_096;
 
     /** Those of all its sources. Each source may have {@link #RESERVED_EPOCHS} even past that. */
+    @NeedsLevel(8)
     public static final int AGENTS_EPOCHS = 65_536;
 
+    @NeedsLevel(8)
     public static final int RESERVED_EPOCHS = 16;
 
     /** The length of a boot's id. */
+    @NeedsLevel(8)
     public static final int BOOT_CHARS = 64;
 
     /** The latest numbers for which an outside lane remembers a digest and a reply. */

@@ -1,5 +1,6 @@
 package dev.hopmail.client;
 
+import dev.hopmail.api.NeedsLevel;
 import dev.hopmail.api.Payload;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,7 @@ public interface Source {
     }
 
     /** The same source, declared to use no position twice, whatever restarts. */
+    @NeedsLevel(8)
     Source neverRestarts();
 
     /**
@@ -34,12 +36,14 @@ public interface Source {
      *
      * @param id up to 64 characters that no other boot has had. Ids need not rise
      */
+    @NeedsLevel(8)
     Source boot(String id);
 
     /**
      * The same source, for the records that a log got in one epoch. A log that is cut uses offsets again, but in a higher
      * epoch. Once an agent has a record of a higher epoch, it takes no new one of a lower.
      */
+    @NeedsLevel(8)
     Source epoch(long number);
 
     /**
@@ -48,6 +52,7 @@ public interface Source {
      *
      * @param first the position with which each boot begins
      */
+    @NeedsLevel(8)
     Source counting(long first);
 
     /** The same source, whose records create their agents with that type. That needs a grant, or the admin role. */

@@ -1,6 +1,7 @@
 package dev.hopmail.client;
 
 import dev.hopmail.api.NeedsLevel;
+
 /**
  * How far an agent has got in one source.
  *
@@ -10,7 +11,13 @@ import dev.hopmail.api.NeedsLevel;
  * @param missed how many positions its {@linkplain Source#counting counter} has jumped, in all
  * @param lastGap the latest of those jumps in words, or empty
  */
-public record SourcePosition(String source, long position, boolean reused, @NeedsLevel(8) String epoch, @NeedsLevel(8) long missed, @NeedsLevel(8) String lastGap) {
+public record SourcePosition(
+        String source,
+        long position,
+        boolean reused,
+        @NeedsLevel(8) String epoch,
+        @NeedsLevel(8) long missed,
+        @NeedsLevel(8) String lastGap) {
     public SourcePosition(String source, long position, boolean reused) {
         this(source, position, reused, "", 0, "");
     }

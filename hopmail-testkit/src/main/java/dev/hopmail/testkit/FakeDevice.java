@@ -1,5 +1,6 @@
 package dev.hopmail.testkit;
 
+import java.util.TreeMap;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.client.Source;
@@ -21,6 +22,7 @@ public final class FakeDevice implements Connector {
     private final Queue<String> refusals = new ArrayDeque<>();
     private final Map<List<String>, Value> values = new HashMap<>();
     private final Map<String, Inlet> inlets = new HashMap<>();
+    private final Map<String, String> firstHosts = new TreeMap<>();
     private int answersToLose;
     private boolean shared;
     private boolean unreachable;
@@ -75,10 +77,18 @@ public final class FakeDevice implements Connector {
         refusals.add(reason);
     }
 
-    /** The source of that device's own events at that host. Pass its futures to {@link TestCluster#deliver}. */
+    /** The source of that device's own events at that host. Pass its futures to {@link TestCluster#deliver}, which
+     * assigns a device that has no host to the first that reported it.
+ */
     public Source events(String host, String device) {
+        firstHosts.putIfAbsent(device.split("/", 2)[0], host);
         return Objects.requireNonNull(inlets.get(host), () -> host + " has not started this connector")
                 .source(device);
+    }
+
+    /** By device, the first host at which it has reported events. */
+    Map<String, String> firstHosts() {
+        return firstHosts;
     }
 
     @Override

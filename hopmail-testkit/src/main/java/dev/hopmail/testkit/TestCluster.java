@@ -1,5 +1,7 @@
 package dev.hopmail.testkit;
 
+import dev.hopmail.core.source.DeviceNames;
+import java.util.HashSet;
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Payload;
@@ -74,6 +76,8 @@ public final class TestCluster {
     private static final long SETTLE_LIMIT_NANOS = 10 * World.SECOND;
 
     private final World world;
+    private final Map<String, Connector> connectors;
+    private final Set<String> assigned = new HashSet<>();
     private final SimCluster cluster;
     private final ClientNode client;
     private final Sender sender;
@@ -91,11 +95,12 @@ public final class TestCluster {
         pausesAllowed = builder.pausesAllowed;
         Map<String, Function<SimHost, Agent>> agents = new HashMap<>();
         builder.agents.forEach((type, maker) -> agents.put(type, _ -> mishaps.watching(maker.get())));
-        Map<String, Connector> connectors = Map.copyOf(builder.connectors);
+        connectors = Map.copyOf(builder.connectors);
         Shape shape = new Shape(
                 3, 3, 1, builder.hosts, builder.districtSize, World.MILLI, 1 << 20, Tuning.DEFAULT, LogTuning.DEFAULT);
         cluster = new SimCluster(
                 world, shape, new Software(agents, _ -> connectors, builder.profiles()), builder.regions);
+        builder.devices.values().forEach(assigned::addAll);
         cluster.observe(new Watch());
         cluster.start();
         client = cluster.connect(cluster.addClientMachine(), CALL_TIMEOUT);
@@ -143,8 +148,26 @@ public final class TestCluster {
                 ClusterMap.ROSTER, new RosterRequest.Allow(new CreationGrant(host, type.getSimpleName(), ""), true)));
     }
 
+    /** Lets that host report a device that is assigned to another, as {@code hopmail allow HOST --source device:NAME} does. */
+    public void allowStandby(String host, String device) {
+        await(client.call(
+                ClusterMap.ROSTER,
+                new RosterRequest.Allow(CreationGrant.ofSource(host, DeviceNames.sourceOf(device)), true)));
+    }
+
+    private void assignIfNew(String device, String host) {
+        if (assigned.add(device)) {
+            await(client.call(ClusterMap.ROSTER, new RosterRequest.AssignDevices(host, List.of(device), false)));
+        }
+    }
+
     /** Gives a record's receipt, once all that follows from the record at once has happened. */
     public Receipt deliver(CompletableFuture<Receipt> sent) {
+        for (Connector connector : connectors.values()) {
+            if (connector instanceof FakeDevice fake) {
+                fake.firstHosts().forEach(this::assignIfNew);
+            }
+        }
         Receipt receipt = await(sent);
         settle();
         return receipt;

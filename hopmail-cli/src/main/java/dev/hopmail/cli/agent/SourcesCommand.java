@@ -1,9 +1,9 @@
 package dev.hopmail.cli.agent;
 
-import java.util.ArrayList;
 import dev.hopmail.cli.Table;
 import dev.hopmail.client.SourcePosition;
 import dev.hopmail.core.client.ClientNode;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -39,7 +39,8 @@ public final class SourcesCommand extends AgentCommand {
         output.print(new Listing(agent, sources), () -> {
             Table table = new Table("SOURCE", "EPOCH", "POSITION", "PROBLEM");
             sources.forEach(each -> table.row(
-                    each.source(), each.epoch(),
+                    each.source(),
+                    each.epoch(),
                     each.position() < 0 ? "forgotten" : each.position(),
                     problemsOf(each)));
             table.print(output.out());

@@ -12,7 +12,8 @@ import picocli.CommandLine.Parameters;
 /** {@code hopmail allow}. */
 @Command(
         name = "allow",
-        description = "Let a bridge, a client or a host create agents, or send under a source's name that is not its own.",
+        description =
+                "Let a bridge, a client or a host create agents, or send under a source's name that is not its own.",
         footer = {"", "Without a name, it lists what is allowed."})
 public final class AllowCommand extends OperatorCommand {
     @Parameters(arity = "0..1", paramLabel = "NAME", description = "The name in its credentials.")
@@ -30,7 +31,8 @@ public final class AllowCommand extends OperatorCommand {
     @Option(
             names = "--source",
             paramLabel = "SOURCE",
-            description = "Let it send as SOURCE and SOURCE/anything, such as a former client's name or device:relay-7.")
+            description =
+                    "Let it send as SOURCE and SOURCE/anything, such as a former client's name or device:relay-7.")
     private String source = "";
 
     @Option(names = "--remove", description = "Take that grant back.")
@@ -38,8 +40,11 @@ public final class AllowCommand extends OperatorCommand {
 
     @Override
     void prepare() {
-        if (sender.isEmpty() != (type + source).isEmpty() || (sender.isEmpty() && remove) || (type.isEmpty() ? !prefix.isEmpty() : !source.isEmpty())) {
-            throw new IllegalArgumentException("give a name and a type, as in: hopmail allow scada --create Feeder; or a name and a source, as in: hopmail allow scada-2 --source scada");
+        if (sender.isEmpty() != (type + source).isEmpty()
+                || (sender.isEmpty() && remove)
+                || (type.isEmpty() ? !prefix.isEmpty() : !source.isEmpty())) {
+            throw new IllegalArgumentException(
+                    "give a name and a type, as in: hopmail allow scada --create Feeder; or a name and a source, as in: hopmail allow scada-2 --source scada");
         }
     }
 
@@ -51,7 +56,8 @@ public final class AllowCommand extends OperatorCommand {
         List<CreationGrant> grants = operator.map().grants();
         output.print(Map.of("grants", grants), () -> {
             Table table = new Table("NAME", "MAY CREATE", "NAMED", "MAY SEND AS");
-            grants.forEach(grant -> table.row(grant.sender(), grant.type(), grant.type().isEmpty() ? "" : grant.prefix() + "*", grant.source()));
+            grants.forEach(grant -> table.row(
+                    grant.sender(), grant.type(), grant.type().isEmpty() ? "" : grant.prefix() + "*", grant.source()));
             table.print(output.out());
         });
         return 0;

@@ -1,6 +1,5 @@
 package dev.hopmail.core.call;
 
-import dev.hopmail.core.source.Gap;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.AgentInfo;
 import dev.hopmail.client.AgentState;
@@ -13,6 +12,7 @@ import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.mail.RawValues;
 import dev.hopmail.core.source.Fate;
+import dev.hopmail.core.source.Gap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +79,10 @@ public sealed interface AgentAnswer extends Answer {
 
     /** What has become of a source's first letters. Any others are unsettled, for that {@code hindrance}. */
     @Tag(210)
-    record Ingested(List<Fate> fates, ServerAnswer.@Nullable Refused hindrance, @Since(8) List<Gap> gaps) implements AgentAnswer {
+    record Ingested(
+            List<Fate> fates,
+            ServerAnswer.@Nullable Refused hindrance,
+            @Since(8) List<Gap> gaps) implements AgentAnswer {
         public Ingested(List<Fate> fates, ServerAnswer.@Nullable Refused hindrance) {
             this(fates, hindrance, List.of());
         }

@@ -1,11 +1,11 @@
 package dev.hopmail.core.call;
 
-import dev.hopmail.core.source.Declaration;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.mail.Digests;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.source.Declaration;
 import dev.hopmail.core.source.SourceLetter;
 import dev.hopmail.core.source.SourceMark;
 import java.util.List;
@@ -222,7 +222,8 @@ public sealed interface AgentRequest extends Request {
             String createAs,
             boolean byAdmin,
             List<SourceLetter> letters,
-            @Since(Ingest.NAMESAKES_LEVEL) boolean byHost, @Since(8) @Nullable Declaration declared)
+            @Since(Ingest.NAMESAKES_LEVEL) boolean byHost,
+            @Since(8) @Nullable Declaration declared)
             implements Op {
         public static final int MOST_LETTERS = 256;
 
@@ -239,7 +240,8 @@ public sealed interface AgentRequest extends Request {
 
         /** The same records, under that name and declaration. */
         public Ingest as(String name, Declaration said) {
-            return new Ingest(name, era, after, createAs, byAdmin, letters, byHost, said.equals(Declaration.NONE) ? null : said);
+            return new Ingest(
+                    name, era, after, createAs, byAdmin, letters, byHost, said.equals(Declaration.NONE) ? null : said);
         }
 
         public Ingest by(Identity caller) {

@@ -1,13 +1,13 @@
 package dev.hopmail.core.client;
 
-import dev.hopmail.core.source.Epoch;
-import dev.hopmail.core.source.Gap;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Source;
 import dev.hopmail.client.SourceRecord;
+import dev.hopmail.core.source.Epoch;
 import dev.hopmail.core.source.Fate;
+import dev.hopmail.core.source.Gap;
 import dev.hopmail.core.source.SourceLetter;
 import dev.hopmail.core.source.SourceMark;
 import java.util.ArrayList;
@@ -135,7 +135,10 @@ final class SourceEntry {
             return acknowledged(Receipt.Status.DUPLICATE, gap);
         } else if (declared || (fate == Fate.PRESUMED_DUPLICATE && letter.micros() != SourceLetter.NO_TIME)) {
             return new Receipt(
-                    Receipt.Status.DUPLICATE, position(), null, "its position is too old for its content to be compared");
+                    Receipt.Status.DUPLICATE,
+                    position(),
+                    null,
+                    "its position is too old for its content to be compared");
         }
         return passed(
                 Receipt.Status.UNKNOWN,
@@ -145,6 +148,9 @@ final class SourceEntry {
 
     private Receipt passed(Receipt.Status status, Problem problem, String verdict) {
         return new Receipt(
-                status, position(), problem, record.agent() + " has passed position " + position() + ", and " + verdict);
+                status,
+                position(),
+                problem,
+                record.agent() + " has passed position " + position() + ", and " + verdict);
     }
 }

@@ -1,10 +1,5 @@
 package dev.hopmail.core.client;
 
-import dev.hopmail.core.source.Epoch;
-import dev.hopmail.core.source.Gap;
-import dev.hopmail.core.source.Declaration;
-import java.util.Comparator;
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Source;
@@ -13,11 +8,15 @@ import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.node.Env;
-import dev.hopmail.core.node.Levels;
+import dev.hopmail.core.node.Feature;
+import dev.hopmail.core.source.Declaration;
+import dev.hopmail.core.source.Epoch;
 import dev.hopmail.core.source.Fate;
+import dev.hopmail.core.source.Gap;
 import dev.hopmail.core.source.SourceLetter;
 import dev.hopmail.core.source.SourceMark;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableSet;
@@ -48,7 +47,8 @@ final class SourceWriter {
 
         /** Those of the places that come before this one. */
         NavigableSet<Place> predecessorsIn(NavigableSet<Place> places) {
-            return places.subSet(new Place(epoch.isOfLog() ? Epoch.ofLog(0) : epoch, SourceMark.NONE), true, this, false);
+            return places.subSet(
+                    new Place(epoch.isOfLog() ? Epoch.ofLog(0) : epoch, SourceMark.NONE), true, this, false);
         }
     }
 
@@ -91,7 +91,11 @@ final class SourceWriter {
 
     private void addNew(SourceEntry entry) {
         Place place = new Place(entry);
-        Place earlier = owed.isEmpty() ? null : place.predecessorsIn(owed).descendingSet().stream().findFirst().orElse(null);
+        Place earlier = owed.isEmpty()
+                ? null
+                : place.predecessorsIn(owed).descendingSet().stream()
+                        .findFirst()
+                        .orElse(null);
         if (earlier == null) {
             owed.remove(place);
         } else if (queue.isEmpty() && earlier.epoch().equals(entry.epoch())) {
@@ -102,7 +106,8 @@ final class SourceWriter {
             leaveUnsettled(
                     entry,
                     new HopmailException(
-                            Problem.OUT_OF_ORDER, "position " + place.predecessorsIn(owed).first().position() + " must be sent again first"));
+                            Problem.OUT_OF_ORDER,
+                            "position " + place.predecessorsIn(owed).first().position() + " must be sent again first"));
             return;
         }
         entries.put(entry.id(), entry);
@@ -184,7 +189,7 @@ final class SourceWriter {
                 break;
             }
             Place passed = givenUp.lower(new Place(entry));
- boolean passesOne = passed != null && passed.epoch().equals(entry.epoch()) && passed.position() > previous;
+            boolean passesOne = passed != null && passed.epoch().equals(entry.epoch()) && passed.position() > previous;
             letters.add(passesOne ? entry.letter.passingOne() : entry.letter);
             previous = entry.position();
         }
@@ -211,7 +216,8 @@ final class SourceWriter {
     private void settle(AgentAnswer.Ingested ingested, boolean epochKnown) {
         agentUnknown = false;
         // An answer may come after its records were abandoned.
-        for (Fate fate : ingested.fates().subList(0, Math.min(queue.size(), ingested.fates().size()))) {
+        for (Fate fate : ingested.fates()
+                .subList(0, Math.min(queue.size(), ingested.fates().size()))) {
             SourceEntry entry = queue.removeFirst();
             Place place = new Place(entry);
             owed.remove(place);

@@ -1,6 +1,5 @@
 package dev.hopmail.core.client;
 
-import dev.hopmail.core.source.Epoch;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.HopmailException;
@@ -13,6 +12,7 @@ import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.mail.Digests;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.route.SourceChecks;
+import dev.hopmail.core.source.Epoch;
 import dev.hopmail.core.source.SourceLetter;
 import dev.hopmail.core.source.SourceMark;
 import java.time.Duration;
@@ -100,8 +100,7 @@ public final class SourceWriters {
     }
 
     private SourceWriter writer(Key key) {
-        return writers.computeIfAbsent(
-                key, _ -> new SourceWriter(env, carrier, key, () -> writers.remove(key)));
+        return writers.computeIfAbsent(key, _ -> new SourceWriter(env, carrier, key, () -> writers.remove(key)));
     }
 
     private void enqueue(List<Prepared> all) {

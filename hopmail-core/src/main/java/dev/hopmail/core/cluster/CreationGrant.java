@@ -11,7 +11,8 @@ import java.util.UUID;
  * Lets the sources of one client or host create agents of one type, under names with that prefix. A grant with a
  * {@code source} has neither, and instead lets it send under that source's name and every name below.
  */
-public record CreationGrant(String sender, String type, String prefix, @Since(8) String source) {
+public record CreationGrant(
+        String sender, String type, String prefix, @Since(8) String source) {
     public CreationGrant(String sender, String type, String prefix) {
         this(sender, type, prefix, "");
     }
@@ -49,7 +50,8 @@ public record CreationGrant(String sender, String type, String prefix, @Since(8)
     /** A digest, since names are long and entries are kept for good. */
     private String removalPrefix() {
         return "grant:"
-                + UUID.nameUUIDFromBytes(String.join("\n", sender, type, prefix + source).getBytes(StandardCharsets.UTF_8))
+                + UUID.nameUUIDFromBytes(
+                        String.join("\n", sender, type, prefix + source).getBytes(StandardCharsets.UTF_8))
                 + ":";
     }
 

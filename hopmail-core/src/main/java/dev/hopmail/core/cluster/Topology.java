@@ -147,7 +147,8 @@ public final class Topology {
                 all += Footprint.NAME + 2 * Footprint.ofTexts(entry);
             }
             for (CreationGrant grant : map.grants()) {
-                all += Footprint.ITEM + Footprint.ofTexts(grant.sender(), grant.type(), grant.prefix() + grant.source());
+                all += Footprint.ITEM
+                        + Footprint.ofTexts(grant.sender(), grant.type(), grant.prefix() + grant.source());
             }
             footprint = all;
         }

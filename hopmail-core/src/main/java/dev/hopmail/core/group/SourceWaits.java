@@ -1,17 +1,17 @@
 package dev.hopmail.core.group;
 
-import dev.hopmail.core.source.Gap;
-import java.util.stream.Stream;
 import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.node.Env;
+import dev.hopmail.core.source.Gap;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Notices records that a leader sees refused again and again, and counters that jump. Both happen where no status looks. */
 public final class SourceWaits {
@@ -102,7 +102,8 @@ public final class SourceWaits {
                 .map(each -> new DepotStatus.Alert(
                         "source-gap",
                         each.getKey().agent(),
-                        "the counter of " + each.getKey().source() + " has jumped over " + each.getValue().gap().text()));
+                        "the counter of " + each.getKey().source() + " has jumped over "
+                                + each.getValue().gap().text()));
         return Stream.concat(waitAlerts(), gaps).toList();
     }
 

@@ -1,6 +1,5 @@
 package dev.hopmail.core.home;
 
-import dev.hopmail.core.route.SourceChecks;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentRequest;
@@ -32,6 +31,7 @@ import dev.hopmail.core.route.Forwarding;
 import dev.hopmail.core.route.Holding;
 import dev.hopmail.core.route.Place;
 import dev.hopmail.core.route.RouteFrame;
+import dev.hopmail.core.route.SourceChecks;
 import dev.hopmail.core.route.Ticket;
 import dev.hopmail.core.source.SourceMark;
 import java.util.List;

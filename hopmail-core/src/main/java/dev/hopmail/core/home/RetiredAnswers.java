@@ -1,24 +1,22 @@
 package dev.hopmail.core.home;
 
-import dev.hopmail.core.source.Declaration;
-import dev.hopmail.core.source.Deduplicator;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import org.jspecify.annotations.Nullable;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer.Refused;
 import dev.hopmail.core.route.LastLane;
+import dev.hopmail.core.source.Declaration;
+import dev.hopmail.core.source.Deduplicator;
 import dev.hopmail.core.source.Fate;
-import dev.hopmail.core.source.SourceLetter;
 import dev.hopmail.core.source.SourceMark;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What a home tells the callers of a retired agent. Of a message that was saved, it never says just "retired". */
 final class RetiredAnswers {

@@ -1,8 +1,5 @@
 package dev.hopmail.core.host;
 
-import dev.hopmail.core.source.DeviceNames;
-import dev.hopmail.core.node.Feature;
-import java.util.concurrent.ConcurrentHashMap;
 import dev.hopmail.api.Connector;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
@@ -16,7 +13,9 @@ import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.client.SourceWriters;
 import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.source.DeviceNames;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +24,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -167,7 +167,8 @@ final class Inlets {
                 ? "The counter of " + device + " has jumped: " + receipt.detail()
                 : "Event " + event.position() + " of " + device + " was not delivered to " + event.agent() + ": "
                         + (receipt.detail().isEmpty() ? "it has had that one" : receipt.detail());
-        String subject = device + " " + receipt.problem() + " " + receipt.detail().isEmpty();
+        String subject =
+                device + " " + receipt.problem() + " " + receipt.detail().isEmpty();
         if (stopping && !Source.settles(receipt)) {
             dropped.merge(device, 1L, Long::sum);
         }

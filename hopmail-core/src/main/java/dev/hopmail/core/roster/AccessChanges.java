@@ -79,7 +79,8 @@ final class AccessChanges {
             Limits.checkName("a sender's", grant.sender());
             if (grant.source().isEmpty()) {
                 Limits.checkText("a type's", grant.type());
-            } else if (!grant.equals(CreationGrant.ofSource(grant.sender(), Limits.checkName("a source's", grant.source())))) {
+            } else if (!grant.equals(
+                    CreationGrant.ofSource(grant.sender(), Limits.checkName("a source's", grant.source())))) {
                 throw new IllegalArgumentException("a grant names a type or a source, and not both");
             }
             if (!grant.prefix().isEmpty()) {
@@ -99,10 +100,7 @@ final class AccessChanges {
             decision.records.add(RosterRecord.Edited.ofRevoked(
                     List.of(grant.removalFrom(state.map().version()))));
         }
-        decision.audit(
-                allowed ? "allow" : "disallow",
-                grant.sender(),
-                grant.text());
+        decision.audit(allowed ? "allow" : "disallow", grant.sender(), grant.text());
     }
 
     void put(RosterRequest.PutToken token, Headroom headroom) {

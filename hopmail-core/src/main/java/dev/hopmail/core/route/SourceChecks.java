@@ -1,7 +1,6 @@
 package dev.hopmail.core.route;
 
-import dev.hopmail.core.source.Declaration;
-import dev.hopmail.core.source.DeviceNames;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentRequest;
@@ -10,6 +9,8 @@ import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.mail.Causes;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.source.Declaration;
+import dev.hopmail.core.source.DeviceNames;
 import dev.hopmail.core.source.SourceLetter;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +20,20 @@ public final class SourceChecks {
 
     /** Links join one era only, so records that enter in the right one are judged in it. */
     static ServerAnswer.@Nullable Refused refusal(
-            Identity caller, AgentRequest.Ingest ingest, Era era, Topology topology) {
+            Identity caller, AgentRequest.Ingest ingest, Era era, int level, Topology topology) {
         String source = Limits.checkName("a source's", ingest.source());
         Declaration declared = ingest.declaration();
         declared.epoch().check();
         if (!declared.formerName().isEmpty()
-                && !(caller.role() == Identity.Role.HOST && caller.owns(Limits.checkName("a source's", declared.formerName())))) {
+                && !(caller.role() == Identity.Role.HOST
+                        && caller.owns(Limits.checkName("a source's", declared.formerName())))) {
             throw new IllegalArgumentException("only a host's own events have a former name");
+        }
+        if (caller.role() == Identity.Role.HOST
+                && ingest.declared() != null
+                && declared.formerName().isEmpty()) {
+            return new ServerAnswer.Refused(
+                    Problem.OVERLOADED, caller.name() + " has not heard of the cluster's level yet");
         }
         // Agents keep a removed host's positions, so this client's records could pass for duplicates.
         if (caller.may(Identity.Role.READ) && topology.removedHost(caller.name())) {

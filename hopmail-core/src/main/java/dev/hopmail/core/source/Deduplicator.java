@@ -85,7 +85,8 @@ public final class Deduplicator {
         Fate here = letter.position() <= own.last() ? own.ofRepeat(letter) : null;
         if (here != null && here != Fate.REUSED) {
             progress.gaps().stream()
-                    .filter(gap -> gap.position() == letter.position() && gap.epoch().equals(epoch))
+                    .filter(gap ->
+                            gap.position() == letter.position() && gap.epoch().equals(epoch))
                     .forEach(gaps::add);
             return here;
         }
@@ -112,7 +113,8 @@ public final class Deduplicator {
         if (fate == null) {
             fate = judgeByFloors(letter);
         }
-        if ((fate == null || fate == Fate.REUSED) && epoch.precedes(progress.latest().epoch())) {
+        if ((fate == null || fate == Fate.REUSED)
+                && epoch.precedes(progress.latest().epoch())) {
             return epoch.number() <= progress.droppedThrough() ? Fate.DOUBTFUL : Fate.REUSED;
         }
         return fate;
@@ -139,7 +141,10 @@ public final class Deduplicator {
             String parent = source.substring(0, slash);
             Epoch boot = new Epoch(source.substring(slash + 1), Epoch.ONLY.number());
             SourceMark mark = marks.of(parent);
-            if (boot.isBoot() && mark != null && mark.progress() != null && mark.progress().of(boot) != null) {
+            if (boot.isBoot()
+                    && mark != null
+                    && mark.progress() != null
+                    && mark.progress().of(boot) != null) {
                 return source + " now goes on as " + boot.text() + " of " + parent + "; send its records so";
             }
         }

@@ -1,9 +1,5 @@
 package dev.hopmail.core.source;
 
-import java.util.Arrays;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
-
 /**
  * What a mark from before level 8 stored to compare one host's events with another's. Only the rules of stored logs read it.
  *

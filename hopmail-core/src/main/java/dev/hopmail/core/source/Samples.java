@@ -28,7 +28,8 @@ public record Samples(byte[] entries, boolean gapped) {
         } else {
             next.put(entries);
         }
-        return new Samples(next.putLong(letter.position()).putInt(letter.digest()).array(), full);
+        return new Samples(
+                next.putLong(letter.position()).putInt(letter.digest()).array(), full);
     }
 
     public long last() {

@@ -1,8 +1,8 @@
 package dev.hopmail.core.source;
 
-import java.util.Optional;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.Out;
+import java.util.Optional;
 
 /**
  * Which positions a source has saved, as far back as fits. It holds the saved positions around each step of more than one,

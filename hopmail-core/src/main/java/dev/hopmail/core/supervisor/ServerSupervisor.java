@@ -296,7 +296,8 @@ public final class ServerSupervisor implements Node {
             case SupervisorRequest.Report report when isHost -> relays.pass(caller, report, reply);
             case SupervisorRequest.ReadVersion read
             when caller.role() == Identity.Role.SERVER -> relays.pass(caller, read, reply);
-            case SupervisorRequest.FindHosts find when host != null || caller.role() == Identity.Role.SERVER -> relays.pass(caller, find, reply);
+            case SupervisorRequest.FindHosts find
+            when host != null || caller.role() == Identity.Role.SERVER -> relays.pass(caller, find, reply);
             case SupervisorRequest.CheckLocks check when host != null -> relays.pass(caller, check, reply);
             case SupervisorRequest.Redeem redeem when isHost -> relays.pass(caller, redeem, reply);
             case StagingRequest step

@@ -78,12 +78,14 @@ final class SourceRoutes {
     private SourceRoutes() {}
 
     private static void send(Call call) {
-        Fields body = call.body("source", "era", "neverRestarts", "boot", "epoch", "countsFrom", "createAs", "messages");
+        Fields body =
+                call.body("source", "era", "neverRestarts", "boot", "epoch", "countsFrom", "createAs", "messages");
         body.require(
                 body.has("era"),
                 "era",
                 "the era that is stored with the source's offset, or for a new source that of GET /v1/era");
-        SourceWriters.Handle plain = declared(call.client().separateSources().open(body.text("source"), body.integer("era")), body);
+        SourceWriters.Handle plain =
+                declared(call.client().separateSources().open(body.text("source"), body.integer("era")), body);
         SourceWriters.Handle source = body.has("createAs") ? plain.creating(body.text("createAs")) : plain;
         List<Fields> messages = body.objects("messages", FIELDS);
         body.require(
@@ -165,8 +167,13 @@ final class SourceRoutes {
 
     private static void allow(Call call, boolean allowed) {
         Fields body = call.body("sender", "type", "prefix", "source");
-        body.require(!body.has("source") || !(body.has("type") || body.has("prefix")), "source", "left out if there is a type or a prefix");
-        CreationGrant grant = body.has("source") ? CreationGrant.ofSource(body.text("sender"), body.text("source")) : new CreationGrant(body.text("sender"), body.text("type"), body.text("prefix"));
+        body.require(
+                !body.has("source") || !(body.has("type") || body.has("prefix")),
+                "source",
+                "left out if there is a type or a prefix");
+        CreationGrant grant = body.has("source")
+                ? CreationGrant.ofSource(body.text("sender"), body.text("source"))
+                : new CreationGrant(body.text("sender"), body.text("type"), body.text("prefix"));
         call.operator(grant).allow(grant, allowed);
         call.context().status(204);
     }

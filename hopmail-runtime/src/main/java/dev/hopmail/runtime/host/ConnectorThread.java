@@ -1,12 +1,12 @@
 package dev.hopmail.runtime.host;
 
-import dev.hopmail.core.source.DeviceNames;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Source;
 import dev.hopmail.client.SourceRecord;
+import dev.hopmail.core.source.DeviceNames;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Map;
@@ -18,7 +18,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -101,7 +100,8 @@ final class ConnectorThread implements Connector, AutoCloseable {
                         return new Relayed(
                                 inlet.source(device),
                                 receipts,
-                                (epoch, event, receipt) -> deadEvents.review(source, epoch, event, receipt), "");
+                                (epoch, event, receipt) -> deadEvents.review(source, epoch, event, receipt),
+                                "");
                     }
                 }));
     }
@@ -123,8 +123,7 @@ final class ConnectorThread implements Connector, AutoCloseable {
     }
 
     /** Gives receipts off the host's thread, since a connector may block as it acknowledges an event. */
-    private record Relayed(Source source, Executor receipts, Review review, String epoch)
-            implements Source {
+    private record Relayed(Source source, Executor receipts, Review review, String epoch) implements Source {
         @Override
         public CompletableFuture<Receipt> send(SourceRecord given) {
             // The connector may use its array for the next event.

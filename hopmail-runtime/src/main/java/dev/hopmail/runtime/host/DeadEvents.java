@@ -73,7 +73,8 @@ final class DeadEvents {
                 receipt.status() == Receipt.Status.UNKNOWN ? "maybe" : "never",
                 receipt.detail(),
                 new Mail(
-                        source, epoch,
+                        source,
+                        epoch,
                         event.agent(),
                         event.position(),
                         Objects.toString(event.time(), null),

@@ -17,7 +17,7 @@ final class Reader {
 
     /** Sends a record. {@code after} is its agent's previous unsettled position. */
     interface Post {
-        CompletableFuture<Receipt> send(long after, SourceRecord record);
+        CompletableFuture<Receipt> send(int epoch, long after, SourceRecord record);
     }
 
     private final World world;
@@ -28,6 +28,7 @@ final class Reader {
     private final NavigableSet<Integer> unsettled = new TreeSet<>();
     private int next;
     private boolean wentBack;
+    private boolean endsEachEpoch;
 
     /** Its posts are held up by anything to {@code shuffleNanos}, so they pass each other. */
     Reader(World world, Topic topic, long era, Post post, long shuffleNanos, BooleanSupplier alive) {
@@ -44,12 +45,18 @@ final class Reader {
                 () -> topic.committed = new Topic.Commit(unsettled.isEmpty() ? next : unsettled.first(), era));
     }
 
+    /** For posts that keep no order between epochs: it lets each epoch settle before it begins the next. */
+    Reader endingEachEpoch() {
+        endsEachEpoch = true;
+        return this;
+    }
+
     boolean running() {
         return !wentBack && alive.getAsBoolean();
     }
 
     private void read(long shuffleNanos) {
-        while (next < topic.entries.size() && unsettled.size() < MOST_UNSETTLED) {
+        while (next < topic.entries.size() && unsettled.size() < MOST_UNSETTLED && !awaitsEarlierEpoch()) {
             int offset = next++;
             unsettled.add(offset);
             if (shuffleNanos == 0) {
@@ -60,6 +67,12 @@ final class Reader {
         }
     }
 
+    private boolean awaitsEarlierEpoch() {
+        return endsEachEpoch
+                && !unsettled.isEmpty()
+                && topic.place(unsettled.first()).epoch() != topic.place(next).epoch();
+    }
+
     private void send(int offset) {
         if (!running()) {
             return;
@@ -67,12 +80,12 @@ final class Reader {
         SourceRecord record = topic.record(offset);
         long after = unsettled.headSet(offset).stream()
                 .filter(earlier -> topic.entries.get(earlier).agent().equals(record.agent()))
-                .mapToLong(earlier -> earlier)
+                .mapToLong(earlier -> topic.place(earlier).position())
                 .max()
                 .orElse(SourceMark.NONE);
-        var _ = post.send(after, record).thenAccept(receipt -> {
+        var _ = post.send(topic.place(offset).epoch(), after, record).thenAccept(receipt -> {
             if (Source.settles(receipt)) {
-                topic.settledInPart(offset, era, receipt);
+                topic.settled(offset, era, receipt);
                 unsettled.remove(offset);
             } else {
                 world.reach("source told " + receipt.problem());

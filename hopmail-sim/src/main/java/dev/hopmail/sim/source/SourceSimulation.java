@@ -1,5 +1,8 @@
 package dev.hopmail.sim.source;
 
+import dev.hopmail.core.source.DeviceNames;
+import dev.hopmail.sim.fault.RollingUpgrade;
+import dev.hopmail.core.node.Release;
 import dev.hopmail.api.Connector;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
@@ -38,11 +41,12 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * One seed in which two bridges read one topic at once and a host's connector reads a device's buffer, while agents are
- * created, hop and retire. Half of the seeds restore a backup.
+ * One seed in which two bridges read one topic at once under one name, and two hosts read one device's buffer, while agents are
+ * created, hop and retire. The topic is cut and the device restarts. Half of the seeds restore a backup, and a third upgrade.
  */
 public final class SourceSimulation {
     private static final Identity BRIDGE = new Identity(Identity.Role.SEND, "bridge");
+    private static final Identity RENAMED = new Identity(Identity.Role.SEND, "bridge-2");
     private static final long PATIENCE_NANOS = 120 * World.SECOND;
 
     private final long seed;
@@ -51,6 +55,7 @@ public final class SourceSimulation {
     private final Topic topic;
     private final Topic device;
     private final Map<String, Integer> handled = new HashMap<>();
+    private boolean upgrades;
     private int retirements;
     private boolean producing = true;
 
@@ -58,8 +63,8 @@ public final class SourceSimulation {
         this.seed = seed;
         world = new World(seed);
         dice = world.dice();
-        topic = new Topic(world, "bridge/topic");
-        device = new Topic(world, "host-1/rtu/relay");
+        topic = new Topic(world, "bridge/topic", false);
+        device = new Topic(world, Relay.DEVICE, true);
     }
 
     public SourceSimulation tracing(Consumer<String> lines) {
@@ -84,15 +89,19 @@ public final class SourceSimulation {
                 plan.shape(),
                 new Software(
                         Map.of(Sink.TYPE, _ -> new Sink(world, handled)),
-                        process -> Map.of("rtu", new Relay(process))));
+                        process -> Map.of("rtu", new Relay(world, device, process))));
         Nemesis nemesis = new Nemesis(cluster, plan.faults());
         new DepotsAgree(cluster).start();
+        RollingUpgrade upgrade = new RollingUpgrade(cluster, seed);
+        upgrades = cluster.servers().getFirst().machine().release().equals(RollingUpgrade.PREVIOUS);
+        device.mayBeDoubted = upgrades;
         cluster.start();
-        for (String sender : List.of(BRIDGE.name(), "host-1")) {
-            await(admin(cluster)
-                    .call(
-                            ClusterMap.ROSTER,
-                            new RosterRequest.Allow(new CreationGrant(sender, Sink.TYPE, "sink-"), true)));
+        order(cluster, new RosterRequest.AssignDevices(Relay.HOSTS.getFirst(), List.of(Relay.DEVICE), false));
+        if (!upgrades) {
+            grantNames(cluster);
+        }
+        for (String sender : List.of(BRIDGE.name(), RENAMED.name(), "host-1", "host-2")) {
+            order(cluster, new RosterRequest.Allow(new CreationGrant(sender, Sink.TYPE, "sink-"), true));
         }
         world.repeat(
                 dice.anyScale(15 * World.MILLI, 100 * World.MILLI),
@@ -102,24 +111,39 @@ public final class SourceSimulation {
         runBridge(cluster, cluster.addClientMachine());
         world.runFor(dice.between(1, 3 * World.SECOND));
         MemoryStore calm = await(backUp(cluster));
+        long calmAt = world.now();
+        upgrade.start(plan.stormNanos());
         nemesis.start(plan.faultGapNanos());
         world.runFor(plan.stormNanos() / 2);
         CompletableFuture<MemoryStore> stormy = backUp(cluster);
+        CompletableFuture<Long> stormyAt = stormy.thenApply(_ -> world.now());
         world.runFor(plan.stormNanos() / 2);
         nemesis.heal();
         if (dice.chance(0.5)) {
             MemoryStore store = stormy.exceptionally(_ -> calm).getNow(calm);
+            long backedUpAt = stormyAt.exceptionally(_ -> calmAt).getNow(calmAt);
             world.runFor(3 * World.SECOND);
             cluster.administrator().suspend();
-            cluster.administrator()
-                    .resume(new SimRestore(cluster)
-                            .run(Remains.of(Backup.open(store)))
-                            .map());
+            SimRestore restore = new SimRestore(cluster);
+            var planned = restore.plan(Remains.of(Backup.open(store)));
+            upgrade.restoring(planned.map().era(), backedUpAt);
+            cluster.administrator().resume(restore.run(planned).map());
             world.reach("a cut was restored");
         }
+        upgrade.finish();
+        grantNames(cluster);
         world.runFor(3 * World.SECOND);
         producing = false;
         check(cluster);
+    }
+
+    private void order(SimCluster cluster, RosterRequest request) {
+        await(admin(cluster).call(ClusterMap.ROSTER, request));
+    }
+
+    private void grantNames(SimCluster cluster) {
+        order(cluster, new RosterRequest.Allow(CreationGrant.ofSource(RENAMED.name(), BRIDGE.name()), true));
+        order(cluster, new RosterRequest.Allow(CreationGrant.ofSource(Relay.HOSTS.getLast(), DeviceNames.sourceOf(Relay.DEVICE)), true));
     }
 
     private static CompletableFuture<MemoryStore> backUp(SimCluster cluster) {
@@ -134,7 +158,11 @@ public final class SourceSimulation {
     }
 
     private void produce(List<String> hosts) {
-        Topic log = dice.chance(0.8) ? topic : device;
+        Topic log = dice.chance(0.7) ? topic : device;
+        if (dice.chance(0.02)) {
+            // Below level 8 a log goes by its offsets alone.
+            log.beginEpoch(upgrades ? 0 : dice.between(0, 40));
+        }
         // Among them is one that has just been told to retire.
         String agent = "sink-" + Math.max(0, retirements + dice.between(-1, 3));
         if (dice.chance(0.01)) {
@@ -146,7 +174,7 @@ public final class SourceSimulation {
 
     /** Runs a bridge on the machine, and another each time that it ends. */
     private void runBridge(SimCluster cluster, SimMachine machine) {
-        ClientNode client = cluster.connect(machine, Duration.ofMillis(dice.anyScale(1_000, 5_000)), BRIDGE);
+        ClientNode client = cluster.connect(machine, Duration.ofMillis(dice.anyScale(1_000, 5_000)), upgrades || dice.chance(0.5) ? BRIDGE : RENAMED);
         SimProcess process = Objects.requireNonNull(machine.process());
         var _ = client.era()
                 .whenComplete((era, _) -> world.after(1, () -> {
@@ -162,15 +190,31 @@ public final class SourceSimulation {
 
     private Reader startReader(ClientNode client, long era, SimProcess process) {
         if (dice.chance(0.5)) {
-            Source source = client.source(topic.source, era).creating(Sink.TYPE).retrying((_, _) -> true);
-            return new Reader(world, topic, era, (_, record) -> source.send(record), 0, process::alive);
+            Source source = client.source(topic.source, era).creating(Sink.TYPE).retrying((_, failure) -> {
+                upgradeIfRefused(process, failure);
+                return true;
+            });
+            return new Reader(world, topic, era, (epoch, _, record) -> source.epoch(epoch).send(record), 0, process::alive);
         }
         // As over HTTP, with a request for each record.
-        Reader.Post post = (after, record) -> client.separateSources()
+        Reader.Post post = (epoch, after, record) -> client.separateSources()
                 .open(topic.source, era)
-                .creating(Sink.TYPE)
-                .sendAfter(after, record);
-        return new Reader(world, topic, era, post, 80 * World.MILLI, process::alive);
+                .epoch(epoch).creating(Sink.TYPE).sendAfter(after, record).whenComplete((receipt, _) -> upgradeIfRefused(process, receipt));
+        return new Reader(world, topic, era, post, 80 * World.MILLI, process::alive).endingEachEpoch();
+    }
+
+    /** A bridge of the previous release names no epoch, and is refused once another has. */
+    private void upgradeIfRefused(SimProcess process, Receipt receipt) {
+        SimMachine machine = process.machine();
+        if (receipt.problem() == Problem.CONFLICT && machine.release().equals(RollingUpgrade.PREVIOUS)) {
+            world.reach("a bridge without epochs was refused");
+            machine.install(Release.CURRENT);
+            world.after(1, () -> {
+                if (process.alive()) {
+                    machine.kill();
+                }
+            });
+        }
     }
 
     private void restartWhenDead(SimCluster cluster, SimMachine machine) {
@@ -192,7 +236,7 @@ public final class SourceSimulation {
         world.runFor(10 * World.SECOND);
         Source source = client.source(topic.source, era).retrying((_, _) -> true);
         List<CompletableFuture<Receipt>> replay = IntStream.range(0, topic.entries.size())
-                .mapToObj(offset -> source.send(topic.record(offset)))
+                .mapToObj(offset -> source.epoch(topic.place(offset).epoch()).send(topic.record(offset)))
                 .toList();
         for (int offset = 0; offset < replay.size(); offset++) {
             topic.settled(offset, era, await(replay.get(offset)));
@@ -208,7 +252,7 @@ public final class SourceSimulation {
         try {
             int applied =
                     await(client.read(agent)).get(Sink.countOf(log.source)).orElse(0);
-            right = applied == acknowledged && applied == log.counts.getOrDefault(agent, 0);
+            right = (applied == acknowledged || log.mayBeDoubted) && applied == log.counts.getOrDefault(agent, 0);
         } catch (HopmailException e) {
             right = e.problem() == Problem.RETIRED && handled.getOrDefault(log.source + " " + agent, 0) >= acknowledged;
         }
@@ -220,44 +264,5 @@ public final class SourceSimulation {
 
     private <T> T await(CompletableFuture<T> call) {
         return world.await(call, PATIENCE_NANOS);
-    }
-
-    /** At one host, reads the device's buffer. */
-    private final class Relay implements Connector {
-        private final SimProcess process;
-        private boolean stopped;
-
-        Relay(SimProcess process) {
-            this.process = process;
-        }
-
-        @Override
-        public void start(Inlet inlet) {
-            if (device.source.startsWith(inlet.host() + "/")) {
-                Source source = inlet.source("relay").creating(Sink.TYPE);
-                var _ = new Reader(
-                        world,
-                        device,
-                        process.eras().own().number(),
-                        (_, record) -> source.send(record),
-                        0,
-                        () -> process.alive() && !stopped);
-            }
-        }
-
-        @Override
-        public void stop() {
-            stopped = true;
-        }
-
-        @Override
-        public boolean storesIds() {
-            return false;
-        }
-
-        @Override
-        public CompletableFuture<Result> perform(Command command) {
-            return CompletableFuture.completedFuture(new Result(false, "it takes no commands"));
-        }
     }
 }

@@ -76,6 +76,9 @@ final class Rig {
     long breakerDelay;
 
     private final Map<String, Reaction> reactions = new HashMap<>();
+    /** By host, that of its latest process. */
+    final Map<String, Connector.Inlet> inlets = new HashMap<>();
+
     private final Set<String> lackingTheType = new HashSet<>();
 
     /** Hosts 1 and 2 share a district, as do 3 and 4, and 5 and 6. */
@@ -356,6 +359,11 @@ final class Rig {
     }
 
     private final class Breaker implements Connector {
+        @Override
+        public void start(Inlet inlet) {
+            inlets.put(inlet.host(), inlet);
+        }
+
         @Override
         public boolean storesIds() {
             return true;

@@ -28,7 +28,11 @@ class SourceReceiptsTest {
     private static final String FILLER = "x".repeat(9_000);
 
     private final Rig rig = Rig.brisk();
-    private Source source = rig.client.source("ops/log", rig.await(rig.client.era()));
+    private Source source = rig.client.source("ops/log", rig.await(rig.client.era())).neverRestarts();
+
+    private void declareNothing() {
+        source = rig.client.source("ops/log", rig.await(rig.client.era()));
+    }
 
     private CompletableFuture<Receipt> send(int position) {
         return source.send("a", position, NOON.plusSeconds(position), "r" + position);
@@ -87,7 +91,7 @@ class SourceReceiptsTest {
         new SimRestore(rig.cluster).run(Remains.of(Backup.open(store)));
         rig.runSeconds(5);
         ClientNode later = rig.newClient();
-        source = later.source("ops/log", rig.await(later.era()));
+        source = later.source("ops/log", rig.await(later.era())).neverRestarts();
         sendAll(30, 60, this::send);
 
         assertThat(sendAll(0, 60, this::send))
@@ -96,6 +100,7 @@ class SourceReceiptsTest {
 
     @Test
     void newRecordsWithNoTimeAreNotTakenForOldOnes() {
+        declareNothing();
         rig.create("a", "host-1");
         sendAll(0, 74, i -> source.send("a", i, "old" + i));
         assertThat(sendAll(33, 44, i -> source.send("a", i, "new" + i)))
@@ -106,17 +111,20 @@ class SourceReceiptsTest {
                         .problem())
                 .as("though a few behind it match")
                 .isEqualTo(Problem.TOO_OLD);
+        source = source.neverRestarts();
         assertThat(sendAll(33, 74, i -> source.send("a", i, "old" + i))).allMatch(Receipt::acknowledged);
     }
 
     @Test
     void oneFastClockHidesNoLaterRestart() {
+        declareNothing();
         rig.create("a", "host-1");
         IntFunction<CompletableFuture<Receipt>> old =
                 i -> i == 12 ? source.send("a", i, NOON.plusSeconds(9_000), "fast") : send(i);
         sendAll(0, 74, old);
         assertThat(rig.await(source.send("a", 44, NOON.plusSeconds(84), "new")).problem())
                 .isEqualTo(Problem.TOO_OLD);
+        source = source.neverRestarts();
         assertThat(sendAll(0, 74, old)).allMatch(Receipt::acknowledged);
     }
 
@@ -179,7 +187,7 @@ class SourceReceiptsTest {
         sendAll(0, 50, this::send);
         refuseForLackOfRoom(50);
         source.giveUp("a");
-        source = rig.newClient().source("ops/log", rig.await(rig.client.era()));
+        source = rig.newClient().source("ops/log", rig.await(rig.client.era())).neverRestarts();
         sendAll(51, 900, this::send);
         rig.move("a", "host-5");
         assertThat(sendAll(0, 900, this::send)).allMatch(receipt -> receipt.acknowledged() == (receipt.number() != 50));
@@ -197,6 +205,7 @@ class SourceReceiptsTest {
 
     @Test
     void aCounterAndAClockThatBothStartAgainGiveNoDuplicates() {
+        declareNothing();
         rig.create("a", "host-1");
         sendAll(0, 200, this::send);
         assertThat(sendAll(20, 100, i -> source.send("a", i, NOON.plusSeconds(i), "new")))
@@ -205,6 +214,7 @@ class SourceReceiptsTest {
 
     @Test
     void aRestartIsNoticedThoughItMeetsNoneOfTheFirstPositions() {
+        declareNothing();
         rig.create("a", "host-1");
         sendAll(0, 40, i -> send(2 * i));
         sendAll(80, 200, this::send);
@@ -249,16 +259,18 @@ class SourceReceiptsTest {
         assertThat(replay.stream().map(rig::await)).allMatch(Receipt::acknowledged);
     }
 
-    @KnownIssue
+    @Test
     void aCounterThatStartsAgainPastTheFirstRecordsWithOldTimesGivesNoDuplicate() {
+        declareNothing();
         rig.create("a", "host-1");
         sendAll(0, 200, this::send);
 
         expectNoDuplicate(rig.await(source.send("a", 100, NOON.plusSeconds(100), "new")));
     }
 
-    @KnownIssue
+    @Test
     void aPositionThatWasSkippedWithoutAWordManyGapsAgoIsNoDuplicate() {
+        declareNothing();
         rig.create("a", "host-1");
         sendAll(0, 400, i -> send(3 * i));
 
@@ -266,6 +278,7 @@ class SourceReceiptsTest {
     }
 
     private static void expectNoDuplicate(Receipt ofNewRecord) {
-        ExpectedFailure.rightBehaviour(() -> assertThat(ofNewRecord.status()).isNotEqualTo(Receipt.Status.DUPLICATE));
+        assertThat(ofNewRecord.problem()).isEqualTo(Problem.TOO_OLD);
+ assertThat(ofNewRecord.detail()).contains("declare");
     }
 }

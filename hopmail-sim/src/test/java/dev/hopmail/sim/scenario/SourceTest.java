@@ -41,7 +41,7 @@ class SourceTest {
     private final Rig rig = Rig.brisk();
 
     private Source source(Client client) {
-        return client.source("ops/log", rig.await(client.era()));
+        return client.source("ops/log", rig.await(client.era())).neverRestarts();
     }
 
     private List<Receipt> send(Source source, String prefix, int count) {
@@ -70,7 +70,7 @@ class SourceTest {
         assertThat(send(source(rig.client), "new", 100))
                 .noneMatch(Receipt::acknowledged)
                 .allMatch(Source::settles)
-                .allMatch(receipt -> receipt.detail().contains("needs a new source name"));
+                .allMatch(receipt -> receipt.detail().contains("each boot its own id"));
         assertThat(rig.await(rig.client.sources("a")).getFirst().reused()).isTrue();
         rig.await(rig.client.forgetSourcesAcceptingRepeats("a", "ops"));
         assertThat(send(source(rig.client), "new", 100)).allMatch(receipt -> receipt.status() == Receipt.Status.SAVED);
@@ -80,7 +80,7 @@ class SourceTest {
     void theSameContentAtALaterTimeIsNewAtAnyPosition() {
         rig.create("a", "host-1");
         for (int position : List.of(0, 50, 99)) {
-            Source source = rig.client.source("ops/" + position, rig.await(rig.client.era()));
+            Source source = rig.client.source("ops/" + position, rig.await(rig.client.era())).neverRestarts();
             IntStream.range(0, 100).forEach(i -> rig.await(source.send("a", i, NOON.plusSeconds(i), "open")));
             assertThat(rig.await(source.send("a", position, NOON.plusSeconds(position), "open"))
                             .status())
@@ -217,7 +217,7 @@ class SourceTest {
         assertThat(rig.breakerActions).hasSize(1);
     }
 
-    private static List<String> alertsOfLeaders(Rig rig) {
+    static List<String> alertsOfLeaders(Rig rig) {
         return Stream.concat(rig.cluster.founding().homes().stream(), rig.cluster.founding().depots().stream())
                 .map(group -> rig.client.callMember(
                         rig.leaderOf(group).machine().name(), group, new ServerRequest.GetStatus()))

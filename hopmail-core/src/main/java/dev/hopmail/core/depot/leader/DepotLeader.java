@@ -1,6 +1,5 @@
 package dev.hopmail.core.depot.leader;
 
-import dev.hopmail.core.depot.leader.host.DeviceRights;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
@@ -29,6 +28,7 @@ import dev.hopmail.core.depot.leader.hop.Rescue;
 import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.CanaryWatch;
 import dev.hopmail.core.depot.leader.host.Deploys;
+import dev.hopmail.core.depot.leader.host.DeviceRights;
 import dev.hopmail.core.depot.leader.host.EarlyDelivery;
 import dev.hopmail.core.depot.leader.host.EarlyPosts;
 import dev.hopmail.core.depot.leader.host.EnvelopePool;

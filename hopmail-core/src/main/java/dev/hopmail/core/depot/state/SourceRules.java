@@ -1,11 +1,5 @@
 package dev.hopmail.core.depot.state;
 
-import dev.hopmail.core.source.Deduplicator;
-import dev.hopmail.core.source.EpochMark;
-import dev.hopmail.core.source.Progress;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.Objects;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.SourcePosition;
@@ -17,11 +11,17 @@ import dev.hopmail.core.depot.state.compat.Format7Marks;
 import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.source.Deduplicator;
+import dev.hopmail.core.source.EpochMark;
 import dev.hopmail.core.source.Fate;
+import dev.hopmail.core.source.Progress;
 import dev.hopmail.core.source.SourceLetter;
 import dev.hopmail.core.source.SourceMark;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the records of sources. No reader holds a lease, so any number of them may run at once. */
@@ -150,7 +150,8 @@ public final class SourceRules {
         return kept >= Limits.EPOCHS
                 || (kept >= Limits.RESERVED_EPOCHS
                         && agent.sources.values().stream()
-                                        .mapToLong(mark -> mark.current().epochs().size())
+                                        .mapToLong(
+                                                mark -> mark.current().epochs().size())
                                         .sum()
                                 >= Limits.AGENTS_EPOCHS);
     }

@@ -1,9 +1,8 @@
 package dev.hopmail.core.roster.protocol;
 
-import java.util.concurrent.CompletableFuture;
-import dev.hopmail.core.call.Answer;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.group.GroupContext;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +96,8 @@ public final class MapCheck {
         }
         ClusterMap.Server own = context.topology().server(context.server());
         if (own == null) {
-            return CompletableFuture.failedFuture(new HopmailException(Problem.TIMEOUT, "this server is not in the map"));
+            return CompletableFuture.failedFuture(
+                    new HopmailException(Problem.TIMEOUT, "this server is not in the map"));
         }
         servers.clear();
         servers.add(own.address());

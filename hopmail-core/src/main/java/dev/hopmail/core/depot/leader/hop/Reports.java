@@ -118,7 +118,8 @@ public final class Reports {
         List<LastLane> lanes = new ArrayList<>();
         agent.outside.forEach(
                 (sender, lane) -> lanes.add(new LastLane(sender, agent.name, lane.epoch(), lane.last(), null)));
-        agent.sources.forEach((source, mark) -> lanes.add(new LastLane(source, agent.name, 0, mark.current().latest().last(), mark)));
+        agent.sources.forEach((source, mark) -> lanes.add(
+                new LastLane(source, agent.name, 0, mark.current().latest().last(), mark)));
         context.send(context.topology().homeOf(agent.name), new RouteFrame.Retired(agent.name, lanes));
     }
 

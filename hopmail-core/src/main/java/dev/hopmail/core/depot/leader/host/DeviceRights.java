@@ -1,22 +1,22 @@
 package dev.hopmail.core.depot.leader.host;
 
-import dev.hopmail.core.node.Identity;
-import dev.hopmail.core.route.Envelope;
-import dev.hopmail.core.route.Desk;
-import dev.hopmail.core.route.Body;
-import dev.hopmail.core.route.Ticket;
-import dev.hopmail.core.route.SourceChecks;
-import dev.hopmail.core.call.AgentRequest;
-import dev.hopmail.core.source.DeviceNames;
 import dev.hopmail.api.HostFilter;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.roster.protocol.MapCheck;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.SupervisorRequest;
+import dev.hopmail.core.route.Body;
+import dev.hopmail.core.route.Desk;
+import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.route.SourceChecks;
+import dev.hopmail.core.route.Ticket;
+import dev.hopmail.core.source.DeviceNames;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -77,7 +77,8 @@ public final class DeviceRights {
 
     /** Gives {@code then} null or a refusal, now or on a later tick. {@code bytes} is the memory that it holds meanwhile. */
     private void check(String host, String device, long bytes, Consumer<ServerAnswer.@Nullable Refused> then) {
-        Waiting call = new Waiting(new Claim(host, device), CALL_BYTES + bytes, context.env().nanos(), then);
+        Waiting call = new Waiting(
+                new Claim(host, device), CALL_BYTES + bytes, context.env().nanos(), then);
         if (decide(call)) {
             return;
         } else if (waitingBytes > MOST_WAITING_BYTES) {

@@ -1,7 +1,6 @@
 package dev.hopmail.core.depot.state.compat;
 
-import java.util.Arrays;
-import java.util.stream.LongStream;
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.source.DeviceTrace;
 import dev.hopmail.core.source.Fate;
 import dev.hopmail.core.source.Holes;
@@ -9,12 +8,9 @@ import dev.hopmail.core.source.Samples;
 import dev.hopmail.core.source.SourceLetter;
 import dev.hopmail.core.source.SourceMark;
 import dev.hopmail.core.source.Stretches;
-import dev.hopmail.core.codec.Since;
-import dev.hopmail.core.node.Invariant;
-import java.nio.ByteBuffer;
-import java.util.Objects;
-import java.util.Optional;
+import java.util.Arrays;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,12 +51,34 @@ record Format7Mark(
             return EMPTY;
         }
         Invariant.check(mark.progress() == null, "a mark of level 8 meets no rule of level 7");
-        return new Format7Mark(mark.kept(), mark.gapped(), mark.newestMicros(), mark.reused(), mark.lastMicros(), mark.era(),
-                mark.holes(), mark.forgottenMicros(), mark.stretches(), mark.oldestMicros(), mark.trace());
+        return new Format7Mark(
+                mark.kept(),
+                mark.gapped(),
+                mark.newestMicros(),
+                mark.reused(),
+                mark.lastMicros(),
+                mark.era(),
+                mark.holes(),
+                mark.forgottenMicros(),
+                mark.stretches(),
+                mark.oldestMicros(),
+                mark.trace());
     }
 
     SourceMark stored() {
-        return new SourceMark(kept, gapped, newestMicros, reused, lastMicros, era, holes, forgottenMicros, stretches, oldestMicros, trace, null);
+        return new SourceMark(
+                kept,
+                gapped,
+                newestMicros,
+                reused,
+                lastMicros,
+                era,
+                holes,
+                forgottenMicros,
+                stretches,
+                oldestMicros,
+                trace,
+                null);
     }
 
     /** Leaves out all that format 6 cannot hold. */
@@ -97,7 +115,8 @@ record Format7Mark(
         Samples next = samples().with(letter, first);
         boolean leavesHole = (letter.passesOne() || savedIn != era) && samples().size() > 0;
         return new Format7Mark(
-                next.entries(), next.gapped(),
+                next.entries(),
+                next.gapped(),
                 Math.max(newestMicros, letter.micros()),
                 reused,
                 letter.micros() == SourceLetter.NO_TIME ? lastMicros : letter.micros(),
@@ -134,9 +153,9 @@ record Format7Mark(
     }
 
     private DeviceTrace traceWith(Stream<String> newRivals) {
- long position = last();
- long[] milestones = trace == null ? new long[0] : trace.milestones();
- long[] rivals = trace == null ? new long[0] : trace.rivals();
+        long position = last();
+        long[] milestones = trace == null ? new long[0] : trace.milestones();
+        long[] rivals = trace == null ? new long[0] : trace.rivals();
         long[] next = new long[2 * MOST_MILESTONES];
         next[0] = position;
         next[1] = newestMicros;
@@ -198,7 +217,8 @@ record Format7Mark(
 
     private boolean contradicts(Format7Mark other) {
         return IntStream.range(0, samples().size())
-                .anyMatch(i -> other.samples().has(samples().position(i)) && !other.keeps(samples().position(i), samples().digest(i)));
+                .anyMatch(i -> other.samples().has(samples().position(i))
+                        && !other.keeps(samples().position(i), samples().digest(i)));
     }
 
     /** Whether nothing tells that letter from one that it has saved. */
@@ -252,7 +272,9 @@ record Format7Mark(
      */
     boolean showsReuse(SourceLetter letter) {
         long position = letter.position();
-        boolean amongFirst = gapped && position > samples().position(0) && position < samples().position(samples().oldestOfLatest() - 1);
+        boolean amongFirst = gapped
+                && position > samples().position(0)
+                && position < samples().position(samples().oldestOfLatest() - 1);
         return samples().has(position)
                 || letter.micros() > newestMicros
                 || (amongFirst && Holes.fateAt(holes, position).isEmpty());

@@ -1,0 +1,141 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.api.Connector;
+import dev.hopmail.api.Limits;
+import dev.hopmail.client.Problem;
+import dev.hopmail.client.Receipt;
+import dev.hopmail.client.Source;
+import dev.hopmail.client.SourcePosition;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.CreationGrant;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Release;
+import dev.hopmail.core.roster.protocol.RosterRequest;
+import dev.hopmail.sim.cluster.SimHost;
+import dev.hopmail.sim.fault.RollingUpgrade;
+import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.core.node.Tuning;
+import dev.hopmail.core.call.AgentRequest;
+import dev.hopmail.core.call.CallFrame;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Marks from before level 8 become floors, so that nothing acts twice across the upgrade. */
+class SourceUpgradeTest {
+    private final Rig rig = new Rig(3, 3, 4, 2, Tuning.DEFAULT, cluster -> {
+        cluster.machines().forEach(machine -> machine.install(RollingUpgrade.PREVIOUS));
+        cluster.hosts().forEach(SimHost::reportRelease);
+    });
+    private final SourceRig records = new SourceRig(rig);
+    private final Source source = records.source("ops/log");
+
+    @BeforeEach
+    void installTheNewReleaseWithoutFinalising() {
+        rig.create("a", "host-1");
+        for (SimMachine machine : rig.cluster.machines()) {
+            if (!rig.cluster.clientMachines().contains(machine)) {
+                machine.kill();
+                machine.install(Release.CURRENT);
+                rig.cluster.restart(machine);
+                rig.runSeconds(4);
+            }
+        }
+    }
+
+    private void finalise() {
+        records.order(new RosterRequest.Finalize(Release.CURRENT.newest(), List.of()));
+        rig.move("a", "host-3");
+    }
+
+    @Test
+    void bootsAndCountersWaitForTheLevel() {
+        assertThat(rig.await(source.boot("b").send("a", 0, "x")).detail()).contains("needs level 8");
+        assertThat(rig.await(source.counting(1).send("a", 0, "x")).detail()).contains("needs level 8");
+    }
+
+    @Test
+    void aSourceThatNeverRestartsGoesOn() {
+        records.send(source, 0, 100);
+        assertThat(records.send(source.neverRestarts(), 50, 51)).containsExactly("50 DUPLICATE");
+        finalise();
+        assertThat(records.send(source.neverRestarts(), 50, 110)).containsExactly("50 DUPLICATE", "100 SAVED");
+        assertThat(records.send(source, 50, 51)).containsExactly("50 TOO_OLD");
+        records.assertActed(110);
+    }
+
+    @Test
+    void aLogsOldOffsetsAreDuplicatesInAnyEpochUntilItIsCut() {
+        Source first = rig.newClient().source("ops/log", rig.await(rig.client.era()));
+        assertThat(records.sendTimed(first.epoch(3), 0, 100, 0)).containsExactly("0 SAVED");
+        finalise();
+        assertThat(records.sendTimed(source.epoch(3), 90, 110, 0)).containsExactly("90 DUPLICATE", "100 SAVED");
+        assertThat(records.sendTimed(source.epoch(5), 50, 70, 500)).containsExactly("50 SAVED");
+        assertThat(records.sendTimed(source.epoch(3), 0, 50, 0)).containsExactly("0 DUPLICATE");
+        assertThat(records.sendTimed(source.epoch(5), 70, 71, 0)).as("it could be old").containsExactly("70 TOO_OLD");
+        assertThat(records.sendTimed(source, 100, 101, 0)).as("a late copy").containsExactly("100 CONFLICT");
+        records.assertActed(130);
+    }
+
+    @Test
+    void aBootGoesOnFromTheSourceThatHadItsName() {
+        records.send(records.source("ops/log/b1"), 0, 100);
+        finalise();
+        assertThat(records.send(source.boot("b1"), 0, 110)).containsExactly("0 DUPLICATE", "100 SAVED");
+        assertThat(records.send(source.boot("b2"), 0, 110)).containsExactly("0 SAVED");
+        assertThat(records.send(records.source("ops/log/b1"), 100, 101)).containsExactly("100 CONFLICT");
+        records.assertActed(220);
+    }
+
+    @Test
+    void recordsFromBeforeASourceNamedItsBootsNeitherActAgainNorPassInSilence() {
+        Source untimed = records.source("ops/untimed");
+        records.sendTimed(source, 0, 100, 0);
+        records.send(untimed, 0, 100);
+        finalise();
+        assertThat(records.sendTimed(source.boot("old"), 50, 110, 0)).containsExactly("50 TOO_OLD", "84 DUPLICATE", "100 SAVED");
+        assertThat(records.sendTimed(source.boot("new"), 0, 110, 500)).containsExactly("0 SAVED");
+        assertThat(records.send(untimed.boot("either"), 0, 110)).containsExactly("0 TOO_OLD", "100 SAVED");
+        records.assertActed(330);
+    }
+
+    @Test
+    void theMarksOfADevicesHostsMergeUnderItsName() {
+        records.order(new RosterRequest.AssignDevices("host-1", List.of("r"), false));
+        Source own = records.device("host-1", "r").neverRestarts();
+        Source standby = records.device("host-4", "r").neverRestarts();
+        records.sendTimed(own, 0, 100, 0);
+        records.sendTimed(standby, 100, 200, 0);
+        finalise();
+        records.order(new RosterRequest.Allow(CreationGrant.ofSource("host-4", "device:r"), true));
+        assertThat(records.sendTimed(own, 50, 210, 0))
+                .containsExactly("50 DUPLICATE", "132 TOO_OLD", "184 DUPLICATE", "200 SAVED");
+        assertThat(records.sendTimed(standby, 190, 220, 0)).containsExactly("190 DUPLICATE", "210 SAVED");
+        records.assertActed(220);
+    }
+
+    @Test
+    void anEventThatLeftItsHostBeforeTheUpgradeAndComesLateActsOnce() {
+        records.order(new RosterRequest.AssignDevices("host-1", List.of("r"), false));
+        Runnable release = rig.network.hold(frame -> frame instanceof CallFrame.Call call
+                && call.request() instanceof AgentRequest.ToAgent to
+                && to.op() instanceof AgentRequest.Ingest ingest
+                && ingest.declared() == null);
+        CompletableFuture<Receipt> sent = records.device("host-1", "r").send("a", 1, "trip");
+        rig.runSeconds(1);
+        finalise();
+        assertThat(rig.await(sent).status()).isEqualTo(Receipt.Status.SAVED);
+        release.run();
+        records.assertActed(1);
+    }
+}
