@@ -1,6 +1,5 @@
 package dev.hopmail.testkit;
 
-import java.util.TreeMap;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.client.Source;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 
@@ -79,7 +79,7 @@ public final class FakeDevice implements Connector {
 
     /** The source of that device's own events at that host. Pass its futures to {@link TestCluster#deliver}, which
      * assigns a device that has no host to the first that reported it.
- */
+     */
     public Source events(String host, String device) {
         firstHosts.putIfAbsent(device.split("/", 2)[0], host);
         return Objects.requireNonNull(inlets.get(host), () -> host + " has not started this connector")

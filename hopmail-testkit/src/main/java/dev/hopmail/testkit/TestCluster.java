@@ -1,7 +1,5 @@
 package dev.hopmail.testkit;
 
-import dev.hopmail.core.source.DeviceNames;
-import java.util.HashSet;
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Payload;
@@ -29,6 +27,7 @@ import dev.hopmail.core.log.LogTuning;
 import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.protocol.RosterRequest;
+import dev.hopmail.core.source.DeviceNames;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.cluster.Shape;
 import dev.hopmail.sim.cluster.SimCanaries;
@@ -41,6 +40,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

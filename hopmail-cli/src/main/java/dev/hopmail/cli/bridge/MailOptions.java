@@ -3,7 +3,6 @@ package dev.hopmail.cli.bridge;
 import dev.hopmail.bridges.Bridge;
 import dev.hopmail.cli.Connection;
 import dev.hopmail.core.client.ClientNode;
-import dev.hopmail.core.client.SourceWriters;
 import dev.hopmail.runtime.log.ProcessLog;
 import java.io.IOException;
 import java.nio.file.Path;

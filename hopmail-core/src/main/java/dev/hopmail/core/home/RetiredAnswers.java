@@ -1,5 +1,7 @@
 package dev.hopmail.core.home;
 
+import java.util.ArrayList;
+import dev.hopmail.core.source.SourceLetter;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AgentRequest;
@@ -61,12 +63,18 @@ final class RetiredAnswers {
         boolean underHostsName = ingest.byHost() && declared.formerName().isEmpty();
         Deduplicator source = new Deduplicator(
                 ingest.source(), underHostsName ? declared.formerly(ingest.source()) : declared, marks);
-        List<Fate> fates = ingest.letters().stream()
-                .map(letter -> Objects.requireNonNullElse(source.judge(letter), Fate.RETIRED))
-                .map(fate -> marks.someUnread && (fate == Fate.RETIRED || fate == Fate.REUSED)
-                        ? Fate.REPORTED_ELSEWHERE
-                        : fate)
-                .toList();
+        String conflict = source.conflict();
+        List<Fate> fates = new ArrayList<>();
+        for (SourceLetter letter : ingest.letters()) {
+            Fate fate = source.judge(letter);
+            if (fate == null && conflict != null) {
+                // It may have been saved under the source's other numbering.
+                return new AgentAnswer.Ingested(fates, new Refused(Problem.CONFLICT, conflict), source.gaps());
+            } else if (marks.someUnread && (fate == null || fate == Fate.REUSED)) {
+                fate = Fate.REPORTED_ELSEWHERE;
+            }
+            fates.add(Objects.requireNonNullElse(fate, Fate.RETIRED));
+        }
         return new AgentAnswer.Ingested(fates, null, source.gaps());
     }
 

@@ -61,7 +61,12 @@ public final class Desk {
         try {
             Limits.checkName("an agent's", request.agent());
             if (request.op() instanceof AgentRequest.Ingest ingest) {
-                return SourceChecks.refusal(caller, ingest, context.env().eras().own(), context.env().levels().current(), context.topology());
+                return SourceChecks.refusal(
+                        caller,
+                        ingest,
+                        context.env().eras().own(),
+                        context.env().levels().current(),
+                        context.topology());
             }
             if (request.op() instanceof AgentRequest.LaneOp op) {
                 if (!caller.owns(Limits.checkName("a sender's", op.sender()))) {

@@ -1,6 +1,5 @@
 package dev.hopmail.core.route;
 
-import dev.hopmail.core.node.Feature;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentRequest;
@@ -8,6 +7,7 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.mail.Causes;
 import dev.hopmail.core.node.Era;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.source.Declaration;
 import dev.hopmail.core.source.DeviceNames;
@@ -30,7 +30,7 @@ public final class SourceChecks {
             throw new IllegalArgumentException("only a host's own events have a former name");
         }
         if (caller.role() == Identity.Role.HOST
-                && ingest.declared() != null
+                && Feature.SOURCE_EPOCHS.existsAt(level)
                 && declared.formerName().isEmpty()) {
             return new ServerAnswer.Refused(
                     Problem.OVERLOADED, caller.name() + " has not heard of the cluster's level yet");

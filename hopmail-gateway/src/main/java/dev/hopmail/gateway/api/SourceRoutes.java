@@ -1,5 +1,6 @@
 package dev.hopmail.gateway.api;
 
+import dev.hopmail.client.IsoTime;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Traceparent;
@@ -151,11 +152,7 @@ final class SourceRoutes {
     }
 
     private static @Nullable Instant time(Fields message) {
-        try {
-            return message.has("time") ? Instant.parse(message.text("time")) : null;
-        } catch (DateTimeParseException e) {
-            throw HttpProblem.invalid("time must look like 2027-01-08T18:30:00Z, not " + e.getParsedString());
-        }
+        return message.has("time") ? IsoTime.parse(message.text("time")) : null;
     }
 
     private static void forget(Call call) {

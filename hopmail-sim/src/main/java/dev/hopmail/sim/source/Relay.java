@@ -39,7 +39,8 @@ final class Relay implements Connector {
                 world,
                 device,
                 process.eras().own().number(),
-                (boot, _, record) -> sourceOf(inlet, "b" + boot, declares, ownLife).send(record),
+                (boot, _, record) ->
+                        sourceOf(inlet, "b" + boot, declares, ownLife).send(record),
                 0,
                 () -> process.alive() && life == ownLife);
         if (!declares) {

@@ -20,7 +20,9 @@ record Sink(World world, Map<String, Integer> handled) implements Agent {
     @Override
     public void onMessage(Turn turn, Message message) {
         Topic.Entry entry = message.as(Topic.Entry.class);
-        String source = message.sender().contains(Relay.DEVICE) ? Relay.DEVICE : message.sender().substring(1);
+        String source = message.sender().contains(Relay.DEVICE)
+                ? Relay.DEVICE
+                : message.sender().substring(1);
         int count = turn.get(countOf(source), 0);
         if (entry.index() != count) {
             world.fail(new Violation("SourcesOnce", entry + " of " + source + " came after " + count + " records"));

@@ -1,9 +1,5 @@
 package dev.hopmail.sim.source;
 
-import dev.hopmail.core.source.DeviceNames;
-import dev.hopmail.sim.fault.RollingUpgrade;
-import dev.hopmail.core.node.Release;
-import dev.hopmail.api.Connector;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
@@ -15,8 +11,10 @@ import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Release;
 import dev.hopmail.core.restore.Remains;
 import dev.hopmail.core.roster.protocol.RosterRequest;
+import dev.hopmail.core.source.DeviceNames;
 import dev.hopmail.sim.Plan;
 import dev.hopmail.sim.Report;
 import dev.hopmail.sim.check.DepotsAgree;
@@ -25,6 +23,7 @@ import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.sim.cluster.Software;
 import dev.hopmail.sim.fault.Nemesis;
+import dev.hopmail.sim.fault.RollingUpgrade;
 import dev.hopmail.sim.load.Backups;
 import dev.hopmail.sim.world.Dice;
 import dev.hopmail.sim.world.SimMachine;
@@ -143,7 +142,10 @@ public final class SourceSimulation {
 
     private void grantNames(SimCluster cluster) {
         order(cluster, new RosterRequest.Allow(CreationGrant.ofSource(RENAMED.name(), BRIDGE.name()), true));
-        order(cluster, new RosterRequest.Allow(CreationGrant.ofSource(Relay.HOSTS.getLast(), DeviceNames.sourceOf(Relay.DEVICE)), true));
+        order(
+                cluster,
+                new RosterRequest.Allow(
+                        CreationGrant.ofSource(Relay.HOSTS.getLast(), DeviceNames.sourceOf(Relay.DEVICE)), true));
     }
 
     private static CompletableFuture<MemoryStore> backUp(SimCluster cluster) {
@@ -174,7 +176,10 @@ public final class SourceSimulation {
 
     /** Runs a bridge on the machine, and another each time that it ends. */
     private void runBridge(SimCluster cluster, SimMachine machine) {
-        ClientNode client = cluster.connect(machine, Duration.ofMillis(dice.anyScale(1_000, 5_000)), upgrades || dice.chance(0.5) ? BRIDGE : RENAMED);
+        ClientNode client = cluster.connect(
+                machine,
+                Duration.ofMillis(dice.anyScale(1_000, 5_000)),
+                upgrades || dice.chance(0.5) ? BRIDGE : RENAMED);
         SimProcess process = Objects.requireNonNull(machine.process());
         var _ = client.era()
                 .whenComplete((era, _) -> world.after(1, () -> {
@@ -194,12 +199,16 @@ public final class SourceSimulation {
                 upgradeIfRefused(process, failure);
                 return true;
             });
-            return new Reader(world, topic, era, (epoch, _, record) -> source.epoch(epoch).send(record), 0, process::alive);
+            return new Reader(
+                    world, topic, era, (epoch, _, record) -> source.epoch(epoch).send(record), 0, process::alive);
         }
         // As over HTTP, with a request for each record.
         Reader.Post post = (epoch, after, record) -> client.separateSources()
                 .open(topic.source, era)
-                .epoch(epoch).creating(Sink.TYPE).sendAfter(after, record).whenComplete((receipt, _) -> upgradeIfRefused(process, receipt));
+                .epoch(epoch)
+                .creating(Sink.TYPE)
+                .sendAfter(after, record)
+                .whenComplete((receipt, _) -> upgradeIfRefused(process, receipt));
         return new Reader(world, topic, era, post, 80 * World.MILLI, process::alive).endingEachEpoch();
     }
 

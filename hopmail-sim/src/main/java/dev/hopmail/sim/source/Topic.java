@@ -72,7 +72,11 @@ final class Topic {
     SourceRecord record(int offset) {
         Entry entry = entries.get(offset);
         return new SourceRecord(
-                entry.agent(), place(offset).position(), timed ? Instant.ofEpochMilli(1L + offset) : null, Payload.of(entry), null);
+                entry.agent(),
+                place(offset).position(),
+                timed ? Instant.ofEpochMilli(1L + offset) : null,
+                Payload.of(entry),
+                null);
     }
 
     void settled(int offset, long era, Receipt receipt) {

@@ -15,6 +15,7 @@ import dev.hopmail.core.node.Link;
 import dev.hopmail.core.roster.protocol.Bundle;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.SupervisorRequest;
+import dev.hopmail.core.source.Declaration;
 import dev.hopmail.core.source.SourceLetter;
 import dev.hopmail.core.source.SourceMark;
 import dev.hopmail.core.uplink.Action;
@@ -135,7 +136,8 @@ class HostFloodTest {
         rig.move("a", far);
         var letter = new SourceLetter(1, 0, 0, new Payload("", new byte[10_000]), null);
         var ingest = new AgentRequest.Ingest(
-                "host-1", rig.await(rig.client.era()), SourceMark.NONE, "", false, List.of(letter));
+                        "host-1", rig.await(rig.client.era()), SourceMark.NONE, "", false, List.of(letter))
+                .as("host-1", Declaration.NONE.formerly("host-1"));
         Objects.requireNonNull(rig.leaderOf(rig.depotOf(far)).machine().process())
                 .pause(World.SECOND);
 

@@ -3,27 +3,18 @@ package dev.hopmail.sim.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.hopmail.api.Connector;
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Source;
 import dev.hopmail.client.SourcePosition;
 import dev.hopmail.core.client.ClientNode;
-import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.node.Identity;
-import dev.hopmail.core.node.Release;
 import dev.hopmail.core.roster.protocol.RosterRequest;
-import dev.hopmail.sim.cluster.SimHost;
-import dev.hopmail.sim.fault.RollingUpgrade;
-import dev.hopmail.sim.world.SimMachine;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -116,7 +107,8 @@ class SourceEpochsTest {
 
     private List<Long> missed(Source counter, int... positions) {
         return IntStream.of(positions)
-                .mapToObj(position -> rig.await(counter.send("a", position, "x")).missed())
+                .mapToObj(
+                        position -> rig.await(counter.send("a", position, "x")).missed())
                 .toList();
     }
 
@@ -128,7 +120,8 @@ class SourceEpochsTest {
             var _ = source.boot("b" + i).send("a", 1, "x");
             rig.await(log.epoch(i).send("a", i, "x"));
         }
-        assertThat(rig.await(source.boot("one more").send("a", 1, "x")).detail()).contains("no room for another boot");
+        assertThat(rig.await(source.boot("one more").send("a", 1, "x")).detail())
+                .contains("no room for another boot");
         assertThat(records.send(log.epoch(Limits.EPOCHS), 9_000, 9_001)).containsExactly("9000 SAVED");
         rig.move("a", "host-5");
         assertThat(records.send(log.epoch(0), 0, 1)).containsExactly("0 TOO_OLD");
@@ -164,12 +157,16 @@ class SourceEpochsTest {
     void aDevicesNameFollowsTheRegister() {
         assertThat(records.send(records.device("host-1", "r"), 0, 1)).containsExactly("0 DENIED");
         records.order(new RosterRequest.AssignDevices("host-1", List.of("r"), false));
-        assertThat(records.send(records.device("host-1", "r").boot("b"), 0, 100)).containsExactly("0 SAVED");
-        assertThat(records.send(records.device("host-3", "r").boot("b"), 500, 501)).containsExactly("500 DENIED");
+        assertThat(records.send(records.device("host-1", "r").boot("b"), 0, 100))
+                .containsExactly("0 SAVED");
+        assertThat(records.send(records.device("host-3", "r").boot("b"), 500, 501))
+                .containsExactly("500 DENIED");
         assertThat(records.send(records.source("device:r").boot("b"), 500, 501)).containsExactly("500 DENIED");
         records.order(new RosterRequest.AssignDevices("host-3", List.of("r"), true));
-        assertThat(records.send(records.device("host-3", "r").boot("b"), 0, 101)).containsExactly("0 DUPLICATE", "100 SAVED");
-        assertThat(records.send(records.device("host-1", "r").boot("b"), 101, 102)).containsExactly("101 DENIED");
+        assertThat(records.send(records.device("host-3", "r").boot("b"), 0, 101))
+                .containsExactly("0 DUPLICATE", "100 SAVED");
+        assertThat(records.send(records.device("host-1", "r").boot("b"), 101, 102))
+                .containsExactly("101 DENIED");
         records.assertActed(101);
     }
 }

@@ -28,7 +28,8 @@ class SourceReceiptsTest {
     private static final String FILLER = "x".repeat(9_000);
 
     private final Rig rig = Rig.brisk();
-    private Source source = rig.client.source("ops/log", rig.await(rig.client.era())).neverRestarts();
+    private Source source =
+            rig.client.source("ops/log", rig.await(rig.client.era())).neverRestarts();
 
     private void declareNothing() {
         source = rig.client.source("ops/log", rig.await(rig.client.era()));
@@ -279,6 +280,6 @@ class SourceReceiptsTest {
 
     private static void expectNoDuplicate(Receipt ofNewRecord) {
         assertThat(ofNewRecord.problem()).isEqualTo(Problem.TOO_OLD);
- assertThat(ofNewRecord.detail()).contains("declare");
+        assertThat(ofNewRecord.detail()).contains("declare");
     }
 }

@@ -1,24 +1,13 @@
 package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.Connector;
-import dev.hopmail.api.Limits;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Source;
-import dev.hopmail.client.SourcePosition;
-import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.cluster.CreationGrant;
-import dev.hopmail.core.node.Identity;
-import dev.hopmail.core.node.Release;
 import dev.hopmail.core.roster.protocol.RosterRequest;
-import dev.hopmail.sim.cluster.SimHost;
-import dev.hopmail.sim.fault.RollingUpgrade;
-import dev.hopmail.sim.world.SimMachine;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,8 +15,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 
 /** Sends ranges of records to the agent {@code a}, and names what became of them. */
 record SourceRig(Rig rig) {
@@ -50,7 +37,8 @@ record SourceRig(Rig rig) {
     /** The first position and the outcome of each run of equal outcomes, such as "40 SAVED". */
     private List<String> runs(int from, int until, IntFunction<CompletableFuture<Receipt>> send) {
         List<String> runs = new ArrayList<>();
-        for (CompletableFuture<Receipt> sent : IntStream.range(from, until).mapToObj(send).toList()) {
+        for (CompletableFuture<Receipt> sent :
+                IntStream.range(from, until).mapToObj(send).toList()) {
             Receipt receipt = rig.await(sent);
             String outcome = " " + (receipt.acknowledged() ? receipt.status() : receipt.problem());
             if (runs.isEmpty() || !runs.getLast().endsWith(outcome)) {

@@ -80,7 +80,9 @@ class SourceTest {
     void theSameContentAtALaterTimeIsNewAtAnyPosition() {
         rig.create("a", "host-1");
         for (int position : List.of(0, 50, 99)) {
-            Source source = rig.client.source("ops/" + position, rig.await(rig.client.era())).neverRestarts();
+            Source source = rig.client
+                    .source("ops/" + position, rig.await(rig.client.era()))
+                    .neverRestarts();
             IntStream.range(0, 100).forEach(i -> rig.await(source.send("a", i, NOON.plusSeconds(i), "open")));
             assertThat(rig.await(source.send("a", position, NOON.plusSeconds(position), "open"))
                             .status())

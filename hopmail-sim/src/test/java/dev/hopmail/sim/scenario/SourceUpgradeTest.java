@@ -1,33 +1,20 @@
 package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.hopmail.api.Connector;
-import dev.hopmail.api.Limits;
-import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Source;
-import dev.hopmail.client.SourcePosition;
-import dev.hopmail.core.client.ClientNode;
-import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.call.AgentRequest;
+import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.cluster.CreationGrant;
-import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Release;
+import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.fault.RollingUpgrade;
 import dev.hopmail.sim.world.SimMachine;
-import dev.hopmail.core.node.Tuning;
-import dev.hopmail.core.call.AgentRequest;
-import dev.hopmail.core.call.CallFrame;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -82,7 +69,9 @@ class SourceUpgradeTest {
         assertThat(records.sendTimed(source.epoch(3), 90, 110, 0)).containsExactly("90 DUPLICATE", "100 SAVED");
         assertThat(records.sendTimed(source.epoch(5), 50, 70, 500)).containsExactly("50 SAVED");
         assertThat(records.sendTimed(source.epoch(3), 0, 50, 0)).containsExactly("0 DUPLICATE");
-        assertThat(records.sendTimed(source.epoch(5), 70, 71, 0)).as("it could be old").containsExactly("70 TOO_OLD");
+        assertThat(records.sendTimed(source.epoch(5), 70, 71, 0))
+                .as("it could be old")
+                .containsExactly("70 TOO_OLD");
         assertThat(records.sendTimed(source, 100, 101, 0)).as("a late copy").containsExactly("100 CONFLICT");
         records.assertActed(130);
     }
@@ -103,7 +92,8 @@ class SourceUpgradeTest {
         records.sendTimed(source, 0, 100, 0);
         records.send(untimed, 0, 100);
         finalise();
-        assertThat(records.sendTimed(source.boot("old"), 50, 110, 0)).containsExactly("50 TOO_OLD", "84 DUPLICATE", "100 SAVED");
+        assertThat(records.sendTimed(source.boot("old"), 50, 110, 0))
+                .containsExactly("50 TOO_OLD", "84 DUPLICATE", "100 SAVED");
         assertThat(records.sendTimed(source.boot("new"), 0, 110, 500)).containsExactly("0 SAVED");
         assertThat(records.send(untimed.boot("either"), 0, 110)).containsExactly("0 TOO_OLD", "100 SAVED");
         records.assertActed(330);

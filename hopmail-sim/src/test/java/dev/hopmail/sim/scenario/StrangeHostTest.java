@@ -8,6 +8,7 @@ import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.source.Declaration;
 import dev.hopmail.core.source.SourceLetter;
 import dev.hopmail.core.source.SourceMark;
 import java.time.Duration;
@@ -26,8 +27,9 @@ class StrangeHostTest {
         ClusterMap.Server leader =
                 rig.cluster.founding().server(rig.leaderOf(depot).machine().name());
         var letter = new SourceLetter(1, 0, 0, Payload.of("trip"), null);
-        var ingest =
-                new AgentRequest.Ingest(host, rig.await(rig.client.era()), SourceMark.NONE, "", false, List.of(letter));
+        var ingest = new AgentRequest.Ingest(
+                        host, rig.await(rig.client.era()), SourceMark.NONE, "", false, List.of(letter))
+                .as(host, Declaration.NONE.formerly(host));
         ClientNode caller = rig.cluster.connect(
                 rig.cluster.addClientMachine(), Duration.ofSeconds(5), new Identity(Identity.Role.HOST, host));
 

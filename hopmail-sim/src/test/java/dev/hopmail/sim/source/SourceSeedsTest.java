@@ -18,7 +18,11 @@ class SourceSeedsTest {
         assertThat(tally.failures()).map(Report::describe).isEmpty();
         assertThat(tally.paths())
                 .containsKeys(
-                        "a log was cut", "a device restarted", "a gap was reported", "an upgrade was finalised", "source told DUPLICATE",
+                        "a log was cut",
+                        "a device restarted",
+                        "a gap was reported",
+                        "an upgrade was finalised",
+                        "source told DUPLICATE",
                         "source told OUT_OF_ORDER",
                         "source told RETIRED",
                         "source told WENT_BACK");

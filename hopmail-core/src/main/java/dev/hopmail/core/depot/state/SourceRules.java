@@ -60,8 +60,10 @@ public final class SourceRules {
         ServerAnswer.Refused hindrance = null;
         boolean begun = false;
         for (SourceLetter letter : ingest.letters()) {
-            Fate fate = orRetired(agent, source.judge(letter));
-            if (fate == null) {
+            Fate fate = source.judge(letter);
+            if (fate == null && agent.mailbox().closed() && source.conflict() == null) {
+                fate = Fate.RETIRED;
+            } else if (fate == null) {
                 hindrance = begun ? null : begin(agent, ingest, source);
                 if (hindrance != null) {
                     break;
@@ -82,8 +84,10 @@ public final class SourceRules {
         List<Fate> fates = new ArrayList<>(ingest.letters().size());
         ServerAnswer.Refused hindrance = null;
         for (SourceLetter letter : ingest.letters()) {
-            Fate fate = orRetired(agent, source.judge(letter));
-            if (fate == null) {
+            Fate fate = source.judge(letter);
+            if (fate == null && agent.mailbox().closed()) {
+                fate = Fate.RETIRED;
+            } else if (fate == null) {
                 hindrance = hindrance(agent, ingest, source.last(), caller);
                 if (hindrance != null) {
                     break;
@@ -99,10 +103,6 @@ public final class SourceRules {
 
     private static Deduplicator deduplicator(Resident agent, AgentRequest.Ingest ingest) {
         return new Deduplicator(ingest.source(), ingest.declaration(), new ResidentMarks(agent));
-    }
-
-    private static @Nullable Fate orRetired(Resident agent, @Nullable Fate fate) {
-        return fate == null && agent.mailbox().closed() ? Fate.RETIRED : fate;
     }
 
     private static Fate save(Rules rules, Resident agent, AgentRequest.Ingest ingest, SourceLetter letter) {
