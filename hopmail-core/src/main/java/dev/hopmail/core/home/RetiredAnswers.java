@@ -1,7 +1,5 @@
 package dev.hopmail.core.home;
 
-import java.util.ArrayList;
-import dev.hopmail.core.source.SourceLetter;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AgentRequest;
@@ -11,7 +9,9 @@ import dev.hopmail.core.route.LastLane;
 import dev.hopmail.core.source.Declaration;
 import dev.hopmail.core.source.Deduplicator;
 import dev.hopmail.core.source.Fate;
+import dev.hopmail.core.source.SourceLetter;
 import dev.hopmail.core.source.SourceMark;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package dev.hopmail.gateway.api;
 
-import dev.hopmail.client.IsoTime;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Traceparent;
+import dev.hopmail.client.IsoTime;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Source;
@@ -14,11 +14,9 @@ import dev.hopmail.core.client.SourceWriters.Following;
 import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.source.SourceMark;
 import dev.hopmail.gateway.http.Fields;
-import dev.hopmail.gateway.http.HttpProblem;
 import dev.hopmail.runtime.operate.Operator;
 import io.javalin.http.HandlerType;
 import java.time.Instant;
-import java.time.format.DateTimeParseException;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
