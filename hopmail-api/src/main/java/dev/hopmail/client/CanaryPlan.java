@@ -22,9 +22,14 @@ public record CanaryPlan(List<Integer> shares, int soakSeconds, int turns, int m
         return new CanaryPlan(Arrays.stream(shares).boxed().toList(), DEFAULT_SOAK_SECONDS, DEFAULT_TURNS, 0, 0);
     }
 
+    /** The least time for each share, rounded up to whole seconds. */
     public CanaryPlan soak(Duration time) {
         return new CanaryPlan(
-                shares, Math.clamp(time.toSeconds(), 0, Integer.MAX_VALUE), turns, maxPaused, maxRejectedPercent);
+                shares,
+                Math.clamp(time.plusNanos(999_999_999).toSeconds(), 0, Integer.MAX_VALUE),
+                turns,
+                maxPaused,
+                maxRejectedPercent);
     }
 
     public CanaryPlan turns(int least) {

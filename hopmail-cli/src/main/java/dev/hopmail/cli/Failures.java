@@ -39,8 +39,14 @@ public final class Failures {
 
     /** Writers hide their errors, so a short file would pass for the whole. */
     private static int runAndCheckOutput(CommandLine.ParseResult parsed) {
-        int status = new CommandLine.RunLast().execute(parsed);
         CommandLine line = parsed.asCommandLineList().getLast();
+        try {
+            IgnoredSettings.refuseIn(System.getenv());
+            IgnoredSettings.refuseIn(parsed);
+        } catch (IllegalArgumentException e) {
+            return report(e, line.getErr());
+        }
+        int status = new CommandLine.RunLast().execute(parsed);
         if (status == 0 && (line.getOut().checkError() || System.out.checkError()) && !writesToPipe()) {
             return report(
                     new IOException("the command has run, but some of its output could not be written"), line.getErr());

@@ -77,6 +77,12 @@ record Endpoint(String scheme, String host, int port, String target) {
         return scheme.equals("https");
     }
 
+    /** Whether what is sent may leave this machine unencrypted. A name is not looked up, since its answer can change. */
+    boolean exposesText() {
+        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
+        return !secure() && !(literal == null ? host.matches("localhost\\.?") : literal.isLoopbackAddress());
+    }
+
     boolean isHttp() {
         return secure() || scheme.equals("http");
     }

@@ -45,6 +45,14 @@ final class Webhook implements Connector {
         storesIds = settings.flag("stores_ids");
         timeout = settings.timeout();
         tokenFile = settings.text("token_file").map(Path::of);
+        boolean exposed =
+                url.exposesText() || readUrl.filter(Endpoint::exposesText).isPresent();
+        if (!settings.flag("allow_cleartext") && tokenFile.isPresent() && exposed) {
+            throw settings.wrong(
+                    "token_file",
+                    "would be sent over http:// to another machine, where anyone on the way can read it."
+                            + " Use https://, or set allow_cleartext = true");
+        }
         tokenFile.ifPresent(file -> readToken(file, problem -> settings.wrong("token_file", problem)));
         FirstUse.ofHttp();
         if (url.secure() || readUrl.filter(Endpoint::secure).isPresent()) {

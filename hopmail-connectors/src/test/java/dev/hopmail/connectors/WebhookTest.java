@@ -288,6 +288,25 @@ class WebhookTest {
                 catchThrowable(connector.perform(command)::join).getCause();
     }
 
+    @Test
+    void aTokenCrossesTheNetworkInClearOnlyIfThatIsAllowed(@TempDir Path folder) throws IOException {
+        String token = Files.writeString(folder.resolve("token"), "secret").toString();
+        Map<String, String> settings = new HashMap<>(Map.of("hook.token_file", token));
+        for (String url : List.of("https://rtu.test/", "http://localhost/", "http://127.0.0.2/", "http://[::1]/")) {
+            settings.put("hook.url", url);
+            assertThat(Connectors.open(settings)).containsKey("hook");
+        }
+        for (String key : List.of("hook.read_url", "hook.url")) {
+            for (String url : List.of("http://rtu.test/", "http://192.0.2.1/", "http://127.0.0.1.rtu.test/")) {
+                Map<String, String> exposed = new HashMap<>(settings);
+                exposed.put(key, url);
+                assertThatThrownBy(() -> Connectors.open(exposed)).hasMessageContaining("allow_cleartext");
+                exposed.put("hook.allow_cleartext", "true");
+                assertThat(Connectors.open(exposed)).containsKey("hook");
+            }
+        }
+    }
+
     private Connector open(Map<String, String> more) {
         Map<String, String> settings = new HashMap<>(more);
         settings.put("hook.url", "http://127.0.0.1:" + endpoint.getAddress().getPort() + "/");

@@ -12,10 +12,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Hopmail {
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+    /** A seed may be a load balancer's address, whose next connection leads to another server. */
+    private static final int LEAST_FAILED_DIALS = 6;
 
     private Hopmail() {}
 
@@ -42,7 +46,7 @@ public final class Hopmail {
      * @param seeds the addresses of some of the servers
      * @param credentials a folder that the cluster issued for this client
      * @param timeout how long each call is retried
-     * @throws HopmailException with each seed's cause, as soon as all of them have failed
+     * @throws HopmailException with each seed's cause, once all of them have failed and at least six dials have
      */
     public static ClientNode connect(List<String> seeds, Path credentials, Duration timeout) {
         Addresses.checkSeeds(seeds);
@@ -52,18 +56,25 @@ public final class Hopmail {
     /** The same, on a network that has not been used yet. */
     public static ClientNode connect(Network network, List<String> seeds, Duration timeout) {
         CompletableFuture<Void> answered = new CompletableFuture<>();
-        Map<String, String> causes = new TreeMap<>();
+        Map<String, String> causes = new ConcurrentSkipListMap<>();
+        AtomicInteger failedDials = new AtomicInteger();
+        Supplier<HopmailException> unreached = () -> new HopmailException(
+                Problem.TIMEOUT, "no server could be reached. " + String.join("; ", causes.values()));
         network.onDialFailure((address, cause) -> {
             causes.put(address, address + ": " + cause);
-            if (!answered.isDone() && causes.keySet().containsAll(seeds)) {
-                answered.completeExceptionally(new HopmailException(
-                        Problem.TIMEOUT, "no server could be reached. " + String.join("; ", causes.values())));
+            if (!answered.isDone()
+                    && failedDials.incrementAndGet() >= LEAST_FAILED_DIALS
+                    && causes.keySet().containsAll(seeds)) {
+                answered.completeExceptionally(unreached.get());
             }
         });
         ClientNode client = start(network, seeds, timeout, null, true);
-        var _ = client.topology()
-                .handle((_, failure) ->
-                        failure == null ? answered.complete(null) : answered.completeExceptionally(failure));
+        var _ = client.topology().handle((_, failure) -> {
+            if (failure == null) {
+                return answered.complete(null);
+            }
+            return answered.completeExceptionally(causes.keySet().containsAll(seeds) ? unreached.get() : failure);
+        });
         try {
             answered.join();
         } catch (CompletionException e) {

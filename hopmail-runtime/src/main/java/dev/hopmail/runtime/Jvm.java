@@ -111,6 +111,21 @@ public final class Jvm {
         return command;
     }
 
+    /** A user's flags, with what it takes for them to hold. The launcher does the same for {@code HOPMAIL_JAVA_OPTS}. */
+    public static List<String> obeying(List<String> flags) {
+        for (String flag : flags) {
+            if (flag.matches("-cp|-classpath|--class-path(=.*)?|-Djava\\.class\\.path=.*")) {
+                throw new IllegalArgumentException(flag + " would have no effect; name more jars in HOPMAIL_CLASSPATH");
+            }
+        }
+        // A profile's limit on the heap would cut the share short.
+        boolean setsShare = flags.stream().anyMatch(flag -> flag.startsWith("-XX:MaxRAMPercentage="));
+        return setsShare
+                ? Stream.concat(Stream.of("-XX:ErgoHeapSizeLimit=0"), flags.stream())
+                        .toList()
+                : flags;
+    }
+
     /** The launcher's may be a link that an update of the JDK has since pointed elsewhere. */
     private static String javaHome() {
         String named = lib() == null ? null : System.getenv("JAVA_HOME");

@@ -44,7 +44,8 @@ final class ProcessOptions {
     @Option(
             names = "--tuning",
             paramLabel = "KEY=VALUE",
-            description = "Changes a timeout or a size, such as hostSilenceMillis=3000.")
+            description =
+                    "Changes a timeout or a size, such as hostSilenceMillis=3000. Give servers and hosts the same, since each reads only its own keys.")
     private Map<String, Integer> tuning = Map.of();
 
     @Option(names = "--supervised", hidden = true, description = "Reports to the parent process, and ends with it.")

@@ -83,7 +83,7 @@ public final class ServersCommand {
             }
             return new ClusterMap.Server(
                     name == null ? Names.nextServer(map) : name,
-                    address == null ? Ports.free(1).getFirst() : address,
+                    address == null ? Ports.free(1).getFirst() : address.strip(),
                     region.strip(),
                     machine == null ? map.servers().getFirst().machine() : machine,
                     site);

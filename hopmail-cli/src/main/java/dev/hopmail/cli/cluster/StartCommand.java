@@ -5,6 +5,7 @@ import dev.hopmail.core.cluster.Names;
 import dev.hopmail.runtime.Jvm;
 import dev.hopmail.runtime.cluster.ChildProcess;
 import dev.hopmail.runtime.cluster.ClusterFolder;
+import dev.hopmail.runtime.cluster.Durations;
 import dev.hopmail.runtime.cluster.ProcessGroup;
 import dev.hopmail.runtime.cluster.Supervisor;
 import java.io.IOException;
@@ -24,8 +25,8 @@ import picocli.CommandLine.Spec;
         name = "start",
         description = "Run and supervise this machine's servers and hosts. On SIGTERM it drains the hosts and stops.")
 public final class StartCommand implements Callable<Integer> {
-    /** A host's default time to drain, and a little more. */
-    private static final Duration PATIENCE = Duration.ofSeconds(35);
+    /** What a host gets to end, beyond its time to drain. */
+    private static final Duration GRACE = Duration.ofSeconds(5);
 
     @Spec
     @SuppressWarnings("NullAway.Init")
@@ -74,7 +75,7 @@ public final class StartCommand implements Callable<Integer> {
                 .serverArguments(serverArguments)
                 .hostArguments(hostArguments)
                 .build();
-        try (Supervisor supervisor = new Supervisor(cluster, share, PATIENCE, out::println)) {
+        try (Supervisor supervisor = new Supervisor(cluster, share, patience(hostArguments), out::println)) {
             out.println("Starting " + cluster.servers().size() + " servers and "
                     + cluster.hosts().size() + " hosts on " + share + ", with logs in "
                     + here.path().resolve("logs"));
@@ -83,6 +84,20 @@ public final class StartCommand implements Callable<Integer> {
             supervisor.run();
         }
         return 0;
+    }
+
+    /** Any less, and a host would be killed in the middle of the drain that its options allow. */
+    static Duration patience(String... hostArguments) {
+        String option = "--drain-timeout";
+        Duration drain = HostCommand.DRAIN_TIMEOUT;
+        for (int i = 0; i < hostArguments.length; i++) {
+            if (hostArguments[i].startsWith(option + "=")) {
+                drain = Durations.parse(hostArguments[i].substring(option.length() + 1));
+            } else if (i > 0 && hostArguments[i - 1].equals(option)) {
+                drain = Durations.parse(hostArguments[i]);
+            }
+        }
+        return drain.plus(GRACE);
     }
 
     private String share(ClusterFolder here) {

@@ -58,6 +58,9 @@ public final class DeployCommand extends ClientCommand {
             throw new IllegalArgumentException(
                     "give exactly one of a jar, --list, --rollback, --activate, --promote and --withdraw");
         }
+        if (dropTypes && jar == null) {
+            throw new IllegalArgumentException("--drop-types goes with a jar");
+        }
         if (canary != null && (jar == null || dropTypes)) {
             throw new IllegalArgumentException("--canary needs a jar, with the same types as the active version");
         }

@@ -64,7 +64,7 @@ class DeployTest {
     private void aCanaryHoldsOffRollbacksUntilItIsWithdrawn(Cli cli) throws Exception {
         String jar = cli.jar(Release1.class);
         assertThat(cli.fails("deploy", jar, "--canary", "10", "--no-wait", "--unchecked", ""))
-                .contains("--unchecked needs the name");
+                .contains("--unchecked must not be empty");
         assertThat(cli.ok("deploy", jar, "--canary", "10", "--no-wait")).contains("version 1 runs on 10%");
         assertThat(cli.fails("deploy", "--rollback")).contains("is being tried");
         cli.ok("deploy", "--withdraw");

@@ -48,8 +48,14 @@ public final class Names {
         return region;
     }
 
+    /** Whether it is {@code HOST:PORT}, with an IPv6 address in brackets. */
+    public static boolean isAddress(String text) {
+        return ADDRESS.matcher(text).matches() && portOf(text) <= 65_535;
+    }
+
+    /** A server's address, which leaves the next port for HTTP. */
     public static String checkAddress(String address) {
-        if (!ADDRESS.matcher(address).matches() || portOf(address) < 1 || portOf(address) > 65_534) {
+        if (!isAddress(address) || portOf(address) < 1 || portOf(address) > 65_534) {
             throw new IllegalArgumentException(
                     "the address \"" + address + "\" must look like 10.0.0.1:7400, with a port from 1 to 65534");
         }

@@ -77,7 +77,7 @@ final class AgentRoutes {
     private AgentRoutes() {}
 
     private static Route action(String word, Verb verb) {
-        return Route.order("/v1/agents/{agent}/" + word, call -> call.finish(call.order(verb, "")));
+        return Route.bareOrder("/v1/agents/{agent}/" + word, call -> call.finish(call.order(verb, "")));
     }
 
     private static void list(Call call) {

@@ -85,6 +85,9 @@ public final class Api {
                 String known = route.query().isEmpty() ? "none" : String.join(", ", route.query());
                 throw HttpProblem.invalid("unknown query parameter \"" + name + "\"; this route takes " + known);
             }
+            if (!name.equals("tag") && context.queryParams(name).size() > 1) {
+                throw HttpProblem.invalid("the query parameter \"" + name + "\" is given twice; give it once");
+            }
         }
     }
 }

@@ -37,13 +37,13 @@ final class BundleRoutes {
                     "maxPaused",
                     "maxRejectedPercent",
                     "unchecked"),
-            Route.order(
+            Route.bareOrder(
                     "/v1/canaries/{id}/promote",
                     call -> call.answer(canaries(call).promote(canaryId(call)))),
-            Route.order(
+            Route.bareOrder(
                     "/v1/canaries/{id}/withdraw",
                     call -> call.answer(canaries(call).withdraw(canaryId(call)))),
-            Route.order("/v1/bundles/{version}/activate", BundleRoutes::activate));
+            Route.bareOrder("/v1/bundles/{version}/activate", BundleRoutes::activate));
 
     record Shelf(
             long active,

@@ -17,6 +17,7 @@ import io.javalin.http.Context;
 import io.javalin.http.Header;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -47,6 +48,12 @@ public record Call(Context context, Door door, Identity caller, ClientNode clien
 
     Fields body(List<String> known) {
         return Fields.parse(bytes(), known, share::cover);
+    }
+
+    void requireNoFields() {
+        if (!new String(bytes(), StandardCharsets.ISO_8859_1).matches("\\s*+(\\{\\s*+}\\s*+)?")) {
+            throw HttpProblem.invalid("this route takes no fields, so leave the body empty");
+        }
     }
 
     /** Waits for what a caller reads. Its certificate may expire or be revoked meanwhile. */

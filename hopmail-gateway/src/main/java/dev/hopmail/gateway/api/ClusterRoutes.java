@@ -75,8 +75,7 @@ final class ClusterRoutes {
                 Route.get("/v1/servers/{server}", ClusterRoutes::inspectServer),
                 Route.delete("/v1/servers/{server}", ClusterRoutes::removeServer, "heir")
                         .needingTag(),
-                Route.post("/v1/servers/{server}/trust-disk", ClusterRoutes::trustDisk, "confirm")
-                        .needingTag(),
+                Route.bareOrder("/v1/servers/{server}/trust-disk", ClusterRoutes::trustDisk, "confirm"),
                 Route.post("/v1/revocations", ClusterRoutes::revoke, "confirm"));
     }
 
@@ -172,8 +171,8 @@ final class ClusterRoutes {
     private static void addHosts(Call call) {
         Fields body = call.body("hosts", "newDistrict");
         List<ClusterMap.Host> hosts = body.objects("hosts", List.of("name", "region", "machine")).stream()
-                .map(host ->
-                        new ClusterMap.Host(host.text("name"), host.text("region"), host.text("machine"), 0, false))
+                .map(host -> new ClusterMap.Host(
+                        host.text("name"), host.text("region").strip(), host.text("machine"), 0, false))
                 .toList();
         body.require(!hosts.isEmpty(), "hosts", "a list of at least one host");
         boolean newDistrict = body.has("newDistrict") && body.bool("newDistrict");
@@ -211,7 +210,7 @@ final class ClusterRoutes {
         var server = new ClusterMap.Server(
                 body.text("name"),
                 address,
-                body.text("region"),
+                body.text("region").strip(),
                 body.text("machine"),
                 body.has("site") ? body.text("site") : "");
         boolean spare = body.has("spare") && body.bool("spare");

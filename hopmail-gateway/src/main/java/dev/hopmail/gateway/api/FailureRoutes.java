@@ -23,7 +23,7 @@ final class FailureRoutes {
     static final List<Route> ALL = List.of(
             Route.get("/v1/agents/{agent}/diagnosis", FailureRoutes::diagnose),
             Route.get("/v1/agents/{agent}/failures/{id}", FailureRoutes::read),
-            Route.order("/v1/agents/{agent}/retry", FailureRoutes::retry),
+            Route.bareOrder("/v1/agents/{agent}/retry", FailureRoutes::retry),
             Route.order("/v1/agents/{agent}/skip", call -> call.finish(call.order(Verb.SKIP, id(call)))),
             Route.order("/v1/agents/{agent}/resend", call -> call.finish(call.order(Verb.RESEND, id(call)))),
             Route.get("/v1/retry", FailureRoutes::listFailed, "prefix", "type", "host", "error", "after"),

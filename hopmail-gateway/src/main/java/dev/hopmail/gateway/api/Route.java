@@ -54,6 +54,19 @@ public record Route(
         });
     }
 
+    /** Refuses a body with any field, which its caller would think obeyed. */
+    private Route withoutFields() {
+        return new Route(method, path, query, role, bodyBytes, sends, call -> {
+            call.requireNoFields();
+            handler.accept(call);
+        });
+    }
+
+    /** An order that has nothing in its body. */
+    static Route bareOrder(String path, Consumer<Call> handler, String... query) {
+        return post(path, handler, query).withoutFields().needingTag();
+    }
+
     /** The same read, with one parameter that is too long for a URL in its body. */
     Route withInBody(String parameter, Consumer<Call> other) {
         List<String> rest =

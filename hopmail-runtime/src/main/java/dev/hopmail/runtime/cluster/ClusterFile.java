@@ -10,6 +10,7 @@ import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Quorums;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -30,6 +31,7 @@ import tools.jackson.core.io.JsonStringEncoder;
  */
 public record ClusterFile(ClusterMap map, Map<String, String> connectors, List<String> lastingSeeds) {
     private static final int FORMAT = 1;
+    private static final String DRILL = "beside the cluster in use";
 
     public ClusterFile(ClusterMap map, Map<String, String> connectors) {
         this(map, connectors, List.of());
@@ -80,12 +82,19 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors, List<S
                 List.of(),
                 null);
         Map<String, String> connectors = root.settings("connectors");
-        boolean drill = root.has("drill");
+        boolean drill = root.has("drill") && root.text("drill", ClusterFile::drill);
         List<String> lastingSeeds = lastingSeeds(root);
         return root.whole(() -> {
             Consistency.check(map);
             return new ClusterFile(map.asDrill(drill), connectors, lastingSeeds);
         });
+    }
+
+    private static boolean drill(String text) {
+        if (!text.equals(DRILL)) {
+            throw new IllegalArgumentException("drill must be as hopmail init wrote it, not " + text);
+        }
+        return true;
     }
 
     private static long era(String text) {
@@ -114,11 +123,14 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors, List<S
     static int replaceAfterSeconds(TomlTable root) {
         return !root.has("replace_after")
                 ? ClusterMap.DEFAULT_REPLACE_AFTER_SECONDS
-                : root.text(
-                        "replace_after",
-                        time -> time.equals("never")
-                                ? 0
-                                : Math.clamp(Durations.parse(time).toSeconds(), 1, Integer.MAX_VALUE));
+                : root.text("replace_after", time -> time.equals("never") ? 0 : wholeSeconds(Durations.parse(time)));
+    }
+
+    private static int wholeSeconds(Duration time) {
+        if (time.isZero() || time.toNanosPart() != 0 || time.toSeconds() > Integer.MAX_VALUE) {
+            throw new IllegalArgumentException("replace_after must be \"never\", or whole seconds from 1s to 24855d");
+        }
+        return (int) time.toSeconds();
     }
 
     private static Server server(TomlTable table) {
@@ -172,6 +184,7 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors, List<S
         StringBuilder toml = new StringBuilder("""
                 # Once the cluster has started, the roster holds its servers, groups and hosts, and
                 # editing them here changes nothing. Use "hopmail servers" and "hopmail hosts".
+                # The same goes for agent_types, replace_after and near. Only seeds and connectors are yours to edit.
                 """);
         put(toml, "format", FORMAT);
         put(toml, "cluster", map.cluster());
@@ -180,7 +193,7 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors, List<S
             put(toml, "era", String.valueOf(map.era()));
         }
         if (map.drill()) {
-            put(toml, "drill", "beside the cluster in use");
+            put(toml, "drill", DRILL);
         }
         if (!lastingSeeds.isEmpty()) {
             put(toml, "seeds", lastingSeeds);

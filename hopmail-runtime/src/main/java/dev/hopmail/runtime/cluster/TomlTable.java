@@ -112,6 +112,14 @@ public final class TomlTable {
                         .toList());
     }
 
+    /** False if it is absent. */
+    boolean flag(String key) {
+        if (has(key) && !node.get(key).isBoolean()) {
+            throw problem(key, key + " must be true or false, without quotes");
+        }
+        return node.path(key).booleanValue(false);
+    }
+
     int number(String key, int most) {
         JsonNode value = required(key);
         if (value.isString()) {
@@ -156,15 +164,21 @@ public final class TomlTable {
     }
 
     private BiConsumer<String, JsonNode> settingsOf(Map<String, String> settings, String key, String shape) {
-        return (name, table) -> table.forEachEntry((setting, value) -> {
-            if (value.isObject()) {
-                settingsOf(settings, key, shape).accept(name + "." + setting, value);
-            } else if (value.isValueNode()) {
-                settings.put(name + "." + setting, value.asString().strip());
-            } else {
-                throw problem(setting, name + "." + setting + " must be a single value, not a list");
+        return (name, table) -> {
+            if (table.isEmpty()) {
+                throw problem(key, "[" + key + "." + name + "] has no settings; give it some, or delete it");
             }
-        });
+            table.forEachEntry((setting, value) -> {
+                String path = name + "." + setting;
+                if (value.isObject()) {
+                    settingsOf(settings, key, shape).accept(path, value);
+                } else if (!value.isValueNode()) {
+                    throw problem(setting, path + " must be a single value, not a list");
+                } else if (settings.put(path, value.asString().strip()) != null) {
+                    throw problem(setting, path + " is set twice");
+                }
+            });
+        };
     }
 
     /** Runs a check, and gives its complaint this file's name. */

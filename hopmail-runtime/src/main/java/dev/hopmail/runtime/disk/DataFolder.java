@@ -93,12 +93,22 @@ final class DataFolder implements AutoCloseable {
     }
 
     private void makeFolders() throws IOException {
+        requireWritableIfLinked(wal());
+        requireWritableIfLinked(snapshots());
         makePrivate(wal());
         makePrivate(snapshots());
         // A killed process may have renamed a snapshot without syncing its name.
         PrivateFiles.sync(snapshots());
         for (Path folder = root; folder != null && Files.isWritable(folder); folder = folder.getParent()) {
             PrivateFiles.sync(folder);
+        }
+    }
+
+    private static void requireWritableIfLinked(Path folder) throws IOException {
+        if (Files.isSymbolicLink(folder) && !Files.isWritable(folder)) {
+            throw new IOException(folder + " is a link to " + Files.readSymbolicLink(folder)
+                    + ", which is missing or cannot be written. Mount that disk, and check its owner."
+                    + " Under systemd, check the unit's ProtectSystem and ProtectHome too");
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.net;
 
+import dev.hopmail.core.cluster.Names;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -14,15 +15,11 @@ public final class Addresses {
     /** Reads {@code host:port} or {@code [v6]:port}, without looking the host up. */
     public static InetSocketAddress parse(String address) {
         String text = address.strip();
-        int colon = text.lastIndexOf(':');
-        String port = text.substring(colon + 1);
-        if (colon <= 0 || !port.matches("[0-9]{1,5}") || Integer.parseInt(port) > 65_535) {
+        if (!Names.isAddress(text)) {
             throw new IllegalArgumentException(
                     "'" + address + "' is not an address: write HOST:PORT, as in 10.0.0.7:7400");
         }
-        boolean bracketed = text.startsWith("[") && text.charAt(colon - 1) == ']';
-        String host = bracketed ? text.substring(1, colon - 1) : text.substring(0, colon);
-        return InetSocketAddress.createUnresolved(host, Integer.parseInt(port));
+        return InetSocketAddress.createUnresolved(Names.hostOf(text), Names.portOf(text));
     }
 
     /** As {@link #parse}, then looks the host up, which may block. */

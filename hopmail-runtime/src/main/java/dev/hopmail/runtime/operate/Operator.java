@@ -21,6 +21,7 @@ import dev.hopmail.core.node.Link;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.roster.protocol.SupervisorRequest;
+import dev.hopmail.runtime.cluster.MachinesFile;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -215,6 +216,7 @@ public final class Operator {
 
     /** Unless it is a spare, it is given its share of the groups once it runs. */
     public void addServer(ClusterMap.Server server, boolean spare) {
+        MachinesFile.checkHost(Names.hostOf(Names.checkAddress(server.address())));
         ask(new RosterRequest.AddServer(server, !spare));
     }
 
