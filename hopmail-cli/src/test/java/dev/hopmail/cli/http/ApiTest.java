@@ -487,14 +487,13 @@ class ApiTest {
 
     @Test
     void aParameterOrFieldThatWouldBeIgnoredIsRefused() {
-        String agent = "/v1/agents/" + admin.meter("heedful");
+        admin.meter("heedful");
+        String agent = "/v1/agents/heedful";
 
         admin.get("/v1/agents?host=host-0&host=host-1").expect(400);
         admin.get("/v1/agents?tag=a%3D1&tag=b%3D2").expect(200);
-        admin.call("POST", agent + "/retire", "{'dryRun':true}", "If-Match", admin.tag(agent))
-                .expect(400);
-        admin.call("POST", agent + "/pause", "{ }", "If-Match", admin.tag(agent))
-                .expect(204);
+        admin.order(agent + "/retire", "{'dryRun':true}").expect(400);
+        admin.order(agent + "/pause", "{ }").expect(204);
     }
 
     private static Socket connect(String caller) throws Exception {
