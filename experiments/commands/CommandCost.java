@@ -69,12 +69,12 @@ public final class CommandCost {
     private static final class Pump implements Agent {
         @Override
         public void onMessage(Turn turn, Message message) {
-            turn.effect(Effect.of("unit", turn.self(), "step"));
+            turn.effect(Effect.at(turn.host(), "unit", turn.self(), "step"));
         }
 
         @Override
         public void onOutcome(Turn turn, Outcome outcome) {
-            turn.effect(Effect.of("unit", turn.self(), "step"));
+            turn.effect(Effect.at(turn.host(), "unit", turn.self(), "step"));
         }
     }
 

@@ -113,8 +113,7 @@ public interface Turn {
      * request replaces it. It waits for the agent's effects on local connectors, and for some of the mail, due timers and
      * other effects that the agent brought to this host, so that one which never rests still finishes its work.
      *
-     * <p>From the next turn on, a local effect or read that names no host is for this one, and acts there or nowhere. That
-     * holds for every kind of turn, and if the hop fails. Such a turn runs after the hop.
+     * <p>An effect or read that names this host is performed on arrival, or refused if the hop fails.
      *
      * <p>A hop to the present host causes an arrival too. If that arrival asks for the same again, the hop fails.
      */

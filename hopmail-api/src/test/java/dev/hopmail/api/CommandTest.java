@@ -49,8 +49,8 @@ class CommandTest {
     void aPayloadReachesADeviceWithoutMarksUnlessItIsNotJson() {
         Payload frame = new Payload("Frame", new byte[] {1, '"', '\t', ':'});
 
-        assertThat(Effect.of("rtu", "pump", Payload.of(new Setpoint())).command())
-                .isEqualTo(Effect.of("rtu", "pump", new Setpoint()).command());
-        assertThat(Effect.of("rtu", "pump", frame).command()).isEqualTo(frame);
+        assertThat(Effect.shared("rtu", "pump", Payload.of(new Setpoint())).command())
+                .isEqualTo(Effect.shared("rtu", "pump", new Setpoint()).command());
+        assertThat(Effect.shared("rtu", "pump", frame).command()).isEqualTo(frame);
     }
 }

@@ -194,8 +194,8 @@ class ReleasedValuesTest {
         forEachOf040(sample -> {
             String message = sample.send();
             expect(sample, message.equals(sample.message) || sample.isUndeclared(message), message);
-            String command = attempt(() ->
-                    new String(Effect.of("rtu", "b-7", sample.value).command().bytes(), UTF_8));
+            String command = attempt(() -> new String(
+                    Effect.shared("rtu", "b-7", sample.value).command().bytes(), UTF_8));
             expect(sample, command.equals(sample.message.replace("\t", "")) || sample.isUndeclared(command), command);
         });
     }

@@ -58,7 +58,7 @@ class HistoryTest {
         @Override
         public void onArrival(Turn turn, Arrival arrival) {
             if (turn.host().equals("host-5")) {
-                turn.read(DeviceRead.of("gear", "s1"));
+                turn.read(DeviceRead.at(turn.host(), "gear", "s1"));
             } else {
                 turn.emit("arrivals", turn.host());
             }
@@ -66,7 +66,7 @@ class HistoryTest {
 
         @Override
         public void onReading(Turn turn, DeviceReading reading) {
-            turn.effect(Effect.of("gear", "s1", "open"));
+            turn.effect(Effect.at(turn.host(), "gear", "s1", "open"));
         }
 
         @Override
@@ -94,7 +94,7 @@ class HistoryTest {
         @Override
         public void onMessage(Turn turn, Message message) {
             turn.because(message.as(String.class));
-            turn.effect(Effect.of("gear", "s1", "open"));
+            turn.effect(Effect.at(turn.host(), "gear", "s1", "open"));
         }
     }
 

@@ -40,7 +40,7 @@ class OwnBytesTest {
                 case "message" -> turn.send(turn.self(), frame);
                 case "timer" -> turn.setTimer("frame", turn.now().plus(Duration.ofMillis(10)), frame);
                 case "returned" -> turn.create("other", "NoSuchType", turn.host(), frame);
-                default -> turn.read(DeviceRead.of("meters", "m1", "frame"));
+                default -> turn.read(DeviceRead.at(turn.host(), "meters", "m1", "frame"));
             }
         }
 

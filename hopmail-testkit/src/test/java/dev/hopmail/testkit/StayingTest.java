@@ -28,7 +28,7 @@ class StayingTest {
                 case "stay" -> turn.stay();
                 case "roam" -> turn.roam();
                 case "hop" -> turn.hop("host-5");
-                case "open" -> turn.effect(Effect.of("unit", "breaker", false));
+                case "open" -> turn.effect(Effect.at(turn.host(), "unit", "breaker", false));
                 default -> write(turn, text);
             }
         }

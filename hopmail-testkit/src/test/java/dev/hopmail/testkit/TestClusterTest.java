@@ -38,7 +38,7 @@ class TestClusterTest {
             } else if (message.is(Later.class)) {
                 turn.setTimer("add", Duration.ofSeconds(message.as(Later.class).seconds()));
             } else if (message.is(Trip.class)) {
-                turn.effect(Effect.of("breakers", "feeder-7", "open"));
+                turn.effect(Effect.at(turn.host(), "breakers", "feeder-7", "open"));
             } else {
                 turn.set(
                         TOTAL,

@@ -37,7 +37,7 @@ public class LimitsTest {
                         case "state" ->
                             turn.set(StateKey.bytes("key-" + turn.keys().size()), new byte[MIB]);
                         case "timers" -> turn.setTimer("timer-" + count, Duration.ofDays(1));
-                        case "effects" -> turn.effect(Effect.of("device", "breaker-" + count, true));
+                        case "effects" -> turn.effect(Effect.at(turn.host(), "device", "breaker-" + count, true));
                         default -> turn.remove(StateKey.bytes(writeKey(turn, "k".repeat(count + 1))));
                     }
                 }

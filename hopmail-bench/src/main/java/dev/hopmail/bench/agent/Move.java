@@ -122,10 +122,11 @@ final class Move {
         block(group.work().at(dice.share()));
         boolean breaker = dice.share() < group.breaker().value();
         if (breaker) {
-            turn.effect(Effect.of(
-                    BreakerConnector.NAME,
-                    "breaker",
-                    ByteBuffer.allocate(Long.BYTES).putLong(id).array()));
+            turn.effect(Effect.shared(
+                            BreakerConnector.NAME,
+                            "breaker",
+                            ByteBuffer.allocate(Long.BYTES).putLong(id).array())
+                    .withoutDeadline());
         }
         note.applied(letter, breaker, letter.intact(self, payload, scratch));
         if (letter.stream() < script.workload().traffic().size()) {

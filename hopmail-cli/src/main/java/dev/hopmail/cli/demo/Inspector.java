@@ -48,7 +48,8 @@ public final class Inspector implements Agent {
         append(turn, ORDERS, order.number());
         turn.send(order.colleague(), new Note(order.number()));
         if (order.breaker() != null) {
-            turn.effect(Effect.of("breakers", order.breaker(), new Operate(order.number())));
+            turn.effect(Effect.shared("breakers", order.breaker(), new Operate(order.number()))
+                    .withoutDeadline());
         }
         if (order.hopTo() != null) {
             turn.hop(order.hopTo());

@@ -20,7 +20,7 @@ public final class Scribe implements Agent {
         String text = Payload.of(message.as(Map.class)).as(Say.class).text();
         switch (message.payload().kind()) {
             case "Fail" -> throw new IllegalStateException(text);
-            case "Operate" -> turn.effect(Effect.of("hook", text, true));
+            case "Operate" -> turn.effect(Effect.at(turn.host(), "hook", text, true));
             case "Join" -> turn.tag("feeder", text);
             case "Stay" -> turn.stay();
             case "Find" ->

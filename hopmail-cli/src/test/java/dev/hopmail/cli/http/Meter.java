@@ -19,7 +19,7 @@ public final class Meter implements Agent {
             case "Reading" -> record(turn, message.sender(), message.as(Reading.class));
             case "Trace" -> turn.reply(String.valueOf(message.traceparent()));
             case "Join" -> turn.tag("feeder", "12");
-            case "Trip" -> turn.effect(Effect.of("breakers", "b-1", "open"));
+            case "Trip" -> turn.effect(Effect.at(turn.host(), "breakers", "b-1", "open"));
             case "Wait" -> {
                 turn.send("nobody", "hello");
                 turn.setTimer("next-year", Duration.ofDays(365));

@@ -18,12 +18,10 @@ final class CommandLeases {
     final class Mandate implements BooleanSupplier {
         private volatile long givenIn = session;
         private volatile @Nullable String calledOff;
-        private final EffectClock time;
         private final long leaseNanos;
 
-        private Mandate(EffectClock time, long leaseNanos) {
+        private Mandate(long leaseNanos) {
             this.leaseNanos = leaseNanos;
-            this.time = time;
         }
 
         /** The present session's leader still waits for the attempt. */
@@ -51,8 +49,6 @@ final class CommandLeases {
             // In this order, so that a later session's lease cannot count for this one.
             if (!leased() || givenIn != session) {
                 callOff();
-            } else if (time.disputed()) {
-                calledOff = " is past the deadline by its own clock, and not by its depot's";
             }
             return calledOff != null;
         }
@@ -104,8 +100,8 @@ final class CommandLeases {
         return env.nanos() - neededNanos < KEPT_NANOS;
     }
 
-    Mandate give(EffectClock time, int putOff) {
-        return new Mandate(time, Lease.nanos(putOff));
+    Mandate give(int putOff) {
+        return new Mandate(Lease.nanos(putOff));
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only the host's thread writes it.

@@ -18,6 +18,7 @@ import dev.hopmail.core.mail.Causes;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.RawValues;
 import dev.hopmail.core.mail.Spawn;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Actions;
 import dev.hopmail.core.uplink.Delta;
@@ -36,6 +37,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,8 @@ import org.jspecify.annotations.Nullable;
  * handler that throws leaves the copy half changed, so the host drops it and the depot loads a new one.
  */
 final class LiveTurn implements Turn {
+    // A thousand years, so that no sum overflows.
+    private static final long LONGEST_LIMIT_MICROS = 1_000 * 365 * 86_400_000_000L;
 
     private final Job job;
     private final Guest guest;
@@ -532,8 +536,10 @@ final class LiveTurn implements Turn {
 
     @Override
     public String read(DeviceRead read) {
-        Instant deadline = read.deadline() == null ? now().plus(DeviceRead.PATIENCE) : read.deadline();
-        return act(new Effect(read.connector(), read.device(), read.query(), deadline, read.host()), true);
+        Duration limit =
+                read.deadline() == null ? Objects.requireNonNullElse(read.timeLimit(), DeviceRead.PATIENCE) : null;
+        return act(
+                new Effect(read.connector(), read.device(), read.query(), read.deadline(), read.host(), limit), true);
     }
 
     /** A handler that has looked at the host which it is leaving may mean that one, so its command must reach no other. */
@@ -541,9 +547,24 @@ final class LiveTurn implements Turn {
         return sawHost && guest.hopAsked && !guest.goal.equals(context.host()) ? Action.Act.AMBIGUOUS : guest.goal;
     }
 
+    /** Null if its deadline is an instant, or it has none. A stored bundle's command may say nothing of its deadline. */
+    private static @Nullable Duration timeLimit(Effect effect, boolean storesIds) {
+        if (effect.deadline() != null || effect.unlimited()) {
+            return null;
+        }
+        return effect.timeLimit() == null && !storesIds ? Effect.PATIENCE : effect.timeLimit();
+    }
+
+    private long deadlineMicros(@Nullable Instant deadline, @Nullable Duration limit) {
+        if (limit != null) {
+            return micros + Math.clamp(TimeUnit.MICROSECONDS.convert(limit), -1, LONGEST_LIMIT_MICROS);
+        }
+        return deadline == null ? 0 : micros(deadline);
+    }
+
     private String act(Effect effect, boolean read) {
         Connector connector = context.connectors().get(effect.connector());
-        String place = effect.host() == null ? impliedHost() : Limits.checkText("a host's", effect.host());
+        String place = effect.host() == null ? impliedHost() : effect.host();
         String bound = connector != null && connector.shared() ? "" : place;
         // Another host's local connector may differ from this one's, and only that host knows.
         boolean elsewhere = !bound.isEmpty() && !bound.equals(context.host());
@@ -552,11 +573,20 @@ final class LiveTurn implements Turn {
                     "host " + context.host() + " has no connector named " + effect.connector() + "; it has "
                             + new TreeSet<>(context.connectors().keySet()));
         }
+        if (connector != null && !connector.shared() && bound.isEmpty()) {
+            throw new IllegalArgumentException(effect.connector() + " is not shared on " + context.host()
+                    + ", so each host has other devices under that name; name the host with "
+                    + (read ? "DeviceRead" : "Effect") + ".at(host, ...)");
+        }
         TurnLimits.checkEffects(guest.unfinishedEffects + effects + 1);
         Payload command = Payload.of(effect.command());
-        // Without ids, a deadline is all that stops a command from a host that wakes late, or from a restored copy.
         boolean storesIds = connector != null && connector.storesIds();
-        Instant deadline = effect.deadline() == null && !storesIds ? now().plus(Effect.PATIENCE) : effect.deadline();
+        // Without ids, a deadline is all that stops a command from a host that wakes late, or from a restored copy.
+        if (effect.unlimited() && !read && !storesIds && !elsewhere) {
+            throw new IllegalArgumentException(
+                    effect.connector() + " stores no ids, so its commands need a deadline; use within or before");
+        }
+        Duration limit = read ? effect.timeLimit() : timeLimit(effect, storesIds);
         String device = effect.device();
         // The time too, for a host that outlives a restore of its depot's data.
         long nonce = (context.salt() + micros * 0x9E3779B97F4A7C15L) | 1;
@@ -564,7 +594,7 @@ final class LiveTurn implements Turn {
                 effect.connector(),
                 device,
                 command,
-                deadline == null ? 0 : micros(deadline),
+                deadlineMicros(effect.deadline(), limit),
                 !read && !elsewhere && !storesIds,
                 bound,
                 nonce,
@@ -575,6 +605,9 @@ final class LiveTurn implements Turn {
                 read ? "" : step.describe(guest, true),
                 guest.bundle);
         record(act);
+        if (limit != null && Feature.DECLARED_DEADLINES.existsAt(context.level().getAsInt())) {
+            record(new Action.Within(-context.clock().correctionMicros()));
+        }
         return act.id(guest.name, guest.effects + ++effects);
     }
 

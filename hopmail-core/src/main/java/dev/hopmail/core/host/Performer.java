@@ -174,7 +174,7 @@ final class Performer {
     private void start(Attempt attempt, DepotFrame.Perform order, EffectClock time) {
         Action.Act effect = order.effect();
         Connector connector = connectors.get(effect.connector());
-        CommandLeases.Mandate mandate = commandLeases.give(time, putOffBefore(attempt, order));
+        CommandLeases.Mandate mandate = commandLeases.give(putOffBefore(attempt, order));
         underWay.put(attempt, new Running(order, mandate));
         Connector.Command command = new Connector.Command(
                 attempt.id(),

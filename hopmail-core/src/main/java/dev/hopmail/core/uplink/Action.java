@@ -158,15 +158,19 @@ public sealed interface Action {
                     + (predatesBinding() ? "" : "-" + HexFormat.of().toHexDigits(nonce));
         }
 
-        /** Whether its deadline lies whole milliseconds after its turn. That time has microseconds, so few from outside do. */
-        public boolean countedFromItsTurn() {
-            return (deadlineMicros - recordedMicros) % 1_000 == 0;
-        }
-
         public @Nullable Instant deadline() {
             return deadlineMicros == 0 ? null : Instant.EPOCH.plus(deadlineMicros, ChronoUnit.MICROS);
         }
     }
+
+    /**
+     * Follows an {@link Act} whose deadline is a duration from its turn. Any other deadline is an instant.
+     *
+     * @param hostSkewMicros how far its host's own wall clock was ahead of the turn's time
+     */
+    @Tag(32)
+    @Since(8)
+    record Within(long hostSkewMicros) implements Action {}
 
     /**
      * Puts the turn's message on the record as rejected.

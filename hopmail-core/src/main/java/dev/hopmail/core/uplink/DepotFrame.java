@@ -6,6 +6,7 @@ import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.node.Frame;
+import org.jspecify.annotations.Nullable;
 
 /** From a member of a depot to a host. */
 public sealed interface DepotFrame extends Frame {
@@ -171,6 +172,7 @@ public sealed interface DepotFrame extends Frame {
      * @param ageMicros at least this long has passed since the effect was recorded, whatever the wall clocks say.
      *     It is {@link #UNTIMED} if nobody knows
      * @param holder of a recall: no other process than the one that is asked can have been given the attempt
+     * @param within null if its deadline is an instant
      */
     @Tag(89)
     record Perform(
@@ -184,7 +186,8 @@ public sealed interface DepotFrame extends Frame {
             boolean recall,
             long ageMicros,
             long cut,
-            @Since(HOLDER_LEVEL) boolean holder)
+            @Since(HOLDER_LEVEL) boolean holder,
+            @Since(8) Action.@Nullable Within within)
             implements DepotFrame {
         public static final int HOLDER_LEVEL = 7;
         public static final long UNTIMED = -1;

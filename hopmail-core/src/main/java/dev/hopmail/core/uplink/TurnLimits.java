@@ -53,7 +53,7 @@ public final class TurnLimits {
                         + cause(act.input())
                         + payload(act.command());
             case Action.Note note -> measureNote(note.note());
-            case Action.Retire _, Action.Stay _, Action.BlameCanary _ -> ACTION_BYTES;
+            case Action.Retire _, Action.Stay _, Action.BlameCanary _, Action.Within _ -> ACTION_BYTES;
         };
     }
 

@@ -16,8 +16,11 @@ import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.invoke.TypeDescriptor;
 import java.lang.reflect.AnnotatedElement;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -34,40 +37,48 @@ record ApiUse(int level, String name) {
     private static final String API = Agent.class.getPackageName().replace('.', '/') + "/";
 
     static ApiUse newestIn(Path jar) throws IOException {
-        ApiUse newest = NONE;
+        List<ApiUse> uses = new ArrayList<>();
+        forEachClass(jar, model -> uses.add(newestIn(model)));
+        return uses.stream().reduce(NONE, ApiUse::orNewer);
+    }
+
+    static void forEachClass(Path jar, Consumer<ClassModel> reader) throws IOException {
         try (ZipFile zip = new ZipFile(jar.toFile())) {
             for (ZipEntry file : Collections.list(zip.entries())) {
                 // A host never loads a jar's own copy of the API.
                 if (file.getName().endsWith(".class") && !file.getName().startsWith(API)) {
                     try (InputStream in = zip.getInputStream(file)) {
-                        newest = newest.orNewer(newestIn(in.readAllBytes()));
+                        reader.accept(ClassFile.of().parse(in.readAllBytes()));
+                    } catch (IllegalArgumentException damaged) {
+                        // No host could load it either.
                     }
                 }
+            }
+        }
+    }
+
+    private static ApiUse newestIn(ClassModel model) {
+        ApiUse newest = NONE;
+        for (MethodModel method : model.methods()) {
+            newest = newest.orNewer(overriddenBy(method));
+        }
+        for (PoolEntry entry : model.constantPool()) {
+            if (entry instanceof ClassEntry type) {
+                newest = newest.orNewer(of(type, "", Optional::of));
+            } else if (entry instanceof MemberRefEntry member) {
+                newest = newest.orNewer(
+                        of(member.owner(), "." + member.name().stringValue(), owner -> find(owner, member)));
             }
         }
         return newest;
     }
 
-    private static ApiUse newestIn(byte[] classFile) {
-        ApiUse newest = NONE;
-        try {
-            ClassModel model = ClassFile.of().parse(classFile);
-            for (MethodModel method : model.methods()) {
-                newest = newest.orNewer(overriddenBy(method));
-            }
-            for (PoolEntry entry : model.constantPool()) {
-                if (entry instanceof ClassEntry type) {
-                    newest = newest.orNewer(of(type, "", Optional::of));
-                } else if (entry instanceof MemberRefEntry member) {
-                    newest = newest.orNewer(
-                            of(member.owner(), "." + member.name().stringValue(), owner -> find(owner, member)));
-                }
-            }
-        } catch (IllegalArgumentException damaged) {
-            // No host could load it either.
-            return NONE;
-        }
-        return newest;
+    /** Empty unless it is a part of this release's API. */
+    static Optional<AnnotatedElement> resolve(MemberRefEntry member) {
+        String owner = member.owner().asInternalName();
+        return owner.startsWith(API)
+                ? load(owner.replace('/', '.')).flatMap(type -> find(type, member))
+                : Optional.empty();
     }
 
     /** An older host would never call a new handler. */

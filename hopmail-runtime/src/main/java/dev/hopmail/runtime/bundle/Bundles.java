@@ -10,6 +10,7 @@ import dev.hopmail.core.roster.protocol.Bundle;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.runtime.operate.Operator;
+import dev.hopmail.runtime.operate.Upgrades;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -60,10 +61,15 @@ public final class Bundles {
     RosterRequest.Deploy upload(Path jar, String name, boolean dropTypes, Runnable check) throws IOException {
         List<String> types = Jars.typesIn(jar, name);
         ApiUse newest = ApiUse.newestIn(jar);
+        List<ReplacedCall> replaced = ReplacedCall.allIn(jar);
         String sha256 = Jars.sha256(jar);
         int bytes = (int) Files.size(jar);
         operator.prepare(() -> {
             check.run();
+            if (!replaced.isEmpty()) {
+                int level = new Upgrades(operator).progress().level();
+                replaced.forEach(call -> call.refuseAt(level, name));
+            }
             if (!dropTypes) {
                 // The roster decides. This only spares the upload.
                 list().requireActiveTypes(types, name);

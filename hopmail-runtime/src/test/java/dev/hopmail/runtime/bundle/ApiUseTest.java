@@ -1,8 +1,11 @@
 package dev.hopmail.runtime.bundle;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.Agent;
+import dev.hopmail.api.DeviceRead;
+import dev.hopmail.api.Effect;
 import dev.hopmail.api.Message;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.api.StateKey;
@@ -13,6 +16,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,6 +45,40 @@ class ApiUseTest {
 
         @Override
         public void onFailure(Turn turn, Message message, Exception error) {}
+    }
+
+    @SuppressWarnings("deprecation")
+    static final class Implying implements Agent {
+        @Override
+        public void onMessage(Turn turn, Message message) {
+            turn.effect(Effect.of("rtu", "breaker", true));
+            turn.read(new DeviceRead("rtu", "volts", message.payload(), null, null));
+        }
+    }
+
+    static final class Declaring implements Agent {
+        @Override
+        public void onMessage(Turn turn, Message message) {
+            turn.effect(Effect.at("host-1", "rtu", "breaker", true).before(turn.now()));
+        }
+    }
+
+    @Test
+    void aReplacedCallIsRefusedOnlyOnceTheClusterHasItsReplacement() throws IOException {
+        assertThat(useOf(Implying.class, "reply").level()).isZero();
+        List<ReplacedCall> calls = ReplacedCall.allIn(folder.resolve("app.jar"));
+
+        assertThat(calls).map(ReplacedCall::name).containsExactly("Effect.of", "new DeviceRead");
+        calls.forEach(call -> call.refuseAt(7, "app.jar"));
+        assertThatThrownBy(() -> calls.getFirst().refuseAt(8, "app.jar"))
+                .hasMessageContaining("ApiUseTest$Implying calls Effect.of")
+                .hasMessageContaining("Write Effect.at(host");
+    }
+
+    @Test
+    void itsReplacementNeedsThatLevel() throws IOException {
+        assertThat(useOf(Declaring.class, "reply")).isEqualTo(new ApiUse(8, "Effect.at"));
+        assertThat(ReplacedCall.allIn(folder.resolve("app.jar"))).isEmpty();
     }
 
     private ApiUse useOf(Class<?> type, String replyAs) throws IOException {

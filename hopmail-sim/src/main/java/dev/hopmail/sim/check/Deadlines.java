@@ -3,12 +3,14 @@ package dev.hopmail.sim.check;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Quorums;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Judges commands' deadlines by true time, for {@link EffectsOnce}. No wrong clock gives a command more time than its agent
- * did. It gets less only from a wrong clock, or once most of a depot has restarted.
+ * did, and none is tried once its host's clock shows an instant that is its deadline. It gets less once most of a depot has
+ * restarted, or from wrong clocks: any one can end an instant, but a duration needs both a host's and a server's.
  */
 public final class Deadlines extends Checker {
     // The slowest monotonic clock loses a twentieth.
@@ -32,8 +35,15 @@ public final class Deadlines extends Checker {
     // A host carries its correction forward by its monotonic clock, which may run fast.
     private static final long CORRECTION_NANOS = World.SECOND / 2;
 
+    private enum Kind {
+        INSTANT,
+        DURATION,
+        /** A duration from before the upgrade was finalised everywhere, which may have been stored as an instant. */
+        EITHER
+    }
+
     /** @param lagNanos how far {@code turn.now()} was behind the true start of its turn */
-    private record Allowance(long recordedNanos, long beganNanos, long lagNanos, long nanos) {}
+    private record Allowance(Kind kind, long recordedNanos, long beganNanos, long lagNanos, long nanos) {}
 
     private final World world;
     // By the number in the command, since a run that is thrown away can give its id to another.
@@ -42,6 +52,8 @@ public final class Deadlines extends Checker {
     private final Map<String, Long> committedNanos = new HashMap<>();
     // Those of the past too, since a command outlasts moves and a server's removal.
     private final Map<String, SimMachine> machines = new HashMap<>();
+    private final Set<SimMachine> hosts = new HashSet<>();
+    private final Set<SimMachine> servers = new HashSet<>();
     private final Set<List<String>> memberships = new HashSet<>();
     private @Nullable SimCluster cluster;
 
@@ -55,11 +67,26 @@ public final class Deadlines extends Checker {
     }
 
     /** A handler has just given a command that long from {@code turn.now()}, which in a slow one is some time ago. */
-    public void allowed(long command, long turnBeganNanos, Instant from, long nanos) {
+    public void allowed(long command, long turnBeganNanos, Instant from, long nanos, boolean instant) {
         long claimed = (SimMachine.trueMicros(world) / 1_000 - from.toEpochMilli()) * World.MILLI;
         long lag = claimed - (world.now() - turnBeganNanos);
-        proposed.put(command, new Allowance(world.now(), turnBeganNanos, lag, nanos));
         noteCluster();
+        Kind kind = instant ? Kind.INSTANT : (finalised() ? Kind.DURATION : Kind.EITHER);
+        proposed.put(command, new Allowance(kind, world.now(), turnBeganNanos, lag, nanos));
+    }
+
+    private boolean finalised() {
+        return machines.values().stream()
+                .flatMap(machine -> Stream.ofNullable(machine.process()))
+                .allMatch(process -> process.levels().has(Feature.DECLARED_DEADLINES));
+    }
+
+    /** The time that must not be past that command's deadline. Wrong clocks put a duration's off by as much as they have differed. */
+    long judgedAt(String id, long hostMicros) {
+        Allowance allowance = allowances.get(id);
+        return allowance != null && allowance.kind() == Kind.INSTANT
+                ? hostMicros
+                : hostMicros - spreadMicros(machines.values());
     }
 
     void committed(String id, long command) {
@@ -91,8 +118,11 @@ public final class Deadlines extends Checker {
                     () -> outcome.id() + " lost its age, though no depot has had most of its servers restart");
         } else if (outcome.detail().startsWith(HostFrame.Performed.DEADLINE_PASSED)) {
             noteCluster();
-            long waited = world.now() - allowance.beganNanos() + Math.min(allowance.lagNanos(), excusedLagNanos());
-            long least = leastWait(allowance.nanos());
+            long lag = allowance.kind() == Kind.DURATION ? 0 : Math.min(allowance.lagNanos(), excusedLagNanos());
+            long waited = world.now() - allowance.beganNanos() + lag;
+            long least = allowance.kind() == Kind.DURATION
+                    ? leastOfDuration(allowance.nanos())
+                    : leastWait(allowance.nanos());
             require(
                     waited >= least - World.SECOND / 4,
                     () -> outcome.id() + " expired after " + waited + " ns of " + allowance.nanos()
@@ -105,7 +135,9 @@ public final class Deadlines extends Checker {
             return;
         }
         cluster.hosts().forEach(host -> machines.put(host.machine().name(), host.machine()));
+        cluster.hosts().forEach(host -> hosts.add(host.machine()));
         for (SimServer server : cluster.servers()) {
+            servers.add(server.machine());
             machines.put(server.machine().name(), server.machine());
             server.map().groups().stream()
                     .filter(group -> group.kind() == ClusterMap.Kind.DEPOT)
@@ -127,6 +159,21 @@ public final class Deadlines extends Checker {
                         .mapToLong(SimMachine::leastSkewMicros)
                         .reduce(0, Math::min)
                 * World.MICRO;
+    }
+
+    /** Only as much is excused as a host's clock and a server's have both been moved. */
+    private long leastOfDuration(long allowed) {
+        if (machines.values().stream()
+                .allMatch(machine -> machine.clockSetSince(0).isEmpty())) {
+            return allowed;
+        }
+        long movedMicros = Math.min(spreadMicros(hosts), spreadMicros(servers));
+        return (long) (allowed / DRIFT) - movedMicros * World.MICRO - CORRECTION_NANOS;
+    }
+
+    private static long spreadMicros(Collection<SimMachine> some) {
+        return some.stream().mapToLong(SimMachine::greatestSkewMicros).reduce(0, Math::max)
+                - some.stream().mapToLong(SimMachine::leastSkewMicros).reduce(0, Math::min);
     }
 
     /** A wrong clock excuses only as much as it has been ahead. Only one that has been set drifts. */

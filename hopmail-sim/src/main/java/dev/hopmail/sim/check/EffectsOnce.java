@@ -236,7 +236,7 @@ public final class EffectsOnce extends Checker implements Observer {
         String id = command.id();
         Entry entry = effects.get(id);
         require(
-                !command.lateAt(Instant.EPOCH.plus(micros, ChronoUnit.MICROS)),
+                !command.lateAt(Instant.EPOCH.plus(deadlines.judgedAt(id, micros), ChronoUnit.MICROS)),
                 () -> id + " was tried after its deadline");
         if (entry == null) {
             return;

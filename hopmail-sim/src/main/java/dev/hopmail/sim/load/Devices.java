@@ -2,22 +2,16 @@ package dev.hopmail.sim.load;
 
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
-import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.sim.check.DeviceKind;
 import dev.hopmail.sim.cluster.SimCluster;
-import dev.hopmail.sim.cluster.SimServer;
-import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.SimProcess;
 import dev.hopmail.sim.world.World;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -36,14 +30,10 @@ public final class Devices {
     private static final long TIMEOUT_NANOS = 300 * World.MILLI;
     private static final long LONGEST_FREEZE_NANOS = 15 * World.SECOND;
     private static final long DELAY_SPELL_NANOS = 4 * World.SECOND;
-    // A host asks for its servers' clocks at least this often.
-    private static final long CLOCK_NEWS_NANOS = 10 * World.SECOND;
 
     private final Stage stage;
     /** By host, or under no name for the shared one. */
     private final Map<String, Gateway> gateways = new HashMap<>();
-    /** By host, when it was last told the time while its depot had those members. */
-    private final Map<String, Map<List<SimMachine>, Long>> toldTheTime = new HashMap<>();
 
     private @Nullable SimCluster cluster;
 
@@ -51,16 +41,11 @@ public final class Devices {
         this.stage = stage;
     }
 
-    /** Lets that cluster's servers overrule a host's clock. */
     public void serve(SimCluster served) {
         cluster = served;
         stage.locks.watch(served);
         served.network().tap((_, to, frame, _) -> {
-            if (frame instanceof DepotFrame.Time) {
-                toldTheTime
-                        .computeIfAbsent(to.name(), _ -> new HashMap<>())
-                        .put(membersFor(to.name()), stage.world.now());
-            } else if (frame instanceof DepotFrame.Perform && strikes()) {
+            if (frame instanceof DepotFrame.Perform && strikes()) {
                 stage.world.reach("order was delayed for seconds");
                 Runnable mend = served.network().lengthen(to, stage.dice.between(World.SECOND, 3 * World.SECOND));
                 stage.world.after(DELAY_SPELL_NANOS, mend);
@@ -85,46 +70,6 @@ public final class Devices {
                 .mapToLong(agent -> agent.arrivedAs)
                 .max()
                 .orElse(0);
-    }
-
-    /** The host's own clock, unless most of all the clocks, its own and its depot's members', were behind it together, now or lately. */
-    private long deadlineMicros(SimMachine host) {
-        long since = stage.world.now() - CLOCK_NEWS_NANOS;
-        Stream<List<SimMachine>> lately = toldTheTime.getOrDefault(host.name(), Map.of()).entrySet().stream()
-                .filter(told -> told.getValue() >= since)
-                .map(Map.Entry::getKey);
-        long overruling = Stream.concat(Stream.of(membersFor(host.name())), lately)
-                .filter(members -> members.size() > 2)
-                .mapToLong(members -> overrulingSkew(members, since))
-                .min()
-                .orElseThrow();
-        return Math.min(host.micros(), SimMachine.trueMicros(stage.world) + overruling);
-    }
-
-    private static long overrulingSkew(List<SimMachine> members, long since) {
-        return Stream.concat(
-                        Stream.of(Long.MAX_VALUE),
-                        members.stream().flatMap(member -> member.clockSetSince(since).stream()))
-                .mapToLong(moment -> members.stream()
-                        .mapToLong(member -> member.skewMicrosAt(moment))
-                        .sorted()
-                        .toArray()[members.size() / 2 + 1])
-                .min()
-                .orElseThrow();
-    }
-
-    private List<SimMachine> membersFor(String host) {
-        List<SimServer> servers = Objects.requireNonNull(cluster).servers();
-        Topology newest = new Topology(servers.stream()
-                .map(SimServer::map)
-                .max(Comparator.comparingLong(ClusterMap::version))
-                .orElseThrow());
-        ClusterMap.Host known = newest.host(host);
-        List<String> names = known == null ? List.of() : newest.members(known.depot());
-        return servers.stream()
-                .map(SimServer::machine)
-                .filter(machine -> names.contains(machine.name()))
-                .toList();
     }
 
     public Map<String, Connector> connectors(SimProcess host) {
@@ -182,7 +127,9 @@ public final class Devices {
             String place = host.machine().name();
             stage.locks.handed(command, kind.shared);
             if (!inLostFuture(command)) {
-                stage.ledger.effectsOnce().attempted(command, place, deadlineMicros(host.machine()));
+                stage.ledger
+                        .effectsOnce()
+                        .attempted(command, place, host.machine().micros());
                 stage.ledger.oneIncarnation().attempted(command, newestIncarnation(command));
             }
             if (lost()) {

@@ -20,6 +20,7 @@ import dev.hopmail.sim.world.Fiber;
 import dev.hopmail.sim.world.World;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -199,8 +200,13 @@ public sealed class Worker implements Agent permits PickyWorker {
         }
         if (dice.chance(habits.effect() / 4)) {
             DeviceKind kind = dice.pick(List.of(DeviceKind.values()));
-            DeviceRead read = DeviceRead.of(kind.name(), device(turn, kind))
-                    .before(turn.now().plusNanos(dice.anyScale(World.MILLI, 2 * World.SECOND)));
+            String device = device(turn, kind);
+            DeviceRead unlimited =
+                    kind.shared ? DeviceRead.shared(kind.name(), device) : DeviceRead.of(kind.name(), device);
+            Duration limit = Duration.ofNanos(dice.anyScale(World.MILLI, 2 * World.SECOND));
+            DeviceRead read = limit.toMillis() % 2 == 0
+                    ? unlimited.within(limit)
+                    : unlimited.before(turn.now().plus(limit));
             deeds.add(new Step.AskedToRead(turn.read(read), kind.shared));
         }
         if (dice.chance(stage.extras.stay())) {
@@ -265,23 +271,33 @@ public sealed class Worker implements Agent permits PickyWorker {
         return kind + "-" + dice.between(0, 1) + "-of-" + turn.self();
     }
 
+    @SuppressWarnings("deprecation")
     private void command(Turn turn, DeviceKind kind) {
         long command = stage.ledger.nextId();
         String device = device(turn, kind);
-        Effect effect = Effect.of(kind.name(), device, Letter.encode(command, 0));
+        Object letter = Letter.encode(command, 0);
+        // As a stored bundle's, unless it says where.
+        Effect effect =
+                kind.shared ? Effect.shared(kind.name(), device, letter) : Effect.of(kind.name(), device, letter);
         String host = "";
         if (dice.chance(0.2)) {
             host = dice.chance(0.5) ? turn.host() : dice.pick(stage.hosts);
-            effect = effect.at(host);
+            effect = Effect.at(host, kind.name(), device, letter);
             if (!turn.self().startsWith("pinned") && dice.chance(0.5)) {
                 hop(turn, host);
             }
         }
         boolean mayExpire = dice.chance(0.3);
         long nanos = mayExpire ? dice.anyScale(World.MILLI, 2 * World.SECOND) : Effect.PATIENCE.toNanos();
-        String id = turn.effect(mayExpire ? effect.before(turn.now().plusNanos(nanos)) : effect);
+        boolean instant = mayExpire && command % 2 == 0;
+        if (mayExpire) {
+            effect = instant ? effect.before(turn.now().plusNanos(nanos)) : effect.within(Duration.ofNanos(nanos));
+        } else if (kind.storesIds) {
+            effect = effect.withoutDeadline();
+        }
+        String id = turn.effect(effect);
         if (mayExpire || !kind.storesIds) {
-            stage.ledger.effectsOnce().deadlines().allowed(command, turnBeganNanos, turn.now(), nanos);
+            stage.ledger.effectsOnce().deadlines().allowed(command, turnBeganNanos, turn.now(), nanos, instant);
         }
         deeds.add(new Step.Commanded(id, kind, host, device, command, mayExpire));
     }

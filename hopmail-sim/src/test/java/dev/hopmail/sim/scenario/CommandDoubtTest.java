@@ -20,6 +20,7 @@ import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.world.SimProcess;
 import dev.hopmail.sim.world.World;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -152,8 +153,7 @@ class CommandDoubtTest {
         grid.runSeconds(2);
         freezeBeforeWrite(60, new CompletableFuture<>());
         grid.failure = AttemptException.notSent("no connection");
-        grid.run(turn -> turn.effect(
-                Effect.of(connector, "breaker-7", "open").before(turn.now().plusSeconds(10))));
+        grid.run(turn -> turn.effect(Effect.of(connector, "breaker-7", "open").within(Duration.ofSeconds(10))));
         grid.runSeconds(20);
 
         assertThat(grid.statuses()).containsExactly(UNKNOWN);

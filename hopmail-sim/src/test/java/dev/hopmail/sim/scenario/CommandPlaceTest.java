@@ -406,7 +406,7 @@ class CommandPlaceTest {
         grid.answerNanos = 20 * World.SECOND;
         grid.run(turn -> {
             turn.effect(command("lamp"));
-            turn.read(DeviceRead.of(UNIT, "lamp").before(turn.now().plusSeconds(3_600)));
+            turn.read(DeviceRead.of(UNIT, "lamp").within(Duration.ofHours(1)));
             turn.hop("host-5");
         });
         grid.run(turn -> turn.effect(command("breaker")));

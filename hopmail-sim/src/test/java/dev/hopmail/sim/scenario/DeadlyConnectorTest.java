@@ -10,6 +10,7 @@ import dev.hopmail.api.DeviceRead;
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.Turn;
 import dev.hopmail.client.AgentInfo;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -77,8 +78,7 @@ class DeadlyConnectorTest {
     void anAgentThatPollsADeadlyMeterIsPausedToo() {
         grid.shared = true;
         grid.deadly = _ -> true;
-        Consumer<Turn> poll = turn ->
-                turn.read(DeviceRead.of(GATEWAY, "meter").before(turn.now().plusSeconds(60)));
+        Consumer<Turn> poll = turn -> turn.read(DeviceRead.of(GATEWAY, "meter").within(Duration.ofSeconds(60)));
         grid.on("meter", poll);
         grid.run(poll);
         grid.runSeconds(180);

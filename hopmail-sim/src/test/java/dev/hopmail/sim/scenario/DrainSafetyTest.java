@@ -265,7 +265,7 @@ class DrainSafetyTest {
         grid.runSeconds(5.5);
         grid.nextAttempt = _ -> CompletableFuture.failedFuture(AttemptException.uncertain("busy"));
         grid.run(turn -> {
-            turn.effect(Effect.of(GATEWAY, "breaker", "open").before(turn.now().plusSeconds(3)));
+            turn.effect(Effect.of(GATEWAY, "breaker", "open").within(Duration.ofSeconds(3)));
             turn.hop("host-5");
         });
         grid.runSeconds(4);
@@ -282,8 +282,7 @@ class DrainSafetyTest {
         for (int i = 0; i < 100; i++) {
             String device = "meter-" + i;
             int seconds = firstDeadline + 2 * i;
-            grid.run(turn -> turn.effect(
-                    Effect.of(GATEWAY, device, "reset").before(turn.now().plusSeconds(seconds))));
+            grid.run(turn -> turn.effect(Effect.of(GATEWAY, device, "reset").within(Duration.ofSeconds(seconds))));
             grid.runSeconds(0.25);
         }
         grid.run(turn -> turn.hop("host-5"));
@@ -303,7 +302,7 @@ class DrainSafetyTest {
         grid.nextAttempt = _ -> CompletableFuture.failedFuture(
                 AttemptException.uncertain("busy").retryAfter(Duration.ofSeconds(11)));
         grid.run(turn -> {
-            turn.effect(Effect.of(GATEWAY, "pump", "open").before(turn.now().plusSeconds(13)));
+            turn.effect(Effect.of(GATEWAY, "pump", "open").within(Duration.ofSeconds(13)));
             turn.hop("host-5");
         });
         grid.runSeconds(14);
@@ -317,8 +316,7 @@ class DrainSafetyTest {
         grid.nextAttempt = this::failSoon;
         for (int i = 0; i < 450; i++) {
             String device = "meter-" + i;
-            grid.run(turn -> turn.effect(
-                    Effect.of(GATEWAY, device, "reset").before(turn.now().plusSeconds(60))));
+            grid.run(turn -> turn.effect(Effect.of(GATEWAY, device, "reset").within(Duration.ofSeconds(60))));
             grid.runSeconds(0.1);
         }
         grid.run(turn -> turn.hop("host-5"));
@@ -336,8 +334,7 @@ class DrainSafetyTest {
         grid.runSeconds(2);
         grid.run(turn -> {
             for (int i = 0; i < 40; i++) {
-                turn.effect(Effect.of(GATEWAY, "meter-" + i, "reset")
-                        .before(turn.now().plusSeconds(34 + 4 * i)));
+                turn.effect(Effect.of(GATEWAY, "meter-" + i, "reset").within(Duration.ofSeconds(34 + 4 * i)));
             }
             if (how.equals("hop")) {
                 turn.hop("host-5");
@@ -358,13 +355,12 @@ class DrainSafetyTest {
         answerAsPump(new ArrayDeque<>(List.of(1, secondWait)), 0);
         for (int i = 0; i < 4; i++) {
             String device = "silent-" + i;
-            grid.run(turn -> turn.effect(
-                    Effect.of(GATEWAY, device, "reset").before(turn.now().plusSeconds(29))));
+            grid.run(turn -> turn.effect(Effect.of(GATEWAY, device, "reset").within(Duration.ofSeconds(29))));
             grid.runSeconds(1.3);
         }
         grid.run(turn -> {
             turn.effect(Effect.of(GATEWAY, "pump", "open")
-                    .before(turn.now().plusSeconds(secondWait + 1).plusMillis(500)));
+                    .within(Duration.ofSeconds(secondWait + 1).plusMillis(500)));
             turn.hop("host-5");
         });
         grid.runSeconds(20);
@@ -380,13 +376,12 @@ class DrainSafetyTest {
         answerAsPump(waits, 1_500 * World.MILLI);
         for (int i = 0; i < 4; i++) {
             String device = "silent-" + i;
-            grid.run(turn -> turn.effect(
-                    Effect.of(GATEWAY, device, "reset").before(turn.now().plusSeconds(29))));
+            grid.run(turn -> turn.effect(Effect.of(GATEWAY, device, "reset").within(Duration.ofSeconds(29))));
             grid.runSeconds(1.3);
         }
         grid.run(turn -> {
             turn.effect(Effect.of(GATEWAY, "pump", "open")
-                    .before(turn.now().plusSeconds(13).plusMillis(500)));
+                    .within(Duration.ofSeconds(13).plusMillis(500)));
             turn.hop("host-5");
         });
         grid.runSeconds(25);
@@ -403,8 +398,7 @@ class DrainSafetyTest {
         answerEachMetersRetryAfterThreeSeconds(new HashSet<>());
         grid.run(turn -> {
             for (int i = 0; i < 20; i++) {
-                turn.effect(Effect.of(GATEWAY, "meter-" + i, 5 + 2 * i)
-                        .before(turn.now().plusMillis(6_000 + 2_000 * i)));
+                turn.effect(Effect.of(GATEWAY, "meter-" + i, 5 + 2 * i).within(Duration.ofMillis(6_000 + 2_000 * i)));
             }
         });
         grid.runSeconds(5.5);
@@ -429,7 +423,7 @@ class DrainSafetyTest {
         grid.runSeconds(6);
         grid.nextAttempt = _ -> CompletableFuture.failedFuture(AttemptException.uncertain("busy"));
         grid.run(turn -> {
-            turn.effect(Effect.of(GATEWAY, "pump", "open").before(turn.now().plusSeconds(40)));
+            turn.effect(Effect.of(GATEWAY, "pump", "open").within(Duration.ofSeconds(40)));
             turn.hop("host-5");
         });
         grid.runSeconds(41);

@@ -146,7 +146,7 @@ class EffectScenariosTest {
     void attemptsStopAtTheDeadlineAndTheOutcomeSaysHowFarTheyGot(
             AttemptException.Reach reach, Outcome.Status expected) {
         grid.failure = failure(reach);
-        grid.run(turn -> turn.effect(command(GATEWAY, "close").before(turn.now().plusSeconds(3))));
+        grid.run(turn -> turn.effect(command(GATEWAY, "close").within(Duration.ofSeconds(3))));
         grid.awaitAttempt();
         grid.failure = AttemptException.notSent("no connection");
         grid.runSeconds(3.1);
@@ -198,7 +198,7 @@ class EffectScenariosTest {
         grid.failure = AttemptException.uncertain("no answer");
         grid.run(turn -> {
             turn.effect(command(UNIT, "open"));
-            turn.effect(command(UNIT, "close").before(turn.now().plusSeconds(2)));
+            turn.effect(command(UNIT, "close").within(Duration.ofSeconds(2)));
         });
         grid.runSeconds(2.5);
 

@@ -12,24 +12,13 @@ import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Effect;
 import dev.hopmail.core.uplink.HostFrame;
-import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Commands that act late or expire early, where nothing that a host can see tells what is right. */
 class KnownCommandIssuesTest {
     private final Substations grid = new Substations(1, 2);
-
-    /** By a client's clock, which is right. */
-    private void closeWithin(int seconds) {
-        Instant deadline = Instant.EPOCH
-                .plus(SimMachine.trueMicros(grid.world), ChronoUnit.MICROS)
-                .plusSeconds(seconds);
-        grid.run(turn -> turn.effect(Effect.of(GATEWAY, "breaker", "close").before(deadline)));
-    }
 
     @KnownIssue
     void aHostThatFreezesAfterItsLastCheckWritesBeforeItsAgentIsMoved() {
@@ -44,30 +33,6 @@ class KnownCommandIssuesTest {
         assertThat(grid.statuses()).isSubsetOf(UNKNOWN);
         String host = grid.host();
         rightBehaviour(() -> assertThat(host).isEqualTo("host-1"));
-    }
-
-    @KnownIssue
-    void slowServersSendNoCommandThatWasRecordedPastItsDeadline() {
-        grid.cluster.servers().forEach(server -> server.machine().skewClock(-120_000_000));
-        grid.runSeconds(15);
-
-        closeWithin(-5);
-        grid.runSeconds(5);
-
-        rightBehaviour(() -> assertThat(grid.operated).isEmpty());
-    }
-
-    @KnownIssue
-    void aFastHostGivesADeadlineFromOutsideAllItsTime() {
-        grid.cluster.host("host-1").machine().skewClock(28_000_000);
-        grid.failure = AttemptException.notSent("no connection");
-        closeWithin(30);
-        grid.runSeconds(5);
-
-        grid.failure = null;
-        grid.runSeconds(30);
-
-        rightBehaviour(() -> assertThat(grid.statuses()).containsExactly(CONFIRMED));
     }
 
     @KnownIssue
@@ -87,7 +52,7 @@ class KnownCommandIssuesTest {
     @KnownIssue
     void aCommandOutlastsAJumpOfEveryClock() {
         grid.failure = AttemptException.notSent("no connection");
-        closeWithin(60);
+        grid.run(turn -> turn.effect(Effect.at("host-1", GATEWAY, "breaker", "close")));
         grid.runSeconds(1);
         grid.cluster.machines().forEach(machine -> machine.skewClock(120_000_000));
         grid.runSeconds(5);

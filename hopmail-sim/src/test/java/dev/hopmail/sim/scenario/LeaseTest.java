@@ -15,6 +15,7 @@ import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.Network;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -170,8 +171,7 @@ class LeaseTest {
     void aSlowLineCostsACommandOnlyOneAttempt() {
         slowLineTo(2_500);
 
-        grid.run(turn ->
-                turn.effect(Effect.of(UNIT, "breaker", "open").before(turn.now().plusSeconds(15))));
+        grid.run(turn -> turn.effect(Effect.of(UNIT, "breaker", "open").within(Duration.ofSeconds(15))));
         grid.runSeconds(30);
 
         assertThat(grid.statuses()).containsExactly(CONFIRMED);

@@ -358,7 +358,7 @@ class RandomRestoresTest {
             String device = turn.self() + "/" + step % 5;
             // Without a deadline, a command that a sharing host recorded would wait for another that shares.
             Effect command = number == 6
-                    ? Effect.of("relay", device, step).before(turn.now().plusSeconds(1))
+                    ? Effect.of("relay", device, step).within(Duration.ofSeconds(1))
                     : Effect.of(number % 2 == 0 ? "gateway" : "unit", device, step);
             String id = turn.effect(command.at(host));
             recordedNanos.put(id, world.now());

@@ -14,6 +14,7 @@ import dev.hopmail.api.DeviceReading;
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Outcome;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class ReadScenariosTest {
@@ -70,7 +71,7 @@ class ReadScenariosTest {
     void aReadThatKeepsFailingExpiresWithItsErrorAndAlertsOnlyOfTheHopThatItHolds() {
         grid.failure = AttemptException.uncertain("no answer");
         grid.run(turn -> {
-            turn.read(POSITION.before(turn.now().plusSeconds(20)));
+            turn.read(POSITION.within(Duration.ofSeconds(20)));
             turn.hop("host-5");
         });
         grid.runSeconds(19);

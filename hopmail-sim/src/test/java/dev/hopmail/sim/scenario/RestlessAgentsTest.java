@@ -136,9 +136,8 @@ class RestlessAgentsTest {
         List<Consumer<Turn>> backlog = new ArrayList<>();
         backlog.add(turn -> {
             turn.hop("host-5");
-            turn.effect(Effect.of(Substations.UNIT, "breaker", "open")
-                    .at("host-5")
-                    .before(turn.now().plusSeconds(2)));
+            turn.effect(
+                    Effect.of(Substations.UNIT, "breaker", "open").at("host-5").within(Duration.ofSeconds(2)));
         });
         backlog.addAll(Collections.nCopies(200, _ -> Fiber.sleep(50 * World.MILLI)));
         bring(grid, backlog);

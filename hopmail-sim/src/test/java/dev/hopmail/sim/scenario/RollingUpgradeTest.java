@@ -28,6 +28,9 @@ import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.roster.protocol.StagingRequest;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.Actions;
+import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.sim.cluster.SimServer;
@@ -327,5 +330,17 @@ class RollingUpgradeTest {
         restore(backUp());
 
         assertRejects(rig.client, Problem.REJECTED);
+    }
+
+    @Test
+    void aHostCannotGetANewActionIntoTheLogEarly() {
+        upgradeAllBut();
+        rig.create("a", "host-1");
+        Actions early = Actions.of(List.of(new Action.Within(0)));
+        rig.network.forge((_, frame) -> frame instanceof HostFrame.Turned turn
+                ? new HostFrame.Turned(turn.attachment(), turn.turn(), turn.input(), early)
+                : frame);
+
+        assertThatThrownBy(() -> rig.await(rig.sender.ask("a", "fine"))).hasMessageContaining("needs level 8");
     }
 }

@@ -8,6 +8,7 @@ import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.sim.world.Fiber;
 import dev.hopmail.sim.world.World;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -70,8 +71,8 @@ class ShortAlertsTest {
         rig.breakerDelay = 7_500 * World.MILLI;
         rig.on(
                 "open",
-                (turn, _) -> turn.effect(Effect.of("breaker", "breaker-7", "open")
-                        .before(turn.now().plusSeconds(1))));
+                (turn, _) ->
+                        turn.effect(Effect.of("breaker", "breaker-7", "open").within(Duration.ofSeconds(1))));
         rig.create("crew", "host-1");
         rig.send("crew", "open");
         rig.runSeconds(8);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.api.Effect;
 import dev.hopmail.client.AgentInfo;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class ShownEffectsTest {
@@ -13,8 +14,7 @@ class ShownEffectsTest {
         grid.answerNanos = 3_600_000_000_000L;
         grid.run(turn -> {
             for (int i = 0; i < 60; i++) {
-                turn.effect(Effect.of(Substations.UNIT, "lamp", "on")
-                        .before(turn.now().plusSeconds(600)));
+                turn.effect(Effect.of(Substations.UNIT, "lamp", "on").within(Duration.ofMinutes(10)));
             }
             turn.effect(Effect.of(Substations.UNIT, "breaker", "open"));
         });

@@ -29,8 +29,7 @@ class SteadyClockTest {
     private void closeWithin(int seconds) {
         grid.shared = true;
         grid.failure = AttemptException.notSent("no connection");
-        grid.run(turn -> turn.effect(
-                Effect.of(GATEWAY, "breaker", "close").before(turn.now().plus(Duration.ofSeconds(seconds)))));
+        grid.run(turn -> turn.effect(Effect.of(GATEWAY, "breaker", "close").within(Duration.ofSeconds(seconds))));
         grid.awaitAttempt();
     }
 
@@ -132,8 +131,7 @@ class SteadyClockTest {
         grid.failure = null;
         grid.cluster.servers().forEach(server -> grid.cluster.restart(server.machine()));
         grid.runSeconds(10);
-        grid.run(turn -> turn.effect(
-                Effect.of(GATEWAY, "breaker", "open").before(turn.now().plusSeconds(5))));
+        grid.run(turn -> turn.effect(Effect.of(GATEWAY, "breaker", "open").within(Duration.ofSeconds(5))));
         grid.runSeconds(5);
 
         assertThat(grid.operated).map(line -> line.replaceAll("@.*", "")).containsExactly("start", "open");
@@ -149,8 +147,7 @@ class SteadyClockTest {
         grid.cluster.machines().forEach(machine -> machine.skewClock(30_000_000));
         grid.runSeconds(15);
         grid.failure = AttemptException.notSent("no connection");
-        grid.run(turn -> turn.effect(
-                Effect.of(GATEWAY, "breaker-7", "close").before(turn.now().plusSeconds(60))));
+        grid.run(turn -> turn.effect(Effect.of(GATEWAY, "breaker-7", "close").within(Duration.ofSeconds(60))));
         grid.awaitAttempt();
         grid.runSeconds(0.1);
         List<SimMachine> machines = Stream.concat(
@@ -168,7 +165,6 @@ class SteadyClockTest {
         assertThat(grid.operated).isEmpty();
     }
 
-    /** To every node this looks just like right clocks of which most jump ahead, so those must end a command too. */
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -178,7 +174,7 @@ class SteadyClockTest {
                 "server-1 host-1",
                 "server-2 host-1"
             })
-    void aCommandWaitsWhileSomeClocksAreAheadOfItsDeadline(String ahead) {
+    void aCommandIsSentWhileSomeClocksAreAheadOfItsTimeLimit(String ahead) {
         closeWithin(60);
         grid.cluster.machines().stream()
                 .filter(machine -> ahead.contains(machine.name()))
@@ -186,10 +182,6 @@ class SteadyClockTest {
         grid.runSeconds(12);
         grid.failure = null;
         grid.runSeconds(20);
-        assertThat(grid.operated).isEmpty();
-
-        setClocks(0);
-        grid.runSeconds(25);
 
         assertThat(grid.statuses()).as("%s", grid.outcomes).containsExactly(CONFIRMED);
     }
@@ -199,7 +191,10 @@ class SteadyClockTest {
         setClocks(-120);
         grid.runSeconds(15);
         // By true time, that deadline passed a minute ago.
-        closeWithin(60);
+        grid.failure = AttemptException.notSent("no connection");
+        grid.run(turn -> turn.effect(Effect.at("host-1", GATEWAY, "breaker", "close")
+                .before(turn.now().plusSeconds(60))));
+        grid.runSeconds(1);
         grid.cluster.servers().stream()
                 .limit(2)
                 .forEach(server -> server.machine().skewClock(0));

@@ -51,8 +51,7 @@ class UnfinishedCommandsTest {
     void oneThatWaitedForADeviceWithoutIdsIsNeverSent() {
         grid.failure = AttemptException.uncertain("no answer");
         for (int commands = 0; commands < 2; commands++) {
-            grid.run(
-                    turn -> turn.effect(trip(Substations.UNIT).before(turn.now().plus(Duration.ofHours(8)))));
+            grid.run(turn -> turn.effect(trip(Substations.UNIT).within(Duration.ofHours(8))));
         }
         grid.runSeconds(1);
         String first = grid.outcomes.iterator().next().id();
@@ -76,7 +75,7 @@ class UnfinishedCommandsTest {
         grid.cluster.network().tap(stuck);
         grid.run(turn -> {
             turn.hop("host-3");
-            turn.effect(trip(Substations.UNIT).at("host-3").before(turn.now().plus(Duration.ofSeconds(50))));
+            turn.effect(trip(Substations.UNIT).at("host-3").within(Duration.ofSeconds(50)));
         });
         grid.runSeconds(1);
         Backup backup = new Backup(grid.cluster);

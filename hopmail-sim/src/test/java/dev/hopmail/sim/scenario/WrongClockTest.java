@@ -44,9 +44,7 @@ class WrongClockTest {
         grid.failure = AttemptException.notSent("no connection");
         grid.run(turn -> {
             turn.setTimer("soon", Duration.ofSeconds(5));
-            turn.effect(Effect.of(GATEWAY, "breaker", "close")
-                    .at("host-5")
-                    .before(turn.now().plusSeconds(5)));
+            turn.effect(Effect.of(GATEWAY, "breaker", "close").at("host-5").within(Duration.ofSeconds(5)));
             turn.hop("host-5");
         });
         grid.runSeconds(3.5);
@@ -155,9 +153,6 @@ class WrongClockTest {
         grid.failure = null;
         grid.runSeconds(30);
         assertThat(grid.operated).isEmpty();
-        assertThat(alerts()).anyMatch(alert -> alert.contains("past the deadline by its own clock"));
-        grid.runSeconds(100);
-
         assertThat(grid.statuses()).containsExactly(EXPIRED);
     }
 
@@ -238,8 +233,7 @@ class WrongClockTest {
                 .machine()
                 .skewClock(-HOUR_MICROS);
         grid.runSeconds(15);
-        grid.run(turn -> turn.effect(
-                Effect.of(GATEWAY, "breaker", "close").before(turn.now().plusSeconds(5))));
+        grid.run(turn -> turn.effect(Effect.of(GATEWAY, "breaker", "close").within(Duration.ofSeconds(5))));
         grid.runSeconds(1);
 
         assertThat(grid.statuses()).containsExactly(CONFIRMED);
@@ -250,8 +244,7 @@ class WrongClockTest {
         grid.cluster.servers().subList(0, 2).forEach(server -> server.machine().skewClock(3_600_000_000L));
         grid.runSeconds(30);
         grid.failure = AttemptException.notSent("no connection");
-        grid.run(turn -> turn.effect(
-                Effect.of(GATEWAY, "breaker-7", "close").before(turn.now().plusSeconds(5))));
+        grid.run(turn -> turn.effect(Effect.of(GATEWAY, "breaker-7", "close").within(Duration.ofSeconds(5))));
         grid.runSeconds(1);
         assertThat(grid.attempts).isNotEmpty();
         // An operator mends the clocks.
@@ -279,9 +272,8 @@ class WrongClockTest {
     }
 
     private void close(String host, int seconds) {
-        grid.run(turn -> turn.effect(Effect.of(GATEWAY, "breaker", "close")
-                .at(host)
-                .before(turn.now().plusSeconds(seconds))));
+        grid.run(turn ->
+                turn.effect(Effect.of(GATEWAY, "breaker", "close").at(host).within(Duration.ofSeconds(seconds))));
     }
 
     @ParameterizedTest

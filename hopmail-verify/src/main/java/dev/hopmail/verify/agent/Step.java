@@ -48,8 +48,19 @@ public record Step(
      * @param effect the id that an effect or a read was given, how a comparison ended, the first host of a tour, or else empty
      * @param due when its timer falls due, or its effect's deadline, by its host's clock, in milliseconds since 1970, or else 0
      * @param setAt when that was set, by the machine's clock, which no fault moves and Hopmail does not supply
+     * @param host the one that its effect or read named, unless {@link OldOrders} recorded that
      */
-    public record Act(Errand.Verb verb, String target, String effect, long due, long setAt) {}
+    public record Act(
+            Errand.Verb verb,
+            String target,
+            String effect,
+            long due,
+            long setAt,
+            @Nullable String host) {
+        public Act(Errand.Verb verb, String target, String effect, long due, long setAt) {
+            this(verb, target, effect, due, setAt, null);
+        }
+    }
 
     /** How its command or read ended. */
     public String ending() {

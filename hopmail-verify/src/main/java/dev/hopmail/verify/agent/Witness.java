@@ -2,7 +2,6 @@ package dev.hopmail.verify.agent;
 
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Arrival;
-import dev.hopmail.api.DeviceRead;
 import dev.hopmail.api.DeviceReading;
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.HopFailure;
@@ -46,6 +45,7 @@ public final class Witness implements Agent {
     public static final String TANTRUM = "thrown as the errand asked";
     public static final String POISONED = "this errand can only be skipped";
 
+    private static final boolean OLD_ORDERS = Witness.class.getResource("/" + OldOrders.MARK) != null;
     private static final int CARGO_BYTES = 500;
     private static final int TOUR_HOPS = 20;
     private static final int REPLY_CHARS = 16 << 10;
@@ -207,6 +207,7 @@ public final class Witness implements Agent {
         Errand next = new Errand(token, task.then());
         String effectId = "";
         long due = 0;
+        String host = null;
         switch (task.verb()) {
             case SEND -> turn.send(task.target(), next);
             case CREATE -> turn.create(task.target(), TYPE, turn.host(), next);
@@ -241,28 +242,26 @@ public final class Witness implements Agent {
             case FORGET -> Forgotten.forgetBefore(turn, Integer.parseInt(task.target()));
             case COMPARE -> effectId = Sample.compareAndReplace(turn);
             case READ -> {
-                Instant deadline = turn.now().plusMillis(task.millis());
-                effectId = turn.read(DeviceRead.of(CONNECTOR, task.target(), new Command(token))
-                        .before(deadline));
-                due = deadline.toEpochMilli();
+                Command query = new Command(token);
+                effectId = OLD_ORDERS ? OldOrders.read(turn, task, query) : Orders.read(turn, task, query);
+                host = OLD_ORDERS ? null : Orders.host(turn, task);
+                due = turn.now().plusMillis(task.millis()).toEpochMilli();
             }
             case OPERATE, OPERATE_PLAIN -> {
                 String connector = task.verb() == Errand.Verb.OPERATE ? CONNECTOR : PLAIN_CONNECTOR;
-                Effect effect = Effect.of(connector, task.target(), new Command(token));
-                if (!namedHost(task.target()).isEmpty()) {
-                    effect = effect.at(namedHost(task.target()));
-                }
+                Command command = new Command(token);
+                effectId = OLD_ORDERS
+                        ? OldOrders.operate(turn, connector, task, command)
+                        : Orders.operate(turn, connector, task, command);
+                host = OLD_ORDERS ? null : Orders.host(turn, task);
                 if (task.millis() != 0) {
-                    Instant deadline = turn.now().plusMillis(task.millis());
-                    effect = effect.before(deadline);
-                    due = deadline.toEpochMilli();
+                    due = turn.now().plusMillis(task.millis()).toEpochMilli();
                 } else if (task.verb() == Errand.Verb.OPERATE_PLAIN) {
                     due = turn.now().plus(Effect.PATIENCE).toEpochMilli();
                 }
-                effectId = turn.effect(effect);
             }
         }
-        return new Act(task.verb(), task.target(), effectId, due, due == 0 ? 0 : System.currentTimeMillis());
+        return new Act(task.verb(), task.target(), effectId, due, due == 0 ? 0 : System.currentTimeMillis(), host);
     }
 
     private static void lade(Turn turn, int values) {

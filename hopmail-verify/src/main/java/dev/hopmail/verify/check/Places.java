@@ -28,7 +28,7 @@ final class Places {
      *
      * @param hosts one, unless the record leaves it open
      * @param displaced its agent may not have been on its own host by choice
-     * @param afterHop it names no host, and its agent has asked for a hop before
+     * @param afterHop its device names no host, and its agent has asked for a hop before
      */
     record Place(Set<String> hosts, boolean displaced, boolean afterHop) {
         boolean allows(String host) {
@@ -216,6 +216,10 @@ final class Places {
 
     private Place place(Ledger.Output output) {
         String named = Witness.namedHost(output.act().target());
+        String declared = output.act().host();
+        if (declared != null) {
+            return new Place(Set.of(declared), displaced, named.isEmpty() && everAsked);
+        }
         Set<String> hosts = named.isEmpty() ? Set.copyOf(goals) : Set.of(named);
         Place place = new Place(hosts, displaced, named.isEmpty() && everAsked);
         List<Operation> attempts = ledger.attempts(output);

@@ -113,13 +113,10 @@ public final class Crew implements Agent {
         } else if (!host.equals(turn.host())) {
             turn.hop(host);
         } else if (job.task() == Task.READ) {
-            turn.set(
-                    AWAITED,
-                    turn.read(DeviceRead.of(Feeder.CONNECTOR, Feeder.indicatorOf(job.site()))
-                            .at(host)));
+            turn.set(AWAITED, turn.read(DeviceRead.at(host, Feeder.CONNECTOR, Feeder.indicatorOf(job.site()))));
         } else {
-            Effect operate = Effect.of(Feeder.CONNECTOR, job.site(), job.task() == Task.CLOSE);
-            turn.set(AWAITED, turn.effect(operate.at(host).before(job.deadline())));
+            Effect operate = Effect.at(host, Feeder.CONNECTOR, job.site(), job.task() == Task.CLOSE);
+            turn.set(AWAITED, turn.effect(operate.before(job.deadline())));
         }
     }
 

@@ -100,6 +100,7 @@ public final class Effects {
      * @param behindBound if it is bound to no host, it waits for its device's older commands at every host. Older
      *     formats' effects do not, so that their logs replay as they did
      * @param recorded when its turn was proposed, by its present depot's steady clock
+     * @param within null if its deadline is an instant
      */
     public record Pending(
             long number,
@@ -108,7 +109,8 @@ public final class Effects {
             boolean unknown,
             @Since(3) Attempts attempts,
             @Since(4) boolean behindBound,
-            @Since(5) @Nullable SteadyTime recorded) {
+            @Since(5) @Nullable SteadyTime recorded,
+            @Since(8) Action.@Nullable Within within) {
 
         /** Empty unless it has been timed without a break. */
         public OptionalLong ageMicros(SteadyTime now) {
@@ -117,7 +119,13 @@ public final class Effects {
 
         private Pending retimed(SteadyTime sent, SteadyTime landed) {
             SteadyTime here = recorded == null ? null : recorded.converted(sent, landed);
-            return new Pending(number, act, released, unknown, attempts, behindBound, here);
+            return new Pending(number, act, released, unknown, attempts, behindBound, here, within);
+        }
+
+        /** When its age reaches its time limit. */
+        private SteadyTime steadyDeadline() {
+            SteadyTime from = Objects.requireNonNullElse(recorded, SteadyTime.NONE);
+            return new SteadyTime(from.run(), from.micros() + (act.deadlineMicros() - act.recordedMicros()));
         }
 
         boolean mayHaveActed() {
@@ -135,15 +143,16 @@ public final class Effects {
         }
 
         private Pending recordedAt(long micros) {
-            return new Pending(number, act.recordedAt(micros), released, unknown, attempts, behindBound, recorded);
+            return new Pending(
+                    number, act.recordedAt(micros), released, unknown, attempts, behindBound, recorded, within);
         }
 
         Pending with(boolean nowReleased, Attempts changed) {
-            return new Pending(number, act, nowReleased, unknown, changed, behindBound, recorded);
+            return new Pending(number, act, nowReleased, unknown, changed, behindBound, recorded, within);
         }
 
         Pending asUnknown() {
-            return new Pending(number, act, true, true, attempts, behindBound, recorded);
+            return new Pending(number, act, true, true, attempts, behindBound, recorded, within);
         }
     }
 
@@ -169,11 +178,17 @@ public final class Effects {
                     effect -> effect.act().deadlineMicros())
             .thenComparingLong(Pending::number);
 
+    private static final Comparator<Pending> BY_TIME_LIMIT = Comparator.comparing(
+                    Pending::steadyDeadline,
+                    Comparator.comparingLong(SteadyTime::run).thenComparingLong(SteadyTime::micros))
+            .thenComparingLong(Pending::number);
+
     // Most agents have no effect under way, and then share these empty collections.
     private Map<Long, Pending> byNumber = Map.of();
     private Map<Device, SequencedSet<Long>> queues = Map.of();
     private Map<String, Integer> countsByHost = Map.of();
-    private SortedSet<Pending> expiring = Collections.emptySortedSet();
+    private SortedSet<Pending> byDeadline = Collections.emptySortedSet();
+    private SortedSet<Pending> byTimeLimit = Collections.emptySortedSet();
 
     private long recorded;
     private long releasedUnder;
@@ -201,7 +216,23 @@ public final class Effects {
     }
 
     void record(Action.Act act, boolean behindBound, SteadyTime now) {
-        enqueue(new Pending(++recorded, act, false, false, Attempts.NONE, behindBound, now));
+        enqueue(new Pending(++recorded, act, false, false, Attempts.NONE, behindBound, now, null));
+    }
+
+    /** Makes the deadline of the effect that was recorded last a duration. */
+    void limitLatest(Action.Within within) {
+        Pending last = get(recorded);
+        if (last != null) {
+            replace(new Pending(
+                    last.number(),
+                    last.act(),
+                    last.released(),
+                    last.unknown(),
+                    last.attempts(),
+                    last.behindBound(),
+                    last.recorded(),
+                    within));
+        }
     }
 
     /** Moves their ages to this depot's clock from that of the one that sent their parcel. */
@@ -216,7 +247,8 @@ public final class Effects {
             byNumber = new LinkedHashMap<>();
             queues = new LinkedHashMap<>();
             countsByHost = new LinkedHashMap<>();
-            expiring = new TreeSet<>(BY_DEADLINE);
+            byDeadline = new TreeSet<>(BY_DEADLINE);
+            byTimeLimit = new TreeSet<>(BY_TIME_LIMIT);
         }
         queues.computeIfAbsent(Device.of(pending), _ -> new LinkedHashSet<>(2)).add(pending.number());
         countsByHost.merge(pending.act().host(), 1, Integer::sum);
@@ -297,9 +329,13 @@ public final class Effects {
         return byNumber.values().stream();
     }
 
-    /** Those with a deadline that wait for an attempt, the most urgent first. */
-    public Iterable<Pending> expiring() {
-        return expiring;
+    /** For each kind of deadline, since different clocks judge them: those that wait for an attempt, the most urgent first. */
+    public List<Iterable<Pending>> expiring() {
+        return List.of(byDeadline, byTimeLimit);
+    }
+
+    private SortedSet<Pending> expiringLike(Pending effect) {
+        return effect.within() == null ? byDeadline : byTimeLimit;
     }
 
     public @Nullable Pending get(long number) {
@@ -315,16 +351,19 @@ public final class Effects {
     }
 
     void replace(Pending changed) {
-        errorsFootprint += errorFootprint(changed) - errorFootprint(byNumber.put(changed.number(), changed));
-        expiring.remove(changed);
+        Pending before = byNumber.put(changed.number(), changed);
+        errorsFootprint += errorFootprint(changed) - errorFootprint(before);
+        if (before != null) {
+            expiringLike(before).remove(before);
+        }
         if (changed.act().deadlineMicros() != 0 && !changed.released() && !changed.unknown()) {
-            expiring.add(changed);
+            expiringLike(changed).add(changed);
         }
     }
 
     void remove(Pending effect) {
         errorsFootprint -= errorFootprint(byNumber.remove(effect.number()));
-        expiring.remove(effect);
+        expiringLike(effect).remove(effect);
         queues.computeIfPresent(
                 Device.of(effect), (_, queue) -> queue.remove(effect.number()) && queue.isEmpty() ? null : queue);
         countsByHost.computeIfPresent(effect.act().host(), (_, count) -> count == 1 ? null : count - 1);

@@ -17,7 +17,7 @@ import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.depot.state.Stranded;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Invariant;
-import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.Deadline;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import java.util.HashMap;
@@ -240,39 +240,34 @@ public final class EffectDispatcher implements Reviewer {
 
     /** The time by which an effect's deadline is judged. This leader's wrong clock, or one set back, does not move it. */
     private long micros(Resident agent, Effects.Pending effect) {
-        long age = effect.ageMicros(context.steady()).orElse(0);
-        return Math.max(uplinks.soundMicros(agent.host), effect.act().recordedMicros() + age);
+        return Deadline.nowMicros(
+                effect.act(),
+                effect.within(),
+                effect.ageMicros(context.steady()),
+                uplinks.hostMicros(agent.host),
+                uplinks.soundMicros(agent.host));
     }
 
     private void expire(Resident agent, Progress progress) {
-        for (Effects.Pending effect : agent.effects.expiring()) {
+        agent.effects.expiring().forEach(sameKind -> expire(agent, progress, sameKind));
+    }
+
+    private void expire(Resident agent, Progress progress, Iterable<Effects.Pending> mostUrgentFirst) {
+        for (Effects.Pending effect : mostUrgentFirst) {
             if (progress.phase(effect.number()) instanceof Phase.Ending) {
                 continue;
             }
             long leftMicros = effect.act().deadlineMicros() - micros(agent, effect);
-            if (leftMicros >= 0) {
-                wakeIn(agent, progress, Math.min(leftMicros + 1, LONGEST_SLEEP_NANOS / 1_000) * 1_000);
+            if (leftMicros < 0) {
+                abandon(agent, effect, true, HostFrame.Performed.DEADLINE_PASSED);
+                continue;
+            }
+            wakeIn(agent, progress, Math.min(leftMicros + 1, LONGEST_SLEEP_NANOS / 1_000) * 1_000);
+            // A time limit whose age is unknown says nothing of those behind it.
+            if (effect.within() == null || effect.ageMicros(context.steady()).isPresent()) {
                 return;
             }
-            if (mayHaveTimeLeft(agent, effect)) {
-                wakeIn(agent, progress, LONGEST_SLEEP_NANOS);
-            } else {
-                abandon(agent, effect, true, HostFrame.Performed.DEADLINE_PASSED);
-            }
         }
-    }
-
-    /**
-     * Whether both its age and some wall clock say that a command has not had the time that its turn gave it. The clocks that show
-     * its deadline may then be the wrong ones, so it is neither sent nor ended.
-     */
-    private boolean mayHaveTimeLeft(Resident agent, Effects.Pending effect) {
-        Action.Act act = effect.act();
-        long end = act.deadlineMicros() - LAST_CALL_MICROS;
-        return !act.read()
-                && act.countedFromItsTurn()
-                && effect.ageMicros(context.steady()).stream().anyMatch(age -> act.recordedMicros() + age < end)
-                && uplinks.earliestMicros(agent.host) < end;
     }
 
     /** Not only each device's oldest: one that waited its turn could act on some later visit to its host. */
@@ -420,22 +415,19 @@ public final class EffectDispatcher implements Reviewer {
 
     private void unsent(Resident agent, Effects.Pending effect, HostFrame.Performed.Result result, String reason) {
         Progress.of(agent).enter(effect.number(), new Phase.Ending());
-        performed(agent, notSent(agent, effect.number(), effect.attempts().made(), result, reason));
-    }
-
-    private static HostFrame.Performed notSent(
-            Resident agent, long effect, int attempt, HostFrame.Performed.Result result, String reason) {
-        return new HostFrame.Performed(
-                agent.name,
-                agent.arrivedAs,
-                effect,
-                attempt,
-                result,
-                AttemptException.Reach.NOT_SENT,
-                true,
-                0,
-                reason,
-                Payload.EMPTY);
+        performed(
+                agent,
+                new HostFrame.Performed(
+                        agent.name,
+                        agent.arrivedAs,
+                        effect.number(),
+                        effect.attempts().made(),
+                        result,
+                        AttemptException.Reach.NOT_SENT,
+                        true,
+                        0,
+                        reason,
+                        Payload.EMPTY));
     }
 
     private void perform(Resident agent, Effects.Pending effect, boolean recall) {
@@ -460,7 +452,8 @@ public final class EffectDispatcher implements Reviewer {
                         recall,
                         effect.ageMicros(context.steady()).orElse(DepotFrame.Perform.UNTIMED),
                         context.appliedCut(),
-                        recall && asksHolder(agent, effect)));
+                        recall && asksHolder(agent, effect),
+                        effect.within()));
     }
 
     private boolean asksHolder(Resident agent, Effects.Pending effect) {
@@ -478,15 +471,7 @@ public final class EffectDispatcher implements Reviewer {
         // Spread out, or a gateway that comes back would get every agent's command at once.
         long wait = backOff - context.env().random().nextLong(backOff / 4);
         context.propose(new DepotRecord.EndAttempt(
-                attempt.result() == HostFrame.Performed.Result.LATE && mayHaveTimeLeft(agent, effect)
-                        ? notSent(
-                                agent,
-                                attempt.number(),
-                                attempt.attempt(),
-                                HostFrame.Performed.Result.PUT_OFF,
-                                "some clocks are past its deadline, and others are not")
-                        : attempt,
-                Math.clamp(attempt.retryAfterMicros(), wait, LONGEST_ASKED_WAIT_MICROS)));
+                attempt, Math.clamp(attempt.retryAfterMicros(), wait, LONGEST_ASKED_WAIT_MICROS)));
     }
 
     /** Another may follow. */

@@ -3,6 +3,9 @@ package dev.hopmail.core.depot.leader.host;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.depot.state.Totals;
+import dev.hopmail.core.node.Feature;
+import dev.hopmail.core.node.Levels;
+import dev.hopmail.core.uplink.Action;
 import dev.hopmail.core.uplink.Crash;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
@@ -27,7 +30,7 @@ public final class HostFrameGuard {
     public static @Nullable HostFrame screen(HostFrame frame, int level, Totals depot) {
         int failureChars = depot.failuresFootprint() < WHOLE_FAILURES_BYTES ? TEXT_CHARS : SHORT_FAILURE_CHARS;
         return switch (frame) {
-            case HostFrame.Turned turn -> possible(turn.input()) ? screenTurn(turn) : null;
+            case HostFrame.Turned turn -> possible(turn.input()) ? screenTurn(turn, level) : null;
             case HostFrame.Starting starting -> possible(starting.input()) ? frame : null;
             case HostFrame.Failed failure ->
                 possible(failure.input())
@@ -64,10 +67,14 @@ public final class HostFrameGuard {
         };
     }
 
-    private static HostFrame screenTurn(HostFrame.Turned turn) {
+    private static HostFrame screenTurn(HostFrame.Turned turn, int level) {
         try {
             TurnLimits.check(turn.actions().encoded());
-
+            if (!Feature.DECLARED_DEADLINES.existsAt(level)
+                    && turn.actions().list().stream().anyMatch(Action.Within.class::isInstance)) {
+                throw new IllegalArgumentException(
+                        Levels.notYet("a time limit", Feature.DECLARED_DEADLINES.level(), level));
+            }
             return turn;
         } catch (IllegalArgumentException breach) {
             return turn.refused(breach);

@@ -223,10 +223,10 @@ public final class Uplinks {
         return clock == null ? 0 : clock.soundMicros(context.env());
     }
 
-    /** The earliest time that this member or that host knows any clock to show. It is 0 until the host has said. */
-    public long earliestMicros(String host) {
+    /** The time by that host's own wall clock. It is 0 until the host has said. */
+    public long hostMicros(String host) {
         HostClock clock = clocks.get(host);
-        return clock == null ? 0 : clock.earliestMicros(context.env());
+        return clock == null ? 0 : clock.hostMicros(context.env());
     }
 
     /** A host must hear of a deploy before it is sent an agent of a new type, so that cannot wait for its next beat. Nor should a move. */

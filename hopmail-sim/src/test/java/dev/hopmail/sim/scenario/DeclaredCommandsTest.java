@@ -1,0 +1,197 @@
+package dev.hopmail.sim.scenario;
+
+import static dev.hopmail.api.Outcome.Status.CONFIRMED;
+import static dev.hopmail.api.Outcome.Status.EXPIRED;
+import static dev.hopmail.api.Outcome.Status.REFUSED;
+import static dev.hopmail.sim.scenario.Substations.GATEWAY;
+import static dev.hopmail.sim.scenario.Substations.UNIT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.hopmail.api.AttemptException;
+import dev.hopmail.api.DeviceRead;
+import dev.hopmail.api.DeviceReading;
+import dev.hopmail.api.Effect;
+import dev.hopmail.api.Outcome;
+import dev.hopmail.api.Turn;
+import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.World;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A command says where it acts and which kind of deadline it has, and gets just that. */
+class DeclaredCommandsTest {
+    private static final Effect CLOSE = Effect.at("host-1", GATEWAY, "breaker", "close");
+
+    private final Substations grid = new Substations(1, 2);
+
+    private void record(Effect effect) {
+        grid.run(turn -> turn.effect(effect));
+    }
+
+    private Instant trueTimeIn(int seconds) {
+        return Instant.EPOCH
+                .plus(SimMachine.trueMicros(grid.world), ChronoUnit.MICROS)
+                .plusSeconds(seconds);
+    }
+
+    private void skewServers(long seconds) {
+        grid.cluster.servers().forEach(server -> server.machine().skewClock(seconds * 1_000_000));
+    }
+
+    private void mendDeviceAfter(double seconds) {
+        grid.runSeconds(seconds);
+        grid.failure = null;
+        grid.runSeconds(40);
+    }
+
+    @Test
+    void aCommandHasAMinuteThoughItsDeviceStoresIds() {
+        grid.failure = AttemptException.notSent("no connection");
+        record(CLOSE);
+        record(Effect.at("host-1", GATEWAY, "pump", "start").withoutDeadline());
+        grid.runSeconds(59);
+        assertThat(grid.statuses()).isEmpty();
+        mendDeviceAfter(2);
+
+        assertThat(grid.statuses()).containsExactly(EXPIRED, CONFIRMED);
+        assertThat(grid.operated).containsExactly("start@host-1");
+    }
+
+    @Test
+    void anotherSendersHopPicksNoOtherSubstation() {
+        grid.await(grid.client.sender("ops/other").send(Substations.CREW, grid.script(turn -> turn.hop("host-5"))));
+        grid.runSeconds(2);
+        assertThat(grid.host()).isEqualTo("host-5");
+        record(CLOSE);
+        grid.runSeconds(10);
+
+        assertThat(grid.statuses()).containsExactly(REFUSED);
+        assertThat(grid.attempts).isEmpty();
+    }
+
+    @Test
+    void whatAConnectorCannotHonourIsRefusedInTheTurn() {
+        List<Throwable> thrown = new ArrayList<>();
+        grid.run(turn -> {
+            thrown.add(catchThrowable(() -> turn.effect(Effect.shared(GATEWAY, "breaker", "close"))));
+            thrown.add(catchThrowable(() -> turn.read(DeviceRead.shared(GATEWAY, "breaker"))));
+            thrown.add(catchThrowable(
+                    () -> turn.effect(Effect.at("host-1", UNIT, "lamp", "on").withoutDeadline())));
+        });
+        grid.runSeconds(2);
+
+        assertThat(thrown.get(0)).hasMessageContaining("Effect.at(host");
+        assertThat(thrown.get(1)).hasMessageContaining("DeviceRead.at(host");
+        assertThat(thrown.get(2)).hasMessageContaining("stores no ids");
+        assertThat(grid.attempts).isEmpty();
+    }
+
+    @Test
+    void slowServersSendNoCommandThatWasRecordedPastItsDeadline() {
+        skewServers(-120);
+        grid.runSeconds(15);
+
+        record(CLOSE.before(trueTimeIn(-5)));
+        grid.runSeconds(5);
+
+        assertThat(grid.statuses()).containsExactly(EXPIRED);
+        assertThat(grid.attempts).isEmpty();
+    }
+
+    @Test
+    void norOneWhoseDeadlineLiesWholeMillisecondsAfterItsTurn() {
+        skewServers(-120);
+        grid.runSeconds(15);
+        grid.failure = AttemptException.notSent("no connection");
+        grid.run(turn -> turn.effect(CLOSE.before(turn.now().plusSeconds(125))));
+        mendDeviceAfter(7);
+
+        assertThat(grid.statuses()).containsExactly(EXPIRED);
+    }
+
+    @Test
+    void aFastHostEndsAnInstantEarlyAndGivesADurationAllItsTime() {
+        grid.cluster.host("host-1").machine().skewClock(28_000_000);
+        grid.failure = AttemptException.notSent("no connection");
+        record(Effect.at("host-1", GATEWAY, "pump", "start").before(trueTimeIn(30)));
+        record(CLOSE.within(Duration.ofSeconds(30)));
+        mendDeviceAfter(5);
+
+        assertThat(grid.statuses()).containsExactly(EXPIRED, CONFIRMED);
+        assertThat(grid.operated).containsExactly("close@host-1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 120", "-120, 0"})
+    void readsAndShortCommandsOutlastAJumpOfTheServersClocks(int from, int to) {
+        skewServers(from);
+        // A host asks for the time every 10 s, so one of these turns is under way as it hears of the jump.
+        grid.runSeconds(15);
+        skewServers(to);
+        for (int i = 0; i < 12; i++) {
+            String device = "breaker-" + i;
+            grid.failure = AttemptException.notSent("no connection");
+            grid.run(turn -> {
+                turn.effect(Effect.at("host-1", GATEWAY, device, "close").within(Duration.ofMillis(1_900)));
+                turn.read(DeviceRead.at("host-1", GATEWAY, "meter-of-" + device));
+            });
+            grid.runSeconds(0.6);
+            skewServers(i % 2 == 0 ? from : to);
+            grid.failure = null;
+            grid.runSeconds(0.4);
+        }
+        grid.runSeconds(10);
+
+        assertThat(grid.statuses()).as("%s", grid.outcomes).hasSize(12).containsOnly(CONFIRMED);
+        assertThat(grid.readings).hasSize(12).allMatch(DeviceReading::answered);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {120, -120})
+    void queuedCommandsExpireOnTimeThoughAJumpFellBetweenThem(int jump) {
+        grid.failure = AttemptException.notSent("no connection");
+        record(CLOSE.withoutDeadline());
+        record(CLOSE.within(Duration.ofSeconds(30)));
+        grid.runSeconds(1);
+        skewServers(jump);
+        grid.runSeconds(14);
+        record(CLOSE.within(Duration.ofSeconds(jump > 0 ? 5 : 60)));
+
+        grid.runSeconds(jump > 0 ? 6 : 16);
+
+        assertThat(grid.outcomes).map(Outcome::status).containsExactly(EXPIRED);
+    }
+
+    @Test
+    void aSuspensionOfEveryMachineStretchesNoDuration() {
+        grid.run(Turn::stay);
+        grid.failure = AttemptException.notSent("no connection");
+        record(CLOSE.within(Duration.ofSeconds(30)));
+        grid.runSeconds(1);
+        grid.cluster
+                .machines()
+                .forEach(machine -> Objects.requireNonNull(machine.process()).suspend(60 * World.SECOND));
+        mendDeviceAfter(59);
+
+        assertThat(grid.operated).isEmpty();
+        assertThat(grid.statuses()).containsExactly(EXPIRED);
+    }
+
+    @Test
+    void aTimeLimitThatIsOverOrEndlessIsTakenAsItIs() {
+        record(CLOSE.within(Duration.ofSeconds(-5)));
+        record(CLOSE.within(Duration.ofSeconds(Long.MAX_VALUE)));
+        grid.runSeconds(2);
+
+        assertThat(grid.statuses()).containsExactly(EXPIRED, CONFIRMED);
+    }
+}
