@@ -16,6 +16,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Backing up a running cluster](backup-cuts.md) |
 | | [A restore makes a new cluster](restore.md) |
 | | [Eras](eras.md) |
+| | [A restore shuts out every server that took no part](shutting-out.md) |
 | | [Locked devices](locked-devices.md) |
 | | [The steady clock](steady-clock.md) |
 | | [One loop reviews changed agents](one-review-loop.md) |

@@ -6,21 +6,16 @@ Models noted these while testing or fixing. None has a test, so none is among th
 
 | Lead | Could cause |
 |---|---|
-| A restore is run again when every server that answers was emptied after [a dead restore](bugs/dead-restore-outranks-its-rerun.md). None of them knows that one's era | Lost mail, if that era is the higher and a server that had begun it returns |
-| A server that has promised a restore is emptied just after the announcement, and answers that it is not bound | An era that is given up after it has begun |
-| The CLI of 0.5.0 restores a finalised cluster, and asks for no promises | A majority that misses the restore |
 | [A group with no leader keeps no count of hosts](bugs/emptied-servers-serve-again.md) | Reinstalled servers that serve callers |
 | A field has `@JsonFormat`, and a converter that makes an enum from another type, such as a date | JSON that 0.5.0 read is refused |
 | A bridge's list of skips keeps only the highest position | A restarted counter's messages are skipped |
 | A full pool of the gateway's clients cuts a replay short | Delivered records answered `too-old` |
 | At level 6, a roster member of 0.6.0 copies a lost command's lock to the device's new host, and one of 0.5.0 does not | A lock that only some leaders show |
-| A server is revoked during a restore | The others' promises stay open |
 | An idle spare's disk is full, or a founder's fails while it still sends heartbeats | A depot that does not form |
 | A Kafka partition has no leader at a first start or a rewind | The other partitions wait |
 
 ## Seen, but not explained or not repeated
 
-- While servers waited on a promise for a dead spare, `status` once showed all four as down, though three ran.
 - A server twice refused to start when a spill file was deleted during its start. The next start worked.
 - Enums' marks reach a device as trailing spaces through a host of 0.5.0.
 - `announced-era-is-given-up` once could not run on crowded cores: with syncs of 5 s, no server confirmed the announcement in time.

@@ -12,5 +12,5 @@
 
 **Cost.** It goes by the clocks of the issuer and of the restore. If they differ, a new server may be refused until the map lists it, or an old one be missed.
 
-**Left open.** Hosts and clients still trust that server if they dial its address, and the restore does not ask whether it is off (`take-over-misses-a-later-server`). It cannot ask, since it reads the same whether or not the server was added.
+**Left open** in 0.6.0, and [ended by generations](../shutting-out.md) in 0.7.0. Hosts and clients still trust that server if they dial its address, and the restore does not ask whether it is off (`take-over-misses-a-later-server`). It cannot ask, since it reads the same whether or not the server was added.
 The same rule in hosts and clients was not tried in code. They have no list of all servers, so by time alone they would refuse the new servers too, whose certificates also come before the restore.

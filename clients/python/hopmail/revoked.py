@@ -4,9 +4,10 @@ import dataclasses
 import itertools
 import os
 import random
+import re
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 REFRESH_SECONDS = 60.0
 # How long a request waits for servers that may be down. A later answer still counts from then on.
@@ -23,6 +24,16 @@ class _Asking:
     awaited: set[threading.Thread] = dataclasses.field(default_factory=set)
     asked_at: float = float("-inf")
     wait_until: float = float("-inf")
+
+
+def _highest(prefix: str, texts: Iterable[str]) -> int:
+    found = (re.fullmatch(prefix + "([0-9]{1,18})", text) for text in texts)
+    return max((int(match[1]) for match in found if match), default=0)
+
+
+def generation_of(subject: Iterable[tuple[str, str]]) -> int:
+    """That of a server's certificate, or 0 if it names none."""
+    return _highest("generation-", (text for key, text in subject if key == "organizationalUnitName"))
 
 
 class RevokedServers:
@@ -58,6 +69,10 @@ class RevokedServers:
         with asking.changed:
             asking.awaited.discard(threading.current_thread())
             asking.changed.notify_all()
+
+    def least_generation(self) -> int:
+        """A take-over revokes every server of a lower generation, with an entry such as `generation<5`."""
+        return _highest("generation<", (name for names in self._words.copy().values() for name in names))
 
     def __contains__(self, name: str) -> bool:
         return any(name in names for names in self._words.copy().values())

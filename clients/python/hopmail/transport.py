@@ -15,7 +15,7 @@ from typing import NoReturn
 from .errors import HopmailError
 from .messages import Json, decode
 from .pool import Pool
-from .revoked import RevokedServers
+from .revoked import RevokedServers, generation_of
 
 CONNECT_SECONDS = 3.0
 # A server waits 15 s for the cluster, and then says so.
@@ -85,13 +85,18 @@ class Transport:
         return None
 
     @staticmethod
-    def _name_at(connection: http.client.HTTPSConnection) -> str:
+    def _subject_at(connection: http.client.HTTPSConnection) -> list[tuple[str, str]]:
         certificate: Json = connection.sock.getpeercert() or {}
-        return str(dict(field for part in certificate["subject"] for field in part).get("commonName", ""))
+        return [field for part in certificate["subject"] for field in part]
+
+    def _name_at(self, connection: http.client.HTTPSConnection) -> str:
+        return dict(self._subject_at(connection)).get("commonName", "")
 
     def _require_unrevoked(self, connection: http.client.HTTPSConnection) -> None:
         if (name := self._name_at(connection)) in self._revoked:
             raise ssl.SSLCertVerificationError(f"the server {name} has been revoked")
+        if generation_of(self._subject_at(connection)) < self._revoked.least_generation():
+            raise ssl.SSLCertVerificationError(f"the certificate of {name} is from before other servers took over")
 
     @staticmethod
     def _parse(server: str) -> tuple[str, int]:

@@ -36,7 +36,7 @@ def saved(count):
 
 def issue(folder, name="test"):
     subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
-                    "-subj", f"/CN={name}", "-addext", "subjectAltName=IP:127.0.0.1", "-keyout", "key.pem",
+                    "-subj", f"/OU=generation-5/CN={name}", "-addext", "subjectAltName=IP:127.0.0.1", "-keyout", "key.pem",
                     "-out", "cert.pem"], cwd=folder, check=True, capture_output=True)
     shutil.copy(folder / "cert.pem", folder / "ca.pem")
     return folder
@@ -368,6 +368,15 @@ class ClientTest(unittest.TestCase):
         with mock.patch("hopmail.revoked.PATIENCE_SECONDS", 10):
             self.assertEqual(self.failure(HopmailError, self.client.era).code, "untrusted")
         self.assertEqual(self.requests, [])
+
+    def test_so_is_one_whose_certificate_is_from_before_a_take_over(self):
+        self.answers = [(200, {"era": 7})]
+        with mock.patch.multiple("hopmail.revoked", REFRESH_SECONDS=0, PATIENCE_SECONDS=10):
+            self.revoked[self.servers[1]] = ["generation<6"]
+            self.assertEqual(self.failure(HopmailError, self.client.era).code, "untrusted")
+            self.assertEqual(self.requests, [])
+            self.revoked[self.servers[1]] = ["generation<5"]
+            self.assertEqual(self.client.era(), 7)
 
     def test_a_running_client_hears_of_a_revocation_and_of_a_restore_that_undoes_it(self):
         self.answers = [(200, {"era": 7}), (200, {"era": 8})]

@@ -96,7 +96,7 @@ public final class RestoreCommand implements Callable<Integer> {
             paramLabel = "SERVER",
             split = ",",
             description =
-                    "Your word that these servers, which the restore cannot reach, are off. If they are only cut off, agents act twice.")
+                    "Your word that these servers, which the restore cannot reach, are off. They are revoked. If they are only cut off, agents act twice until a restored server reaches them.")
     private String[] switchedOff = {};
 
     @Option(
@@ -168,22 +168,16 @@ public final class RestoreCommand implements Callable<Integer> {
         Restorer restorer = new Restorer(client, plan, output::progress);
         restorer.stage();
         restorer.withdrawUnless(lastCheck);
-        List<String> strays = restorer.announce();
-        if (!strays.isEmpty()) {
-            output.progress(
-                    "hopmail: switch off " + Names.summary(strays) + " now, or they may go on serving the old era");
-        }
+        restorer.announce();
         ClusterMap map = plan.map();
         refreshFolder(map, credentials);
         output.progress("Waiting for the groups to load their data");
         client.awaitServing(plan, patience);
-        List<String> names = map.servers().stream().map(ClusterMap.Server::name).toList();
-        List<String> leftOut = names.stream().filter(site.silent()::contains).toList();
         Report report = new Report(
                 map.era(),
                 plan.agents(),
-                names.stream().filter(name -> !leftOut.contains(name)).toList(),
-                leftOut,
+                map.servers().stream().map(ClusterMap.Server::name).toList(),
+                plan.shutOut(),
                 plan.losses(),
                 new Admissions(map.revoked()).holdsAny());
         output.print(report, () -> describe(report, map.trial()));
@@ -223,13 +217,13 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         if (!report.leftOut().isEmpty()) {
             output.line(Names.summary(report.leftOut())
-                    + " did not answer, and got no groups. Start each and it takes its share,"
-                    + " or run: hopmail servers remove");
+                    + " took no part, and can never join again. To use such a machine, give it a server of a new name with:"
+                    + " hopmail servers add");
         }
         if (report.clientsHeld()) {
             output.line(
                     "The servers may have forgotten revocations, so other clients are refused for now"
-                            + (trial ? "" : ", and so are hosts and any server that did not answer")
+                            + (trial ? "" : ", and so are hosts")
                             + ". Repeat each revocation"
                             + " since the backup, and each removal of a server or a grant, and then run: hopmail credentials admit --all");
         }

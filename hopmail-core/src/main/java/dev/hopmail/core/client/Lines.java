@@ -50,8 +50,8 @@ final class Lines {
         private boolean awaiting;
         private long awaitingSince;
 
-        private Line(String server, Key key, Link link, long now) {
-            this.server = server;
+        private Line(Key key, Link link, long now) {
+            this.server = key.server();
             this.group = key.group();
             this.key = key;
             this.link = link;
@@ -69,7 +69,8 @@ final class Lines {
         }
     }
 
-    private record Key(String address, int group) {}
+    /** The server's name is empty for a seed. An address may have passed from one server to another. */
+    private record Key(String server, String address, int group) {}
 
     private final Env env;
     private final List<String> seeds;
@@ -116,7 +117,7 @@ final class Lines {
     }
 
     Line steward() {
-        return line("", new Key(seeds.get(seed), Link.SUPERVISOR));
+        return line(new Key("", seeds.get(seed), Link.SUPERVISOR));
     }
 
     /** Null if the map has no such server. */
@@ -127,7 +128,7 @@ final class Lines {
     }
 
     Line member(ClusterMap.Server server, int group) {
-        return line(server.name(), new Key(server.address(), group));
+        return line(new Key(server.name(), server.address(), group));
     }
 
     /** Null if the map has no such group. */
@@ -152,10 +153,10 @@ final class Lines {
         return line == null ? leader(group) : line;
     }
 
-    private Line line(String server, Key key) {
+    private Line line(Key key) {
         Line line = byKey.get(key);
         if (line == null) {
-            line = new Line(server, key, env.connect(server, key.address(), key.group()), env.nanos());
+            line = new Line(key, env.connect(key.server(), key.address(), key.group()), env.nanos());
             byKey.put(key, line);
             byLink.put(line.link, line);
         }

@@ -1,5 +1,7 @@
 package dev.hopmail.core.client;
 
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerAnswer.MemberStatus;
@@ -36,6 +38,8 @@ final class RollCall<A> {
     private final CompletableFuture<List<A>> result = new CompletableFuture<>();
     private int expected;
     private int ended;
+    /** Why a server that runs gives no account. Without it, servers that wait for a restore would all pass for down. */
+    private @Nullable HopmailException standstill;
 
     private RollCall(Env env, Calls calls, ServerRequest request, Class<A> type) {
         this.request = request;
@@ -84,7 +88,12 @@ final class RollCall<A> {
     private void ask(String server, int group, ServerRequest question, Consumer<@Nullable Answer> then) {
         Attempt call = calls.to(new Attempt.OneMember(server, group), question);
         asked.add(call);
-        var _ = calls.start(call).whenComplete((answer, _) -> {
+        var _ = calls.start(call).whenComplete((answer, failure) -> {
+            if (group == Link.SUPERVISOR
+                    && failure instanceof HopmailException refusal
+                    && refusal.problem() == Problem.CONFLICT) {
+                standstill = refusal;
+            }
             then.accept(answer);
             callEnded();
         });
@@ -125,6 +134,10 @@ final class RollCall<A> {
 
     private void finish() {
         asked.forEach(calls::cancel);
-        result.complete(List.copyOf(accounts));
+        if (standstill != null && accounts.isEmpty()) {
+            result.completeExceptionally(standstill);
+        } else {
+            result.complete(List.copyOf(accounts));
+        }
     }
 }

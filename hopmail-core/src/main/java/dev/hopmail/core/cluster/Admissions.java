@@ -8,8 +8,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Who is <b>held</b>. A restore that cannot learn who was revoked after its data holds every host, every client but its own,
- * and the servers that it did not reach, until an admin admits them. Holds and admissions are entries of {@link ClusterMap#revoked}, so they work at any backup's level,
+ * Who is <b>held</b>. A restore that cannot learn who was revoked after its data holds every host and every client but its own,
+ * until an admin admits them. Holds and admissions are entries of {@link ClusterMap#revoked}, so they work at any backup's level,
  * and outlast later restores just as revocations do. Only the newest hold counts.
  */
 public final class Admissions {
@@ -31,16 +31,12 @@ public final class Admissions {
                 .orElse(0);
     }
 
-    /** The entries by which that era's restore holds those servers, and every host and client but its operator. */
-    public static List<String> holding(long era, String operator, List<String> servers) {
-        Admissions hold = new Admissions(List.of(HOLD + era));
-        return Stream.concat(
-                        Stream.of(HOLD + era, hold.admitting(operator)),
-                        servers.stream().map(hold::holdingServer))
-                .toList();
+    /** The entries by which that era's restore holds every host and client but its operator. */
+    public static List<String> holding(long era, String operator) {
+        return List.of(HOLD + era, new Admissions(List.of(HOLD + era)).admitting(operator));
     }
 
-    /** By name, or a server that missed the end of the hold would refuse all that have been added since. */
+    /** Only a restore by 0.6.0 held servers, which are now revoked instead. Its map may still be in use. */
     private String holdingServer(String name) {
         return HOLD + era + ":" + name;
     }

@@ -9,6 +9,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One process's era, and the rules by which its links join that era only. A host or a client enters a higher one as soon
@@ -37,7 +38,8 @@ public final class Eras {
     private volatile Era highest = Era.NONE;
     private volatile boolean aside;
     private volatile boolean drill;
-    private volatile boolean promised;
+    // Null unless it has promised.
+    private volatile @Nullable Set<String> promisedWith;
     private long highestShown;
     private final Map<String, Long> laterHosts = new TreeMap<>();
     private volatile long laterDials;
@@ -103,11 +105,15 @@ public final class Eras {
 
     /** Whether this server's members must stand still, since a restore may have begun a higher era. */
     public boolean promised() {
-        return promised;
+        return promisedWith != null;
     }
 
-    public void promised(boolean bound) {
-        promised = bound;
+    /**
+     * Binds this server to a restore in which those others take part, or with null frees it. While bound it takes an era only
+     * from them, since one that the restore shuts out may have begun an earlier attempt with a higher number.
+     */
+    public void promisedWith(@Nullable Set<String> others) {
+        promisedWith = others;
     }
 
     public boolean standsAside() {
@@ -161,7 +167,8 @@ public final class Eras {
     }
 
     private void heardFrom(String peer, Era era) {
-        if (stepTo(era, false) != Step.TAKE || fellows.test(peer)) {
+        Set<String> bound = promisedWith;
+        if ((bound == null || bound.contains(peer)) && (stepTo(era, false) != Step.TAKE || fellows.test(peer))) {
             heard(era);
         }
     }

@@ -20,8 +20,6 @@ public enum Feature {
     /** Servers compare their clocks, and one that has lost time counts as rebooted. */
     LOST_TIME(8),
 
-    /** Servers' certificates carry a generation, which a take-over raises. */
-    GENERATIONS(8),
 
     /** Servers dial each other afresh, and tell each other of stuck members. */
     HEALTH_CHECKS(8),

@@ -14,6 +14,9 @@ public interface Connection {
     /** Throws the {@code HopmailException} with which a call fails. */
     <T> T await(CompletableFuture<T> answer);
 
+    /** The {@linkplain dev.hopmail.core.cluster.Fence generation} of a server that has answered. */
+    long generationOf(String server);
+
     /** Whether a call has found that server running, but did not speak to it, since it is revoked. */
     default boolean hasHungUpOn(String server) {
         return false;

@@ -6,6 +6,7 @@ import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.cluster.Admissions;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.CreationGrant;
+import dev.hopmail.core.cluster.Fence;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Reseating;
 import dev.hopmail.core.cluster.Restore;
@@ -14,7 +15,6 @@ import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.roster.RosterRewrite;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableSet;
@@ -47,9 +47,7 @@ public final class Plan {
     private final Census census;
     private final Losses losses;
     private final ClusterMap map;
-    private final List<String> owed;
-    private final List<ClusterMap.Server> leftBehind;
-    private final List<String> strays;
+    private final Exclusion exclusion;
     private final Rewrite rewrite;
 
     /** Replays every group. Throws a {@link HopmailException} if the data or the servers will not do. */
@@ -66,24 +64,9 @@ public final class Plan {
                     + site.map().cluster());
         }
         site.learnFrom(contents);
-        requireNewNames(contents);
-        ClusterMap wanted = order.layout().apply(site.map());
-        map = place(contents, wanted);
-        List<String> old = Strays.leftBehind(contents, site.map());
-        leftBehind = contents.servers().stream()
-                .filter(server -> old.contains(server.name()))
-                .toList();
-        strays = Stream.of(
-                        old,
-                        unlistedServers(contents, site.shunned()),
-                        site.strays().stream().map(ClusterMap.Server::name).toList())
-                .flatMap(List::stream)
-                .distinct()
-                .toList();
-        owed = site.silent().stream()
-                .filter(server -> wanted.groups().stream()
-                        .anyMatch(group -> group.members().contains(server)))
-                .toList();
+        exclusion = new Exclusion(contents, site, order.switchedOff());
+        map = place(contents, order.layout().apply(site.map()));
+        exclusion.requireTrusted(map, servers());
         census = new Census(contents, remains, group -> progress.accept("Checking " + group.label()));
         if (remains.source() != Restore.Source.SALVAGE) {
             requireOneMoment(contents);
@@ -92,48 +75,26 @@ public final class Plan {
         rewrite = new Rewrite(remains, census, map, order.micros());
     }
 
-    /** A name is revoked whole, so an old server would pass for its namesake. A trial's servers differ only by port. */
-    private void requireNewNames(ClusterMap contents) {
-        ClusterMap heirs = site.map();
-        if (heirs.trial() || !Collections.disjoint(contents.servers(), heirs.servers())) {
-            return;
-        }
-        // A server that answers is not the one that was switched off.
-        List<String> namesakes = new ArrayList<>(order.switchedOff());
-        namesakes.removeAll(site.silent());
-        List<String> used = heirs.servers().stream()
-                .map(ClusterMap.Server::name)
-                .filter(name -> contents.revokedServers().contains(name)
-                        || namesakes.contains(name)
-                        || contents.servers().stream()
-                                .anyMatch(old -> old.name().equals(name)))
-                .toList();
-        if (!used.isEmpty()) {
-            throw refusal("the backup's cluster has had other servers named " + Names.summary(used)
-                    + ". Run \"hopmail init --like\" on these servers' own cluster folder, which gives later names");
-        }
-    }
-
     private ClusterMap place(ClusterMap contents, ClusterMap wanted) {
-        long era = Era.after(Math.max(site.highestEra(), contents.era()), order.micros(), order.random());
+        long era = Era.after(
+                Math.max(Math.max(site.highestEra(), contents.era()), site.leastGeneration(site.running())),
+                order.micros(),
+                order.random());
         ClusterMap restored = contents.after(new Restore(era, contents.era(), remains.cut(), remains.source()));
         // Agents and clients remember versions of the map.
         long version = Math.max(restored.restoreStamp(), Math.max(contents.version(), wanted.version()) + 1);
         List<String> running =
                 site.running().stream().map(ClusterMap.Server::name).toList();
-        // Their groups are placed anew, which is all that their removal waited for.
-        List<String> removed = Stream.concat(
-                        site.map().retiring().stream(), unlistedServers(contents, order.switchedOff()).stream())
-                .map(server -> ClusterMap.revocationOf(new Identity(Identity.Role.SERVER, server)))
-                .toList();
         boolean informed = remains.continuedAt(site, contents.era());
         List<String> revoked = Stream.of(
                         contents.revoked(),
                         site.revoked(),
                         site.succession(),
-                        removed,
-                        informed ? List.<String>of() : Admissions.holding(era, order.operator(), site.silent()))
+                        exclusion.entries(),
+                        informed ? List.<String>of() : Admissions.holding(era, order.operator()))
                 .flatMap(List::stream)
+                // A trial may have an authority of its own, and so no server of that generation.
+                .filter(entry -> !(site.map().trial() && Fence.revokesGenerations(entry)))
                 .toList();
         // Nobody else may be left who could admit the other clients.
         if (revoked.contains(ClusterMap.revocationOf(new Identity(Identity.Role.ADMIN, order.operator())))) {
@@ -163,17 +124,6 @@ public final class Plan {
         }
     }
 
-    /** Those of the names that a take-over has yet to revoke. They may have been added after the backup. */
-    private List<String> unlistedServers(ClusterMap contents, List<String> names) {
-        Topology heirs = new Topology(site.map());
-        return Strays.leftBehind(contents, site.map()).isEmpty()
-                ? List.of()
-                : names.stream()
-                        .filter(name -> heirs.server(name) == null
-                                && !contents.revokedServers().contains(name))
-                        .toList();
-    }
-
     /** If the register may have changed without a mark, as by a lost roster or another restore, any host that had a device may have lost it to another. */
     private List<ClusterMap.Host> markedHosts(ClusterMap contents, boolean unmarked, long mark) {
         return contents.hosts().stream()
@@ -198,18 +148,13 @@ public final class Plan {
                 .toList();
     }
 
-    /** The data's servers, if new ones take over from them. */
-    List<ClusterMap.Server> leftBehind() {
-        return leftBehind;
+    Exclusion exclusion() {
+        return exclusion;
     }
 
-    /** Throws unless the operator has ruled out that the old era goes on. */
-    void requireOneCluster() {
-        if (!order.switchedOff().containsAll(strays)) {
-            throw refusal("the old cluster could go on serving on " + Names.summary(strays)
-                    + ", which this restore cannot stop, and each agent would then act twice. Switch off every server of it that"
-                    + " the restore does not reach, and add: --switched-off " + String.join(",", strays));
-        }
+    /** The servers that it revokes for taking no part. */
+    public List<String> shutOut() {
+        return exclusion.names();
     }
 
     private void requireOneMoment(ClusterMap contents) {
@@ -233,7 +178,7 @@ public final class Plan {
         }
     }
 
-    private static HopmailException refusal(String why) {
+    static HopmailException refusal(String why) {
         return new HopmailException(Problem.CONFLICT, why + ". Nothing has changed");
     }
 
@@ -274,7 +219,6 @@ public final class Plan {
                 roster.finish(
                         map,
                         level(),
-                        owed,
                         census::hasRecorded,
                         new AuditEntry(order.micros(), order.operator(), "restore", "era " + map.era(), origin()));
         };

@@ -4,7 +4,9 @@ import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.group.GroupState;
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.StagingRequest;
@@ -21,8 +23,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Carries out a {@link Plan}. It may die at any point. Until it announces the era, servers only write beside their data,
- * and at last promise to stand still. From then on every server has its folder, and hears of the era from the others.
+ * Carries out a {@link Plan}. It may die at any point. Until it takes their promises, servers only write beside their data.
+ * After that they stand still until this restore or a later one announces its era, which they also hear of from each other.
  */
 public final class Restorer {
     private static final int PIECE_BYTES = 256 << 10;
@@ -33,6 +35,8 @@ public final class Restorer {
     private final Consumer<String> progress;
     private final long era;
     private final List<ClusterMap.Server> bound;
+    private boolean staged;
+    private boolean announced;
 
     public Restorer(Connection connection, Plan plan, Consumer<String> progress) {
         this.connection = connection;
@@ -45,9 +49,9 @@ public final class Restorer {
 
     /** Gives every server its folder, and takes its promise. If it throws a {@link HopmailException}, the cluster is as it was. */
     public void stage() {
-        plan.requireOneCluster();
+        plan.exclusion().requireOneCluster();
         try {
-            requireSilent(plan.leftBehind());
+            requireSilent(plan.exclusion().leftBehind());
             await(call(plan.servers(), new StagingRequest.Begin(plan.map(), plan.level())));
             List<ClusterMap.Group> groups = plan.map().groups();
             for (int i = 0; i < groups.size(); i++) {
@@ -66,6 +70,7 @@ public final class Restorer {
                 // Only now does the roster stand still.
                 requireNoNews();
             });
+            staged = true;
         } catch (HopmailException e) {
             throw new HopmailException(
                     e.problem(),
@@ -79,9 +84,15 @@ public final class Restorer {
         try {
             step.run();
         } catch (HopmailException e) {
-            // One that does not answer asks the others.
-            var _ = silentOf(call(bound, new StagingRequest.Withdraw(era)));
-            throw e;
+            Invariant.check(!announced, "no promise is withdrawn once its era may have begun");
+            staged = false;
+            List<String> unheard = silentOf(call(bound, new StagingRequest.Withdraw(era)));
+            throw unheard.isEmpty()
+                    ? e
+                    : new HopmailException(
+                            e.problem(),
+                            e.getMessage() + ", and " + Names.summary(unheard)
+                                    + " may stand still until the next restore");
         }
     }
 
@@ -111,7 +122,14 @@ public final class Restorer {
         // A removal that was under way may have ended, and the plan revokes that server anyway.
         known.addAll(plan.map().revoked());
         for (Call survey : surveys) {
-            ClusterMap now = ((RosterAnswer.Standing) survey.answer().join()).map();
+            RosterAnswer.Standing standing =
+                    (RosterAnswer.Standing) survey.answer().join();
+            ClusterMap now = standing.map();
+            if (standing.promises()
+                    && bound.stream().noneMatch(server -> server.name().equals(survey.server()))) {
+                throw new HopmailException(
+                        Problem.CONFLICT, survey.server() + " has begun to serve since the restore began");
+            }
             if (!known.containsAll(now.revoked())) {
                 throw new HopmailException(Problem.CONFLICT, "someone has been revoked since the restore began");
             }
@@ -149,28 +167,23 @@ public final class Restorer {
 
     /**
      * Begins the era, which also stops the servers that it leaves out. One that does not answer hears of it from the others.
-     *
      * Throws a {@link HopmailException} if no server is known to have begun it.
-     *
-     * @return those that could give no promise, and may serve the old era until then
      */
-    public List<String> announce() {
+    public void announce() {
+        Invariant.check(staged, "an era is announced only while every server that could serve has promised");
+        announced = true;
         progress.accept("Announcing era " + era);
-        Site site = plan.site();
         List<String> waiting = silentOf(call(bound, new StagingRequest.Redeem(era)));
         if (!bound.isEmpty() && waiting.size() == bound.size()) {
             throw new HopmailException(
                     Problem.CONFLICT,
-                    "no server has confirmed the announcement, so the cluster may be as it was. Run the restore again");
+                    "no server has confirmed the announcement, so the cluster may stand still. Run the restore again");
         }
-        List<String> unheard = silentOf(call(
-                site.running().stream()
-                        .filter(server -> !bound.contains(server))
-                        .toList(),
-                new StagingRequest.Announce(era)));
-        Stream.concat(waiting.stream(), unheard.stream())
+        List<ClusterMap.Server> stopped = plan.site().running().stream()
+                .filter(server -> !bound.contains(server))
+                .toList();
+        Stream.concat(waiting.stream(), silentOf(call(stopped, new StagingRequest.Announce(era))).stream())
                 .forEach(server -> progress.accept(server + " did not answer, and will hear of it from the others"));
-        return Strays.mayServe(unheard.size() + site.unreached().size(), site.map()) ? unheard : List.of();
     }
 
     private List<String> silentOf(List<Call> calls) {

@@ -205,6 +205,14 @@ public final class Site {
         return Strays.mayServe(unreached.size(), map) ? unreached : List.of();
     }
 
+    /** The lowest generation among those running servers' certificates. */
+    long leastGeneration(List<ClusterMap.Server> servers) {
+        return servers.stream()
+                .mapToLong(server -> connection.generationOf(server.name()))
+                .min()
+                .orElse(0);
+    }
+
     /** Whether any map that it has heard lists that server. */
     boolean knows(String server) {
         return listed.containsKey(server);
@@ -223,7 +231,7 @@ public final class Site {
         return Objects.requireNonNull(answers.get(server)).map();
     }
 
-    /** Whether that running server can promise to stand still. */
+    /** Whether that running server must promise to stand still. Otherwise it has stopped already. */
     boolean promises(ClusterMap.Server server) {
         return Objects.requireNonNull(answers.get(server)).promises();
     }

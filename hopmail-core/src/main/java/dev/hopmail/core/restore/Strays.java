@@ -3,7 +3,6 @@ package dev.hopmail.core.restore;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Quorums;
 import java.util.Collections;
-import java.util.List;
 
 /**
  * Finds the servers that could go on serving the old era beside a restored one. One that is off looks just like one that is
@@ -22,14 +21,11 @@ final class Strays {
         return unreached >= Quorums.majority(fewestVoters);
     }
 
-    /** The data's servers, if new ones take over from them. New servers know only their cluster file, and no old one dials them. */
-    static List<String> leftBehind(ClusterMap contents, ClusterMap site) {
-        boolean takesOver = site.version() <= 1
+    /** Whether new servers take over from the data's. New servers know only their cluster file, and no old one dials them. */
+    static boolean takeOver(ClusterMap contents, ClusterMap site) {
+        return site.version() <= 1
                 && !site.trial()
                 && !site.drill()
                 && Collections.disjoint(contents.servers(), site.servers());
-        return takesOver
-                ? contents.servers().stream().map(ClusterMap.Server::name).toList()
-                : List.of();
     }
 }

@@ -38,11 +38,9 @@ public final class RosterRewrite {
      * Gives the snapshot's chunks. Join tokens are gone, since the lost future may have used them.
      *
      * @param level the one at which the era begins, which may be above the data's
-     * @param owed the servers that are to get their share of the groups once they run
      * @param recorded the commands that the restored agents have recorded. The roster's part of a cut ends last, and may have more.
      */
-    public Iterator<byte[]> finish(
-            ClusterMap map, int level, List<String> owed, Predicate<CommandNote> recorded, AuditEntry audit) {
+    public Iterator<byte[]> finish(ClusterMap map, int level, Predicate<CommandNote> recorded, AuditEntry audit) {
         if (!state.founded()) {
             state.apply(new RosterRecord.Founded(map), 0);
         }
@@ -63,7 +61,6 @@ public final class RosterRewrite {
         state.apply(new RosterRecord.Audited(audit), 0);
         state.met.clear();
         state.owed.clear();
-        state.owed.addAll(owed);
         return state.asRecords().stream()
                 .map(record -> record instanceof RosterRecord.Restored last
                         ? new RosterRecord.Restored(map, last.builtInTypes(), last.previousBundle())

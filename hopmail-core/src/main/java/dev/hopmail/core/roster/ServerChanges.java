@@ -5,6 +5,7 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.ClusterMap.Group;
 import dev.hopmail.core.cluster.ClusterMap.Server;
+import dev.hopmail.core.cluster.Fence;
 import dev.hopmail.core.cluster.Placement;
 import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.cluster.Spreader;
@@ -60,6 +61,10 @@ public final class ServerChanges {
     void remove(String name, List<String> heirs, Set<String> up) {
         if (map.retiring().contains(name) || map.revoked().contains(RosterState.revocationOfServer(name))) {
             heirs.forEach(heir -> requireMovingTo(name, heir));
+            if (Fence.strays(map).stream().anyMatch(stray -> stray.name().equals(name))) {
+                decision.records.add(RosterRecord.Edited.ofRevoked(List.of(Fence.gone(name))));
+                decision.audit("remove server", name, "a restore had shut it out, and it is dialled no more");
+            }
             return;
         }
         Server old = server(name);

@@ -5,11 +5,12 @@ import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Era;
-import dev.hopmail.core.node.Link;
-import dev.hopmail.core.roster.protocol.RosterFrame;
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.roster.protocol.StagingRequest;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -19,74 +20,54 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A server's synced word to a restore that it serves nothing until it knows whether that era begins. Otherwise a majority
- * that is cut off just before the announcement would serve beside the restored cluster.
+ * A server's synced word to a restore that it serves its present era no more. Otherwise a majority that is cut off just
+ * before the announcement would serve beside the restored cluster.
  *
- * <p>The command begins the era only once all have promised, and only at a server that still <b>waits</b> for it. A server
- * that has lost the command never waits again, and asks the others. It serves on once none of them waits, or one is not bound.
- * One that takes the announcement syncs that before it tells anyone, and never says that it does not wait.
+ * <p>A promise is final. Only the command that took it can withdraw it, since no server can rule out that the era has begun
+ * at another. If that command has died, the server stands still until a later restore.
  */
 final class Promises {
     private static final Logger LOG = LoggerFactory.getLogger(Promises.class);
-
-    /** For a command that is frozen or cut off. It needs one round trip. */
-    private static final long WAIT_NANOS = TimeUnit.SECONDS.toNanos(30);
-
     private static final long WARN_NANOS = TimeUnit.SECONDS.toNanos(10);
-
-    private static final class Given {
-        /** The addresses of the others that may still wait, by name. */
-        final Map<String, String> unsure;
-
-        final Map<String, Link> links = new TreeMap<>();
-        /** Null once it no longer waits. */
-        @Nullable
-        Link command;
-
-        long sinceNanos;
-
-        Given(Map<String, String> others, @Nullable Link command, long nowNanos) {
-            this.unsure = new TreeMap<>(others);
-            this.command = command;
-            this.sinceNanos = nowNanos;
-        }
-    }
 
     private final Env env;
     private final String server;
     private final StagingArea area;
-    /** By era. */
-    private final Map<Long, Given> given = new TreeMap<>();
-    /** The only one that it may still give. A restart forgets it, or a repeated request could renew a promise that has ended. */
+    /** By era, the other servers that take part in that restore. */
+    private final NavigableMap<Long, Set<String>> given = new TreeMap<>();
+    /** The only one that it may still give. A restart forgets it, or a repeated request could renew a withdrawn promise. */
     private StagingRequest.@Nullable Draft draft;
 
     private CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
-    /** The era whose announcement it has taken, or 0. Even a write that failed may have noted it, so it is never given up. */
+    /** The era whose announcement it has taken, or 0. */
     private long redeemed;
 
     private CompletableFuture<?> noting = CompletableFuture.completedFuture(null);
+    private long warnedNanos;
 
     /** Before the server's members start. */
     Promises(Env env, String server, StagingArea area) {
         this.env = env;
         this.server = server;
         this.area = area;
-        area.promises().forEach((era, others) -> {
-            if (era > env.eras().own().number()) {
-                given.put(era, new Given(others, null, env.nanos()));
-            }
-        });
-        for (long era : area.redeemed()) {
-            if (era > env.eras().own().number()) {
-                redeemed = Math.max(redeemed, era);
-            }
+        area.promises().forEach((era, others) -> given.put(era, Set.copyOf(others.keySet())));
+        area.redeemed().forEach(era -> given.put(era, Set.of()));
+        given.headMap(env.eras().own().number(), true).clear();
+        redeemed = area.redeemed().stream().filter(given::containsKey).reduce(0L, Math::max);
+        if (!given.isEmpty()) {
+            bind();
         }
-        env.eras().promised(redeemed != 0 || !given.isEmpty());
+    }
+
+    /** Tells the process whom it is bound to, if anyone. After a switch, only once it refuses whom the new map revokes. */
+    void bind() {
+        warnedNanos = env.nanos();
+        env.eras().promisedWith(given.isEmpty() ? null : given.lastEntry().getValue());
     }
 
     /** The highest era that it is bound by or has begun, or 0. */
     long highest() {
-        return given.keySet().stream().reduce(redeemed, Math::max);
+        return given.isEmpty() ? 0 : given.lastKey();
     }
 
     void draft(StagingRequest.Draft terms, Consumer<Answer> reply) {
@@ -99,39 +80,37 @@ final class Promises {
         Staging.answerAfter(env, server, lastWrite, reply);
     }
 
-    void give(long era, Link command, Consumer<Answer> reply) {
+    void give(long era, Consumer<Answer> reply) {
+        // The switch to an earlier restore's era would set this promise aside.
+        boolean switching = redeemed != 0 || env.eras().superseded();
         if (draft == null
                 || draft.era() != era
-                || redeemed != 0
+                || switching
                 || era < highest()
-                || era <= env.eras().highest().number()) {
+                || era <= env.eras().own().number()) {
             reply.accept(Staging.interrupted(server));
             return;
-        } else if (!given.containsKey(era)) {
-            // A switch to an earlier restore's era would set this promise aside.
-            given.values().forEach(earlier -> earlier.command = null);
-            Given promise = new Given(draft.servers(), command, env.nanos());
-            promise.unsure.remove(server);
-            given.put(era, promise);
-            env.eras().promised(true);
+        } else if (given.putIfAbsent(era, Set.copyOf(draft.servers().keySet())) == null) {
+            bind();
             lastWrite = area.promise(era);
         }
         Staging.answerAfter(env, server, lastWrite, reply);
     }
 
     void redeem(long era, Consumer<Answer> reply) {
-        Given promise = given.get(era);
         if (env.eras().highest().number() >= era) {
             reply.accept(new ServerAnswer.Done());
-        } else if (redeemed == era || (redeemed == 0 && promise != null && promise.command != null)) {
+        } else if (era == highest()) {
             redeemed = era;
             noteRedeemed(reply);
         } else {
-            reply.accept(new ServerAnswer.Refused(Problem.CONFLICT, server + " has given up waiting for this restore"));
+            reply.accept(Staging.interrupted(server));
         }
     }
 
+    /** It tells nobody before the note is synced, so that a power cut cannot leave every server waiting for the era. */
     private void noteRedeemed(Consumer<Answer> reply) {
+        Invariant.check(env.eras().promised(), "a server stands still until it has switched to the era that it begins");
         noting = area.redeem(redeemed);
         Staging.answerAfter(env, server, noting, answer -> {
             reply.accept(answer);
@@ -141,87 +120,34 @@ final class Promises {
         });
     }
 
-    /** Only once that era can no longer begin. */
-    void end(long era) {
-        if (redeemed != 0) {
-            return;
-        }
+    /** On the word of the command that took the promise, which has announced nothing. */
+    void withdraw(long era) {
         if (draft != null && draft.era() == era) {
             draft = null;
         }
-        Given promise = given.remove(era);
-        if (promise != null) {
+        if (era != redeemed && given.remove(era) != null) {
             LOG.info("{} is no longer bound by the restore of era {}, which was given up", server, era);
-            promise.links.values().forEach(Link::close);
             area.forgetPromise(era);
-            env.eras().promised(!given.isEmpty());
-        }
-    }
-
-    /** Another server has lost the command. One that has heard of a new era says so by ending the link. */
-    void asked(Link link, long era) {
-        Given promise = given.get(era);
-        if (redeemed != 0 || env.eras().superseded()) {
-            return;
-        } else if (promise == null) {
-            end(era);
-        } else {
-            promise.command = null;
-        }
-        link.send(new RosterFrame.NotWaiting(era, promise != null));
-    }
-
-    void answered(Link link, RosterFrame.NotWaiting answer) {
-        Given promise = given.get(answer.era());
-        if (promise != null && promise.unsure.remove(link.peer().name()) != null && !answer.bound()) {
-            promise.unsure.clear();
+            bind();
         }
     }
 
     void beat() {
-        if (env.eras().superseded()) {
+        if (given.isEmpty() || env.eras().superseded()) {
             return;
-        } else if (redeemed != 0) {
-            if (noting.isDone()) {
-                noteRedeemed(_ -> {});
-            }
-            return;
+        } else if (redeemed != 0 && noting.isDone()) {
+            noteRedeemed(_ -> {});
+        } else if (env.nanos() - warnedNanos > WARN_NANOS) {
+            warnedNanos = env.nanos();
+            LOG.warn("{}", standingStill().detail());
         }
-        new TreeMap<>(given).forEach((era, promise) -> {
-            if (env.nanos() - promise.sinceNanos > WAIT_NANOS) {
-                promise.command = null;
-            }
-            if (promise.command == null && promise.unsure.isEmpty()) {
-                end(era);
-            } else if (promise.command == null) {
-                ask(era, promise);
-            }
-        });
     }
 
-    private void ask(long era, Given promise) {
-        if (env.nanos() - promise.sinceNanos > WARN_NANOS) {
-            promise.sinceNanos = env.nanos();
-            LOG.warn(
-                    "{} serves nothing until it hears from {} whether a restore has begun era {}."
-                            + " If they are lost, run the restore again",
-                    server,
-                    String.join(", ", promise.unsure.keySet()),
-                    era);
-        }
-        // Only a server of that level has promised, though its folder may have failed to note the level.
-        env.levels().learn(StagingRequest.PROMISE_LEVEL);
-        promise.unsure.forEach((name, address) -> promise.links
-                .computeIfAbsent(name, _ -> env.connect(name, address, Link.SUPERVISOR))
-                .send(new RosterFrame.StopWaiting(era)));
-    }
-
-    void closed(Link link) {
-        for (Given promise : given.values()) {
-            promise.links.values().remove(link);
-            if (link.equals(promise.command)) {
-                promise.command = null;
-            }
-        }
+    /** Why the members do not answer while the server is bound. */
+    ServerAnswer.Refused standingStill() {
+        return new ServerAnswer.Refused(
+                Problem.CONFLICT,
+                server + " serves nothing, since it has promised that to the restore of era " + highest()
+                        + ". If that command has ended, run the restore again");
     }
 }

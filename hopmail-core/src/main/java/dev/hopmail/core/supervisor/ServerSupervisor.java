@@ -53,6 +53,7 @@ public final class ServerSupervisor implements Node {
     private final LineMonitor lines;
     private final Staging staging;
     private final Promises promises;
+    private final StrayDialler strays;
     private final long boot;
     private final MapHistory maps;
     private Topology topology;
@@ -86,6 +87,7 @@ public final class ServerSupervisor implements Node {
         relays = new Relays(env, roster);
         lines = new LineMonitor(env, server, members);
         promises = new Promises(env, server, area);
+        strays = new StrayDialler(env);
         staging = new Staging(env, server, area, promises);
         boot = env.random().nextLong();
     }
@@ -128,6 +130,7 @@ public final class ServerSupervisor implements Node {
 
     @Override
     public void start() {
+        promises.bind();
         if (env.eras().stopped()) {
             // It stays only so that a restore can reach it.
             return;
@@ -139,6 +142,7 @@ public final class ServerSupervisor implements Node {
         beat();
         env.every(RosterFrame.HEARTBEAT_NANOS, this::beat);
         env.every(GOSSIP_NANOS, this::gossip);
+        env.every(GOSSIP_NANOS, strays::dialNext);
     }
 
     /** Compares maps with any server. One that is back with an old disk may know of no server that is still there. */
@@ -176,6 +180,7 @@ public final class ServerSupervisor implements Node {
         tidied &= left().isEmpty();
         members.update(next);
         lines.update(next);
+        strays.update(next.map());
         startMembers();
         if (next.revokes(new Identity(Identity.Role.SERVER, server))) {
             LOG.warn("{} has been removed from the cluster, and can be switched off", server);
@@ -245,10 +250,6 @@ public final class ServerSupervisor implements Node {
             lines.pinged(link, ping);
         } else if (frame instanceof RosterFrame.Pong pong) {
             lines.answered(link, pong);
-        } else if (frame instanceof RosterFrame.StopWaiting question) {
-            promises.asked(link, question.era());
-        } else if (frame instanceof RosterFrame.NotWaiting answer) {
-            promises.answered(link, answer);
         } else if (frame instanceof CallFrame.Return answer) {
             relays.answered(answer);
         }
@@ -281,6 +282,8 @@ public final class ServerSupervisor implements Node {
             when !isHost -> reply.accept(new ServerAnswer.MapNews(maps.since(get.have())));
             case ServerRequest.GetMapVersion _
             when !isHost -> reply.accept(new RosterAnswer.Version(topology.map().version()));
+            case ServerRequest.AskMembers _
+            when !isHost && env.eras().promised() -> reply.accept(promises.standingStill());
             case ServerRequest.AskMembers ask when !isHost -> MemberPoll.take(env, members, running, ask, reply);
             case ServerRequest.FindDistrict _ when isHost -> reply.accept(districtOf(caller.name()));
             case ServerRequest.FindDepots find when isHost -> reply.accept(depots(find.depots(), host != null));
@@ -301,7 +304,7 @@ public final class ServerSupervisor implements Node {
             case SupervisorRequest.CheckLocks check when host != null -> relays.pass(caller, check, reply);
             case SupervisorRequest.Redeem redeem when isHost -> relays.pass(caller, redeem, reply);
             case StagingRequest step
-            when link.peer().role() == Identity.Role.ADMIN -> staging.call(link, step, topology.map(), reply);
+            when link.peer().role() == Identity.Role.ADMIN -> staging.call(step, topology.map(), reply);
             case SupervisorRequest.GetBoot _ when !isHost -> reply.accept(new RosterAnswer.Boot(boot));
             case SupervisorRequest.Restart asked when caller.may(Identity.Role.ADMIN) -> reply.accept(restart(asked));
             default ->
@@ -353,6 +356,5 @@ public final class ServerSupervisor implements Node {
     public void closed(Link link) {
         roster.closed(link);
         lines.closed(link);
-        promises.closed(link);
     }
 }

@@ -9,7 +9,6 @@ import dev.hopmail.core.log.MembershipEntry;
 import dev.hopmail.core.log.Snapshot;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Era;
-import dev.hopmail.core.node.Link;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.StagingRequest;
 import java.util.HashMap;
@@ -47,7 +46,7 @@ final class Staging {
         sealedBeforeStart = area.highestSealed();
     }
 
-    void call(Link link, StagingRequest request, ClusterMap current, Consumer<Answer> reply) {
+    void call(StagingRequest request, ClusterMap current, Consumer<Answer> reply) {
         switch (request) {
             case StagingRequest.Survey _ ->
                 reply.accept(new RosterAnswer.Standing(current, highestEra(), canPromise()));
@@ -60,9 +59,9 @@ final class Staging {
             case StagingRequest.Piece piece -> take(piece, reply);
             case StagingRequest.Seal(long sealedEra) -> seal(sealedEra, reply);
             case StagingRequest.Draft draft -> promises.draft(draft, reply);
-            case StagingRequest.Promise promise -> promises.give(promise.era(), link, reply);
+            case StagingRequest.Promise promise -> promises.give(promise.era(), reply);
             case StagingRequest.Withdraw withdraw -> {
-                promises.end(withdraw.era());
+                promises.withdraw(withdraw.era());
                 reply.accept(new ServerAnswer.Done());
             }
             case StagingRequest.Redeem redeem -> promises.redeem(redeem.era(), reply);
@@ -70,10 +69,9 @@ final class Staging {
         }
     }
 
-    /** One that has stopped serves nothing anyway, and the others could not ask it. */
+    /** One that has stopped serves nothing anyway. */
     private boolean canPromise() {
-        return env.levels().current() >= StagingRequest.PROMISE_LEVEL
-                && !env.eras().superseded();
+        return !env.eras().superseded();
     }
 
     /** A dead restore may have begun its era at a server that is off, which would end any lower one when it returns. */

@@ -27,8 +27,7 @@ class StraysTest {
 
     @Test
     void newServersThatTakeOverLeaveAllTheOldOnesBehind() {
-        assertThat(Strays.leftBehind(onServersFrom(0), onServersFrom(3)))
-                .containsExactly("server-0", "server-1", "server-2");
+        assertThat(Strays.takeOver(onServersFrom(0), onServersFrom(3))).isTrue();
     }
 
     @Test
@@ -37,6 +36,6 @@ class StraysTest {
                         onServersFrom(3).asDrill(true),
                         onServersFrom(1),
                         onServersFrom(3).numbered(20)))
-                .allMatch(site -> Strays.leftBehind(onServersFrom(0), site).isEmpty());
+                .noneMatch(site -> Strays.takeOver(onServersFrom(0), site));
     }
 }

@@ -110,10 +110,13 @@ public final class ClusterFolder {
         PrivateFiles.replace(clusterFile(), file.toToml().getBytes(StandardCharsets.UTF_8));
     }
 
-    /** Brings the cluster file up to date with the roster. */
+    /** Brings the cluster file, and the generation of the certificates that it issues, up to date with the roster. */
     public void refresh(ClusterMap current) throws IOException {
         if (mayFollow(current)) {
             write(read().with(current));
+            if (current.statedEra().restored() && hasAuthority()) {
+                Authority.load(authorityPath()).raiseGeneration(current.era());
+            }
         }
     }
 
@@ -217,7 +220,7 @@ public final class ClusterFolder {
         return Authority.existsIn(authorityPath());
     }
 
-    /** For a folder that is about to {@linkplain #begin begin} new servers of that one's cluster. */
+    /** For a folder that is about to {@linkplain #begin begin} new servers of that one's cluster, in a later generation. */
     public void takeAuthorityOf(ClusterFolder old) throws IOException {
         requireUnused();
         PrivateFiles.folder(path);
@@ -231,6 +234,9 @@ public final class ClusterFolder {
                         authorityPath().resolve(String.valueOf(file.getFileName())), Files.readAllBytes(file));
             }
         }
+        // By the clock too, since that folder may be an old copy, which has missed a restore or another take-over.
+        Authority.load(authorityPath())
+                .raiseGeneration(Math.max(old.authority().generation() + 1, System.currentTimeMillis()));
     }
 
     private void requireUnused() {

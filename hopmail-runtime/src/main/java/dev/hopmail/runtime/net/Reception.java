@@ -7,7 +7,6 @@ import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Release;
-import dev.hopmail.runtime.tls.Authority;
 import dev.hopmail.runtime.tls.Credentials;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
@@ -67,9 +66,15 @@ final class Reception implements TlsConnection.Owner {
 
     private void decide(Greeting.Hello hello) {
         Identity peer = Credentials.identityOf(connection.peerCertificate());
+        long generation = Credentials.generationOf(connection.peerCertificate());
         if (network.isRevoked(peer)) {
             bar(hello, network.refusalOf(peer));
-        } else if (network.hasForgotten(peer, Authority.issued(connection.peerCertificate()))) {
+        } else if (network.isSuperseded(peer, generation)) {
+            bar(
+                    hello,
+                    "the certificate of " + peer.name()
+                            + " is from before other servers took over; add a new server with: hopmail servers add");
+        } else if (network.leavesOut(peer, generation)) {
             bar(hello, peer.name() + " is not a server of the restored cluster; add it with: hopmail servers add");
         } else if (Credentials.hasExpired(connection.peerCertificate())) {
             refuse("the certificate of " + peer.name() + " has expired", false);
@@ -94,7 +99,7 @@ final class Reception implements TlsConnection.Owner {
         }
     }
 
-    /** One that is only held or forgotten must not go on in the era that the restore has ended. */
+    /** One that a restore has held or shut out must not go on in the era that the restore has ended. */
     private void bar(Greeting.Hello hello, String reason) {
         boolean ours = hello.cluster().equals(Greeting.clusterOf(network));
         refuse(reason, false, ours ? network.eras().highest() : Era.NONE);

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.net;
 
+import dev.hopmail.core.cluster.Fence;
 import dev.hopmail.runtime.files.PrivateFiles;
 import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
@@ -73,6 +74,14 @@ public final class RevokedServers {
             followFile();
         }
         return names.contains(server);
+    }
+
+    /** Whether it revokes every server of that generation. */
+    boolean containsGeneration(long generation) {
+        if (generation < Fence.leastGeneration(names)) {
+            followFile();
+        }
+        return generation < Fence.leastGeneration(names);
     }
 
     /** A host that refuses every server hears of a newer map only through the file, from {@code hopmail join}. */

@@ -64,6 +64,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
     private Phase phase;
     private Conduit conduit;
     private boolean welcomed;
+    private boolean shunning;
     private boolean closedByNode;
     private boolean dirty;
     // Counted in ticks, not by a clock, so that a process waking from a pause does not blame its peers.
@@ -292,11 +293,18 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
         Identity proved = Credentials.identityOf(certificate);
         if (proved.role() != Identity.Role.SERVER || !(peer.name().isEmpty() || peer.equals(proved))) {
             refuse("the peer there is " + proved.name());
-        } else if (network.isRevoked(proved)) {
-            network.revokedButRunning.add(proved);
-            refuse("the identity " + proved.name() + " has been revoked");
+            return;
+        }
+        peer = proved;
+        network.generations.put(peer.name(), Credentials.generationOf(certificate));
+        shunning = peerIsRevoked();
+        if (shunning) {
+            network.revokedButRunning.add(peer);
+        }
+        // A server still greets it, since the era in its greeting stops one that a restore has shut out.
+        if (shunning && network.credentials().identity().role() != Identity.Role.SERVER) {
+            refuse(revocation());
         } else {
-            peer = proved;
             conduit = network.hook().connected(connection, peer.name(), this);
             Greeting.Hello hello =
                     new Greeting.Hello(Frame.VERSION, Greeting.clusterOf(network), peerGroup, loop.group());
@@ -305,6 +313,16 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
                     hello,
                     Greeting.Standing.of(network.levels(), era, network.eras().standsAside())));
         }
+    }
+
+    boolean peerIsRevoked() {
+        return network.isRevoked(peer)
+                || (certificate != null && network.isSuperseded(peer, Credentials.generationOf(certificate)));
+    }
+
+    private String revocation() {
+        return "the identity " + peer.name() + " has been revoked"
+                + (network.isRevoked(peer) ? "" : ", since its certificate is from before other servers took over");
     }
 
     @Override
@@ -317,6 +335,9 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
             phase = Phase.OPEN;
             transmit(Greeting.encode(
                     Greeting.WELCOME, Greeting.Welcome.YES, Greeting.Standing.of(network.levels(), era, false)));
+        } else if (phase == Phase.DIALLING && shunning) {
+            // It has read the greeting. Nothing that it answers counts, least of all its era.
+            refuse(revocation());
         } else if (phase == Phase.DIALLING) {
             reader.append(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
             readWelcome();

@@ -81,6 +81,11 @@ public final class RestoreClient implements Connection, AutoCloseable {
     }
 
     @Override
+    public long generationOf(String server) {
+        return aside.generationOf(server);
+    }
+
+    @Override
     public boolean hasHungUpOn(String server) {
         return aside.hasHungUpOn(new Identity(Identity.Role.SERVER, server));
     }

@@ -45,7 +45,7 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
-/** A cluster's certificate authority. A subject reads {@code O=cluster, OU=role, CN=name}. */
+/** A cluster's certificate authority. A subject reads {@code O=cluster, OU=role, CN=name}, and a server's may also have {@code OU=generation-N}. */
 public final class Authority {
     public static final Duration LIFETIME = Duration.ofDays(730);
 
@@ -54,6 +54,7 @@ public final class Authority {
     private static final Duration BACKDATING = Duration.ofDays(1);
     private static final String KEY_FILE = "ca-key.pem";
     private static final String API_NAMES_FILE = "api-names";
+    private static final String GENERATION_FILE = "generation";
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final Path folder;
@@ -76,7 +77,7 @@ public final class Authority {
             throw new IllegalArgumentException(folder + " already holds a certificate authority");
         }
         KeyPair pair = Credentials.newKeyPair();
-        X500Name name = subject(cluster, "authority", "Hopmail");
+        X500Name name = subject(cluster, List.of("authority"), "Hopmail");
         try {
             X509v3CertificateBuilder draft = draft(name, name, pair.getPublic(), OWN_LIFETIME)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
@@ -88,11 +89,6 @@ public final class Authority {
         } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
             throw new IllegalStateException("cannot make a certificate authority", e);
         }
-    }
-
-    /** By its issuer's clock. */
-    public static Instant issued(X509Certificate certificate) {
-        return certificate.getNotBefore().toInstant().plus(BACKDATING);
     }
 
     public static boolean isKey(Path file) {
@@ -140,6 +136,25 @@ public final class Authority {
         }
     }
 
+    /** The {@linkplain dev.hopmail.core.cluster.Fence generation} of the servers' certificates that it signs. */
+    public long generation() {
+        Path file = folder.resolve(GENERATION_FILE);
+        try {
+            return Files.exists(file) ? Long.parseLong(Files.readString(file).strip()) : 0;
+        } catch (NumberFormatException e) {
+            throw new IllegalArgumentException(file + " must hold a number", e);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A generation never falls. */
+    public void raiseGeneration(long least) {
+        if (least > generation()) {
+            Pem.writePrivately(folder.resolve(GENERATION_FILE), (least + "\n").getBytes(StandardCharsets.UTF_8));
+        }
+    }
+
     public X509Certificate certificate() {
         return certificate;
     }
@@ -167,7 +182,12 @@ public final class Authority {
         Limits.checkName("an identity's", identity.name());
         X500Name issuer =
                 X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
-        X500Name subject = subject(cluster(), identity.role().name().toLowerCase(Locale.ROOT), identity.name());
+        String role = identity.role().name().toLowerCase(Locale.ROOT);
+        long generation = identity.role() == Identity.Role.SERVER ? generation() : 0;
+        X500Name subject = subject(
+                cluster(),
+                generation == 0 ? List.of(role) : List.of(role, Credentials.GENERATION + generation),
+                identity.name());
         KeyPurposeId[] purposes = identity.role() == Identity.Role.SERVER
                 ? new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth}
                 : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
@@ -211,13 +231,11 @@ public final class Authority {
                 .toArray(GeneralName[]::new));
     }
 
-    private static X500Name subject(String cluster, String role, String name) {
+    private static X500Name subject(String cluster, List<String> units, String name) {
         // Typed values, since the builder would read a string that starts with # as hex.
-        return new X500NameBuilder()
-                .addRDN(BCStyle.O, new DERUTF8String(cluster))
-                .addRDN(BCStyle.OU, new DERUTF8String(role))
-                .addRDN(BCStyle.CN, new DERUTF8String(name))
-                .build();
+        X500NameBuilder subject = new X500NameBuilder().addRDN(BCStyle.O, new DERUTF8String(cluster));
+        units.forEach(unit -> subject.addRDN(BCStyle.OU, new DERUTF8String(unit)));
+        return subject.addRDN(BCStyle.CN, new DERUTF8String(name)).build();
     }
 
     private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, PublicKey key, Duration lifetime)

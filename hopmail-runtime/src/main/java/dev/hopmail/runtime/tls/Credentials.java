@@ -41,6 +41,7 @@ public final class Credentials {
     public static final String CERTIFICATE_FILE = "cert.pem";
     public static final String KEY_FILE = "key.pem";
     public static final String REVOKED_FILE = "revoked-servers";
+    static final String GENERATION = "generation-";
 
     private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
     private static final Duration EXPIRY_WARNING = Duration.ofDays(30);
@@ -135,6 +136,14 @@ public final class Credentials {
                     + " has a slash, which marks another identity's senders: have it issued under a name without one");
         }
         return new Identity(roles.getFirst(), names.getFirst());
+    }
+
+    /** The {@linkplain dev.hopmail.core.cluster.Fence generation} of a server's certificate, or 0 if it names none. */
+    public static long generationOf(X509Certificate certificate) {
+        return subjectParts(certificate, "OU").stream()
+                .filter(unit -> unit.matches(GENERATION + "[0-9]{1,18}"))
+                .mapToLong(unit -> Long.parseLong(unit.substring(GENERATION.length())))
+                .reduce(0, Math::max);
     }
 
     /** A handshake checks this too, but a connection outlives its handshake, and a resumed session has none. */

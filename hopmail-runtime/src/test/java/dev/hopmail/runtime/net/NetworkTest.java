@@ -7,6 +7,7 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Fence;
 import dev.hopmail.core.cluster.Restore;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.link.FrameReader;
@@ -19,7 +20,6 @@ import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.core.uplink.HostFrame;
-import dev.hopmail.runtime.tls.Authority;
 import dev.hopmail.runtime.tls.Credentials;
 import java.io.DataInputStream;
 import java.io.FilterOutputStream;
@@ -56,6 +56,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 final class NetworkTest {
@@ -284,12 +286,11 @@ final class NetworkTest {
 
     @Test
     void aRestoredServerRefusesOnlyUnlistedServersFromBeforeTheRestore() throws Exception {
+        long issued = 50;
+        networks.authority().raiseGeneration(issued);
         Network other = networks.open(Role.SERVER, "server-9");
         other.onDialFailure((_, cause) -> dialFailures.add(cause));
         Probe dialler = new Probe(other.loop("steward", Link.SUPERVISOR), false);
-        long issued = Authority.issued(
-                        Credentials.certificateIn(other.credentials().folder()))
-                .toEpochMilli();
 
         server.list(restored(issued + 1, "server-0"));
         dialler.expectEnd(dialler.dial("server-0", address, 7));
@@ -300,6 +301,55 @@ final class NetworkTest {
             dialler.send(dialler.dial("server-0", address, 7), 1, "");
             dialler.expect(1);
         }
+    }
+
+    @Test
+    void afterATakeOverAHostRefusesEveryOlderServerAlsoAfterARestart() throws Exception {
+        Link link = openLink();
+
+        hostNetwork.distrust(9, takenOver(5).revokedServers());
+
+        host.expectEnd(link);
+        hostNetwork.close();
+        try (Network restarted = new Network(hostNetwork.credentials())) {
+            restarted.onDialFailure((_, cause) -> dialFailures.add(cause));
+            Probe dialler = new Probe(restarted.loop("host"), false);
+            dialler.expectEnd(dialler.dial("server-0", address, 7));
+            assertThat(dialFailures.take()).contains("from before other servers took over");
+        }
+    }
+
+    @Test
+    void andANewServerRefusesItsOlderNamesake() throws Exception {
+        Network old = networks.open(Role.SERVER, "server-9");
+        old.onDialFailure((_, cause) -> dialFailures.add(cause));
+        Probe dialler = new Probe(old.loop("steward", Link.SUPERVISOR), false);
+
+        server.bar(takenOver(5));
+
+        dialler.expectEnd(dialler.dial("server-0", address, 7));
+        assertThat(dialFailures.take()).contains("from before other servers took over");
+    }
+
+    @ParameterizedTest(name = "the new server is in era {0}, and the old in 7")
+    @ValueSource(longs = {6, 8})
+    void aNewServerTellsAnOldOneItsEraAndTakesNoneFromIt(long era) throws Exception {
+        server.eras().enter(new Era(7, true));
+        networks.authority().raiseGeneration(5);
+        Network heir = networks.open(Role.SERVER, "server-9");
+        heir.eras().enter(new Era(era, true));
+        heir.bar(takenOver(5));
+        Probe dialler = new Probe(heir.loop("steward", Link.SUPERVISOR), false);
+
+        dialler.expectEnd(dialler.dial("server-0", address, 7));
+
+        assertThat(server.eras().highest().number()).isEqualTo(Math.max(7, era));
+        assertThat(heir.eras().highest().number()).isEqualTo(era);
+    }
+
+    private static ClusterMap takenOver(long generation) {
+        ClusterMap map = restored(generation + 1, "server-9");
+        return map.reseated(map.servers(), List.of(), List.of(), List.of(Fence.revokingBelow(generation)));
     }
 
     private static ClusterMap restored(long era, String server) {

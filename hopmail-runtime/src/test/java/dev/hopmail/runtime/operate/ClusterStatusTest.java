@@ -173,7 +173,9 @@ class ClusterStatusTest {
     }
 
     private static List<DepotStatus.Alert> alertsAfterARestore(String... laterEntries) {
-        List<String> revoked = new ArrayList<>(Admissions.holding(5, "admin", List.of("c")));
+        List<String> revoked = new ArrayList<>(Admissions.holding(5, "admin"));
+        // As a restore by 0.6.0 held a silent server.
+        revoked.add("hold:5:c");
         revoked.addAll(List.of(laterEntries));
         ClusterMap held = MAP.reseated(MAP.servers(), MAP.groups(), MAP.hosts(), revoked);
         return ClusterStatus.of(held, List.of(leader(true), follower("b")), Set.of())
@@ -182,7 +184,7 @@ class ClusterStatusTest {
 
     @Test
     void hostsAndServersThatARestoreHoldsAreNamedUntilTheyAreAdmittedOrRevoked() {
-        Admissions hold = new Admissions(Admissions.holding(5, "admin", List.of()));
+        Admissions hold = new Admissions(Admissions.holding(5, "admin"));
         assertThat(alertsAfterARestore()).singleElement().satisfies(alert -> {
             assertThat(alert.kind()).isEqualTo("not-admitted");
             assertThat(alert.detail()).contains("holds c, host.", "hopmail credentials admit");

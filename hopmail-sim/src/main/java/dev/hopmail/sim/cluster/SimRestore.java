@@ -115,6 +115,12 @@ public final class SimRestore implements Connection {
         return client.callServer(server, group, request);
     }
 
+    /** The simulator has no certificates, and no take-over that would need them. */
+    @Override
+    public long generationOf(String server) {
+        return 0;
+    }
+
     @Override
     public <T> T await(CompletableFuture<T> answer) {
         cluster.world().runUntil(() -> answer.isDone() || !machine.up(), 2 * TIMEOUT.toNanos());

@@ -195,6 +195,9 @@ public final class SimServer {
         Seen seen = Seen.in(folder.seen());
         steward = new ServerSupervisor(
                 thread, machine.name(), seed, folder, seen, new Crew(process, seen), new SimStaging(this, process));
+        ServerSupervisor started = steward;
+        process.revokes(peer ->
+                peer.role() == Identity.Role.SERVER && started.topology().revokes(peer));
         thread.run(steward);
     }
 

@@ -204,12 +204,16 @@ final class SimLink extends StreamLink {
     /** Exchanges releases and eras with that server's process, and says whether both ends take the link. */
     boolean greet(SimProcess server, @Nullable SimNode acceptor) {
         Levels own = owner.levels();
-        if (!server.levels()
-                .admit(owner.process().identity(), own.release(), own.known())
-                .isEmpty()) {
+        if (owner.process().misdials()
+                || !server.levels()
+                        .admit(owner.process().identity(), own.release(), own.known())
+                        .isEmpty()) {
             return false;
         }
         Eras theirs = server.eras();
+        if (!theirs.own().equals(era) && shutsOut(server)) {
+            return false;
+        }
         boolean admitted = theirs.admit(
                         owner.process().identity(), era, owner.eras().standsAside())
                 .isEmpty();
@@ -217,6 +221,19 @@ final class SimLink extends StreamLink {
                 && admitted
                 && acceptor != null
                 && acceptor.era().equals(theirs.own());
+    }
+
+    /** Whether either end revokes the other. It then names its era, and takes no notice of the other's. */
+    private boolean shutsOut(SimProcess server) {
+        boolean refused = server.refuses(owner.process());
+        boolean shunned = owner.process().refuses(server);
+        if (refused && !shunned) {
+            var _ = owner.eras()
+                    .welcomed(server.identity().name(), server.eras().highest(), owner.era());
+        } else if (shunned && !refused) {
+            var _ = server.eras().admit(owner.process().identity(), era, false);
+        }
+        return refused || shunned;
     }
 
     /** Tells the owner that the link has ended, after the frames that it has already been handed. */

@@ -8,6 +8,7 @@ import dev.hopmail.core.node.Levels;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One life of a process, with its nodes. */
@@ -22,6 +23,8 @@ public final class SimProcess {
     private final Exchange exchange;
     private final Eras eras;
     private final Levels levels;
+    private Predicate<Identity> revoked = _ -> false;
+    private boolean misdials;
     private boolean alive = true;
     private long pausedUntil;
     private long sleptNanos;
@@ -74,6 +77,24 @@ public final class SimProcess {
 
     public Eras eras() {
         return eras;
+    }
+
+    /** For a server: says whom its present map revokes. */
+    public void revokes(Predicate<Identity> revoked) {
+        this.revoked = revoked;
+    }
+
+    /** From now on its own dials reach nobody, as when every address that it knows is out of date. */
+    public void misdial() {
+        misdials = true;
+    }
+
+    boolean misdials() {
+        return misdials;
+    }
+
+    boolean refuses(SimProcess peer) {
+        return revoked.test(peer.identity);
     }
 
     public boolean alive() {

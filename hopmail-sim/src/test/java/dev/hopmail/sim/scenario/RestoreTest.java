@@ -130,17 +130,19 @@ class RestoreTest {
     }
 
     @Test
-    void aServerThatWasOffGetsNoGroupsAndTakesItsShareWhenItIsBack() {
+    void aServerThatWasOffIsRevokedAndServesNothingWhenItIsBack() {
         Backup backup = backUpAndGoOn();
         SimServer off = servers.getFirst();
         off.machine().kill();
 
         ClusterMap map = backup.restore().map();
 
-        assertThat(map.groups()).noneMatch(group -> group.runsOn(off.machine().name()));
+        assertThat(map.revokedServers()).containsExactly(off.machine().name());
+        assertThat(map.servers()).hasSize(3);
         rig.cluster.restart(off.machine());
         assertServesNewMail("copied");
-        rig.until(() -> !off.members().isEmpty());
+        rig.until(() -> off.era().number() == map.era());
+        assertThat(off.members()).isEmpty();
         assertServesNewMail("copied", "new");
     }
 
@@ -181,11 +183,17 @@ class RestoreTest {
     }
 
     @Test
-    void untilItAnnouncesTheEraTheOldOneServesEvenAcrossRestarts() {
+    void onceItHasWithdrawnItsPromisesTheOldEraServesEvenAcrossRestarts() {
         SimRestore restore = new SimRestore(rig.cluster);
         Backup backup = backUpAndGoOn();
-        restore.restorer(restore.plan(backup.remains())).stage();
+        Restorer restorer = restore.restorer(restore.plan(backup.remains()));
+        restorer.stage();
+        assertThatThrownBy(() -> restorer.withdrawUnless(() -> {
+                    throw new HopmailException(Problem.CONFLICT, "a last check failed");
+                }))
+                .hasMessage("a last check failed");
         restore.end();
+        rig.runSeconds(1);
         servers.forEach(server -> startOn(server, server.folder()));
         assertServesNewMail("copied", "lost");
 

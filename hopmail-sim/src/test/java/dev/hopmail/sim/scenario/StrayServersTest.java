@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.hopmail.client.HopmailException;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Fence;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
@@ -39,6 +41,8 @@ class StrayServersTest {
 
     private final List<SimMachine> silent = new ArrayList<>();
 
+    private Runnable heal = () -> {};
+
     private void silence(int members) {
         rig.cluster.servers().stream()
                 .filter(server -> server.members().containsKey(rig.depotOf("host-1")))
@@ -60,8 +64,8 @@ class StrayServersTest {
         assertThat(backup.restore().servers()).hasSize(7);
     }
 
-    private void cutOffTheSilent() {
-        var _ = rig.network.partition(
+    private Runnable cutOffTheSilent() {
+        return rig.network.partition(
                 silent,
                 rig.cluster.servers().stream()
                         .map(SimServer::machine)
@@ -72,42 +76,82 @@ class StrayServersTest {
 
     private void expectTheOldEraToEnd(Plan plan) {
         rig.runSeconds(20);
-        assertNoOldLeader(plan);
+        assertThat(oldMembers(plan)).noneMatch(running -> running.member().leading());
     }
 
-    private void assertNoOldLeader(Plan plan) {
-        assertThat(rig.cluster.servers())
-                .filteredOn(server -> server.era().number() < plan.map().era())
-                .flatMap(server -> server.members().values())
-                .noneMatch(running -> running.member().leading());
+    private List<SimServer.Running> oldMembers(Plan plan) {
+        return rig.cluster.servers().stream()
+                .filter(server -> server.era().number() < plan.map().era())
+                .flatMap(server -> server.members().values().stream())
+                .toList();
     }
 
-    @KnownIssue
-    void aMajorityThatIsOnlyCutOffStopsServing() {
+    private Plan restoreBesideACutOffMajority() {
         silence(2);
         silent.forEach(SimMachine::kill);
         SimRestore toldThatTheyAreOff = new SimRestore(rig.cluster);
-        cutOffTheSilent();
+        heal = cutOffTheSilent();
         silent.forEach(rig.cluster::restart);
         Plan plan = toldThatTheyAreOff.plan(backup.remains());
         Restorer restorer = toldThatTheyAreOff.restorer(plan);
         restorer.stage();
         restorer.announce();
-
         rig.runSeconds(20);
-        ExpectedFailure.rightBehaviour(() -> assertNoOldLeader(plan));
+        return plan;
+    }
+
+    @KnownIssue
+    void aMajorityStopsServingWhileItIsStillCutOff() {
+        Plan plan = restoreBesideACutOffMajority();
+
+        ExpectedFailure.rightBehaviour(() -> assertThat(oldMembers(plan))
+                .noneMatch(running -> running.member().leading()));
     }
 
     @Test
-    void soDoesOneThatIsCutOffJustBeforeTheAnnouncement() {
+    void itStopsOnceARestoredServerReachesIt() {
+        Plan plan = restoreBesideACutOffMajority();
+
+        // As after a take-over, they know no address of the restored servers.
+        silent.forEach(machine -> machine.process().misdial());
+        heal.run();
+
+        expectTheOldEraToEnd(plan);
+        assertThat(rig.cluster.servers())
+                .allMatch(server -> server.era().number() == plan.map().era());
+    }
+
+    @Test
+    void aServerThatWasShutOutIsDialledUntilItIsRemoved() {
+        SimMachine lost = rig.cluster.servers().getLast().machine();
+        lost.kill();
+        assertThat(Fence.strays(backup.restore().map())).map(Fence.Stray::name).containsExactly(lost.name());
+
+        rig.await(rig.newClient().call(ClusterMap.ROSTER, new RosterRequest.RemoveServer(lost.name(), "")));
+
+        rig.until(() -> Fence.strays(rig.cluster.servers().getFirst().map()).isEmpty());
+    }
+
+    @Test
+    void aCallGoesOnlyToTheServerOfThatNameWhoeverHasItsAddress() {
+        SimRestore restore = new SimRestore(rig.cluster);
+        ClusterMap.Server heir = restore.site().running().getFirst();
+        var removed = new ClusterMap.Server("removed", heir.address(), heir.region(), heir.machine());
+
+        assertThatThrownBy(() -> restore.await(restore.call(removed, Link.SUPERVISOR, new StagingRequest.Survey())))
+                .isInstanceOf(HopmailException.class);
+    }
+
+    @Test
+    void aMajorityThatIsCutOffJustBeforeTheAnnouncementStopsServing() {
         SimRestore restore = new SimRestore(rig.cluster);
         Plan plan = restore.plan(backup.remains());
         Restorer restorer = restore.restorer(plan);
         restorer.stage();
         silence(2);
         rig.network.tap((_, to, frame, _) -> !(frame instanceof CallFrame.Call && silent.contains(to)));
-        cutOffTheSilent();
-        assertThat(restorer.announce()).isEmpty();
+        var _ = cutOffTheSilent();
+        restorer.announce();
         restore.end();
 
         expectTheOldEraToEnd(plan);
@@ -132,16 +176,21 @@ class StrayServersTest {
     }
 
     @Test
-    void serversThatHavePromisedServeOnOnceAllHaveLostTheCommand() {
+    void serversThatHaveLostTheCommandStandStillAndSayWhyUntilAnotherRestore() {
         SimRestore restore = new SimRestore(rig.cluster);
-        restorerOf(restore).stage();
-        SimMachine restarted = rig.cluster.servers().getLast().machine();
-        restarted.kill();
+        Plan plan = restore.plan(backup.remains());
+        restore.restorer(plan).stage();
         restore.end();
-        rig.runSeconds(5);
-        rig.cluster.restart(restarted);
+        SimServer emptied = rig.cluster.servers().getFirst();
+        rig.cluster.servers().forEach(server -> server.machine().cutPower());
+        emptied.swapFolder(emptied.folder().empty());
+        rig.cluster.servers().forEach(server -> rig.cluster.restart(server.machine()));
+        rig.runSeconds(40);
 
-        expectTheOldEraToServe(restore.site().map().era());
+        expectTheOldEraToEnd(plan);
+        emptied.machine().kill();
+        assertThatThrownBy(() -> rig.await(rig.client.status())).hasMessageContaining("run the restore again");
+        assertThat(backup.restore().servers()).hasSize(8);
     }
 
     @Test
@@ -166,15 +215,32 @@ class StrayServersTest {
     }
 
     @Test
-    void aCommandThatWakesAfterServersHaveServedOnBeginsNoEra() {
+    void aCommandThatWakesLateStillBeginsItsEra() {
         SimRestore restore = new SimRestore(rig.cluster);
-        Restorer restorer = restorerOf(restore);
+        Plan plan = restore.plan(backup.remains());
+        Restorer restorer = restore.restorer(plan);
         restorer.stage();
         rig.runSeconds(35);
 
-        assertThatThrownBy(restorer::announce).hasMessageContaining("no server has confirmed");
+        restorer.announce();
 
-        expectTheOldEraToServe(restore.site().map().era());
+        expectTheOldEraToServe(plan.map().era());
+    }
+
+    @Test
+    void butNotOnceTheServersHavePromisedALaterOne() {
+        SimRestore overtaken = new SimRestore(rig.cluster);
+        Restorer first = restorerOf(overtaken);
+        first.stage();
+        SimRestore restore = new SimRestore(rig.cluster);
+        Plan plan = restore.plan(backup.remains());
+        Restorer second = restore.restorer(plan);
+        second.stage();
+
+        assertThatThrownBy(first::announce).hasMessageContaining("no server has confirmed");
+
+        second.announce();
+        expectTheOldEraToServe(plan.map().era());
     }
 
     @Test
@@ -189,7 +255,7 @@ class StrayServersTest {
     }
 
     @Test
-    void aSilentServerIsHeldIfNobodyCanTellWhetherItWasRemoved() {
+    void aSilentServerIsRevokedThoughNobodyCanTellWhetherItWasRemoved() {
         List<SimServer> servers = rig.cluster.servers();
         servers.forEach(server -> server.machine().kill());
         for (SimServer server : servers.subList(1, servers.size())) {
@@ -201,7 +267,7 @@ class StrayServersTest {
         Topology restored = new Topology(backup.restore().map());
 
         assertThat(servers)
-                .filteredOn(server -> restored.bars(
+                .filteredOn(server -> restored.revokes(
                         new Identity(Identity.Role.SERVER, server.machine().name())))
                 .containsExactly(servers.getFirst());
     }
@@ -315,8 +381,8 @@ class StrayServersTest {
                 _ -> {});
     }
 
-    @Test
-    void aRestoreThatOnlyALostServerHasBegunDoesNotReturnOverTheNext() {
+    /** Gives the one server that has begun it. All are off. */
+    private SimMachine loseARestoreAsItBegins() {
         SimRestore dead = new SimRestore(rig.cluster);
         Restorer restorer = dead.restorer(planWithFastClock(dead));
         restorer.stage();
@@ -337,16 +403,51 @@ class StrayServersTest {
         dead.end();
         silent.clear();
         assertThat(lost.up()).isFalse();
-        rest.forEach(rig.cluster::restart);
+        return lost;
+    }
+
+    private List<SimServer> restartAllBut(SimMachine lost, boolean emptied) {
+        List<SimServer> rest = rig.cluster.servers().stream()
+                .filter(server -> server.machine() != lost)
+                .toList();
+        for (SimServer server : rest) {
+            server.swapData(emptied ? server.folder().empty() : server.folder());
+            rig.cluster.restart(server.machine());
+        }
         rig.runSeconds(5);
+        return rest;
+    }
+
+    @ParameterizedTest(name = "the others are emptied, and know nothing of it: {0}")
+    @ValueSource(booleans = {false, true})
+    void aRestoreThatOnlyALostServerHasBegunDoesNotReturnOverTheNext(boolean emptied) {
+        SimMachine lost = loseARestoreAsItBegins();
+        List<SimServer> rest = restartAllBut(lost, emptied);
 
         long next = backup.restore().map().era();
         rig.cluster.restart(lost);
         rig.runSeconds(20);
 
-        assertThat(rig.cluster.servers())
+        assertThat(rest).extracting(server -> server.era().number()).containsOnly(next);
+    }
+
+    @Test
+    void norByWayOfAServerThatHasYetToSwitchToTheNext() {
+        SimMachine lost = loseARestoreAsItBegins();
+        List<SimServer> rest = restartAllBut(lost, true);
+        SimRestore restore = new SimRestore(rig.cluster);
+        Plan plan = restore.plan(backup.remains());
+        Restorer restorer = restore.restorer(plan);
+        restorer.stage();
+
+        rig.cluster.restart(lost);
+        rig.runSeconds(20);
+        restorer.announce();
+        rig.runSeconds(20);
+
+        assertThat(rest)
                 .extracting(server -> server.era().number())
-                .containsOnly(next);
+                .containsOnly(plan.map().era());
     }
 
     @Test
@@ -415,6 +516,7 @@ class StrayServersTest {
         rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.RemoveServer(stolen, "")));
         rig.runSeconds(2);
 
-        assertThat(backup.restore().map().revokedServers()).containsExactly(stolen);
+        assertThat(backup.restore().map().revokedServers())
+                .containsExactlyInAnyOrder(silent.getFirst().name(), stolen);
     }
 }

@@ -119,7 +119,7 @@ public sealed interface RosterFrame extends Frame {
             int losses,
             @Since(8) List<Integer> stuck) implements RosterFrame, Control {}
 
-    /** From a server that is bound by a promise to that era's restore, and has lost the command. Answered with {@link NotWaiting}. */
+    /** A server of 0.6.0 asks this before it gives up a promise to a restore. It gets no answer, and so keeps its promise. */
     @Tag(117)
     @Since(StagingRequest.PROMISE_LEVEL)
     record StopWaiting(long era) implements RosterFrame {}

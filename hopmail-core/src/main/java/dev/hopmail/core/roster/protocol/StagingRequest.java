@@ -44,7 +44,7 @@ public sealed interface StagingRequest extends Request {
     @Since(PROMISE_LEVEL)
     record Draft(long era, Map<String, String> servers) implements StagingRequest {}
 
-    /** Once every folder is sealed. The server serves nothing, across restarts too, until that era begins or is given up. */
+    /** Once every folder is sealed. The server serves nothing, across restarts too, until that era or a later one begins, or this is withdrawn. */
     @Tag(116)
     @Since(PROMISE_LEVEL)
     record Promise(long era) implements StagingRequest {}
@@ -54,12 +54,12 @@ public sealed interface StagingRequest extends Request {
     @Since(PROMISE_LEVEL)
     record Withdraw(long era) implements StagingRequest {}
 
-    /** Once all have promised. As {@link Announce}, unless the server has given up waiting for it. */
+    /** Once all have promised. As {@link Announce}, unless the server has promised a later restore. */
     @Tag(118)
     @Since(PROMISE_LEVEL)
     record Redeem(long era) implements StagingRequest {}
 
-    /** Begins the era at a server that could give no promise. */
+    /** Begins the era at a server that had stopped already, and so gave no promise. */
     @Tag(114)
     record Announce(long era) implements StagingRequest {}
 }
