@@ -4,6 +4,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.Digests;
 import dev.hopmail.core.log.History.Relation;
 import dev.hopmail.core.log.Pedigree;
+import dev.hopmail.core.node.Invariant;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -176,6 +177,7 @@ final class Archive {
     }
 
     void add(Manifest manifest) {
+        Invariant.check(!catalog.cuts().contains(Catalog.Id.of(manifest)), "no cut is overwritten");
         // First, since a failure may leave the manifest in place.
         hold(manifest);
         try {
@@ -204,12 +206,14 @@ final class Archive {
         candidates.removeIf(
                 each -> !each.prunable() || each.era() != newest.era() || each.cut() < newest.continuesFrom());
         for (Manifest expired : retention.expired(candidates, clocks)) {
+            Invariant.check(!Catalog.Id.of(expired).equals(Catalog.Id.of(newest)), "the newest cut is never pruned");
             store.delete(Catalog.Id.of(expired).file());
             forget(expired);
         }
     }
 
     private void release(String name) {
+        Invariant.check(users.containsKey(name), "a file is released only as often as it was held");
         if (users.computeIfPresent(name, (_, count) -> count > 1 ? count - 1 : null) == null) {
             store.delete(name);
         }

@@ -13,6 +13,7 @@ import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.log.Pedigree;
 import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import java.time.Duration;
@@ -406,6 +407,8 @@ public final class BackupJob {
             List<Manifest.Part> parts = new ArrayList<>();
             through.forEach(
                     (group, index) -> parts.add(copyOf(group).part(index, Objects.requireNonNull(marks.get(group)))));
+            Invariant.atMost(
+                    "a cut has a part for each group in use", map.usedGroups().size(), parts.size());
             return new Manifest(
                     Manifest.nameOf(map),
                     settings.authority(),

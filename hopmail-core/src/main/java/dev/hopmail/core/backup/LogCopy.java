@@ -11,6 +11,7 @@ import dev.hopmail.core.log.Digests;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.Pedigree;
 import dev.hopmail.core.log.Storage;
+import dev.hopmail.core.node.Invariant;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -403,6 +404,9 @@ final class LogCopy {
 
     /** Makes all that it has durable. */
     Manifest.Part part(long through, Pedigree.Mark mark) {
+        Invariant.check(!lost, "no cut names a copy that is lost");
+        Invariant.atMost("a cut's snapshot has nothing from after the cut", base.index(), through);
+        Invariant.atMost("a cut's log has been copied through its end", through, last.index());
         // A cluster that gives no mark may yet go back to a release that could not read a time.
         return new Manifest.Part(
                 group.id(),

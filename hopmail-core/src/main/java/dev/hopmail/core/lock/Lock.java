@@ -1,5 +1,6 @@
 package dev.hopmail.core.lock;
 
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.store.Footprint;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -90,6 +91,7 @@ public record Lock(
 
     /** This lock, with the losses that a later report or restore adds. */
     public Lock and(Lock more) {
+        Invariant.check(target.equals(more.target), "losses are added only to the lock that they belong to");
         return new Lock(
                 target,
                 lostKnown && more.lostKnown,
@@ -122,6 +124,7 @@ public record Lock(
     }
 
     public Lock sparing(String device) {
+        Invariant.check(target.device().isEmpty(), "only a lock on many devices spares one");
         return new Lock(
                 target,
                 lostKnown,

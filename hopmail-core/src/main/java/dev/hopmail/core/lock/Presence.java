@@ -1,5 +1,6 @@
 package dev.hopmail.core.lock;
 
+import dev.hopmail.core.node.Invariant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +16,9 @@ public record Presence(long era, long token, long session, long aloneSince) {
     public static Presence after(@Nullable Presence before, Presence heard) {
         if (before == null) {
             return heard;
-        } else if (before.token == heard.token) {
+        }
+        Invariant.atMost("a host's presence never goes back to an earlier era", before.era, heard.era);
+        if (before.token == heard.token) {
             return new Presence(heard.era, heard.token, Math.max(before.session, heard.session), before.aloneSince);
         }
         // A process that only a restore has brought back to mind has taken the name from nobody.

@@ -20,7 +20,6 @@ public enum Feature {
     /** Servers compare their clocks, and one that has lost time counts as rebooted. */
     LOST_TIME(8),
 
-
     /** Servers dial each other afresh, and tell each other of stuck members. */
     HEALTH_CHECKS(8),
 

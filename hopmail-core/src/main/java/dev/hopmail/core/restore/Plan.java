@@ -13,6 +13,7 @@ import dev.hopmail.core.cluster.Restore;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.roster.RosterRewrite;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -67,6 +68,12 @@ public final class Plan {
         exclusion = new Exclusion(contents, site, order.switchedOff());
         map = place(contents, order.layout().apply(site.map()));
         exclusion.requireTrusted(map, servers());
+        Invariant.check(
+                map.era() > Math.max(site.highestEra(), contents.era()),
+                "a restore begins an era above every known one");
+        Invariant.check(
+                map.revokedIdentities().containsAll(site.map().revokedIdentities()),
+                "a restore forgets no revocation that the servers know");
         census = new Census(contents, remains, group -> progress.accept("Checking " + group.label()));
         if (remains.source() != Restore.Source.SALVAGE) {
             requireOneMoment(contents);

@@ -146,6 +146,10 @@ public final class Restorer {
         List<ClusterMap.Server> members = plan.servers().stream()
                 .filter(server -> group.runsOn(server.name()))
                 .toList();
+        Invariant.atMost(
+                "every member of a restored group gets its snapshot",
+                group.members().size(),
+                members.size());
         Iterator<byte[]> chunks = plan.snapshot(group);
         ArrayDeque<List<Call>> underWay = new ArrayDeque<>();
         byte[] chunk = GroupState.heading(plan.map().restores().getLast().cut() + 1, plan.level());

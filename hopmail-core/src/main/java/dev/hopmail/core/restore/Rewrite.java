@@ -11,6 +11,7 @@ import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.group.Service;
 import dev.hopmail.core.home.HomeItem;
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.parcel.Outbound;
 import dev.hopmail.core.parcel.Parcel;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ final class Rewrite {
     private final long era;
     private final Map<Integer, List<Census.Shipment>> parcels = new HashMap<>();
     private final Map<Integer, List<String>> namesByHome = new HashMap<>();
+    private final Map<Integer, Integer> foundByDepot = new HashMap<>();
 
     Rewrite(Remains remains, Census census, ClusterMap map, long micros) {
         this.remains = remains;
@@ -46,6 +48,7 @@ final class Rewrite {
         Topology topology = new Topology(map);
         census.agents().forEach((agent, copy) -> {
             add(namesByHome, topology.homeOf(agent), agent);
+            foundByDepot.merge(copy.location().depot(), 1, Integer::sum);
             if (copy.parcel() != null) {
                 add(parcels, copy.location().depot(), copy.parcel());
             }
@@ -81,11 +84,23 @@ final class Rewrite {
             }
         }
         sources.values().forEach(DepotState::close);
+        checkResidents(group, replayed.state());
         if (remains.source() == Restore.Source.SALVAGE) {
             depot.awaitNoFirstMessages();
             replayed.state().agents().forEach(this::numberAboveSavedMail);
         }
         return depot.finish(leastEpoch, CHUNK_BYTES);
+    }
+
+    private void checkResidents(int depot, DepotState state) {
+        int residents = 0;
+        for (Resident agent : state.agents()) {
+            Census.Whereabouts newest = census.agents().get(agent.name);
+            Invariant.check(
+                    newest != null && newest.location().depot() == depot, "an agent is restored in one depot only");
+            residents++;
+        }
+        Invariant.atMost("every agent that was found is restored", foundByDepot.getOrDefault(depot, 0), residents);
     }
 
     /** The new mail of an agent that has gone back must not pass for repeats, whatever the clocks say now. */

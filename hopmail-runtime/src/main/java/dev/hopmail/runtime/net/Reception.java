@@ -72,8 +72,8 @@ final class Reception implements TlsConnection.Owner {
         } else if (network.isSuperseded(peer, generation)) {
             bar(
                     hello,
-                    "the certificate of " + peer.name()
-                            + " is from before other servers took over; add a new server with: hopmail servers add");
+                    peer.name()
+                            + " is not a server of the restored cluster, since its certificate is from before other servers took over; add it with \"hopmail servers add\", and give it a new token");
         } else if (network.leavesOut(peer, generation)) {
             bar(hello, peer.name() + " is not a server of the restored cluster; add it with: hopmail servers add");
         } else if (Credentials.hasExpired(connection.peerCertificate())) {

@@ -266,7 +266,7 @@ class RollingUpgradeTest {
                 true);
         rig.network.tap((_, to, frame, _) -> !(frame instanceof CallFrame.Call && majority.contains(to)));
 
-        var _ = restorer.announce();
+        restorer.announce();
         restore.end();
         rig.runSeconds(20);
 

@@ -3,6 +3,7 @@ package dev.hopmail.core.roster.state;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.store.Footprint;
@@ -23,6 +24,7 @@ public final class AdminRequests {
     }
 
     void add(RosterRecord.Ordered decided) {
+        Invariant.atMost("the count of orders never falls", count(), decided.count());
         // Older logs hold refusals of any length. No decision rests on their wording.
         latest.add(new RosterRecord.Ordered(
                 decided.count(), decided.token(), decided.problem(), ServerAnswer.Refused.bounded(decided.detail())));

@@ -8,6 +8,7 @@ import dev.hopmail.core.lock.Lock;
 import dev.hopmail.core.lock.Presence;
 import dev.hopmail.core.lock.Proof;
 import dev.hopmail.core.lock.Target;
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.roster.compat.Format6Locks;
 import dev.hopmail.core.roster.state.LockRecord.HostState;
 import java.util.ArrayList;
@@ -129,7 +130,9 @@ public final class DeviceLocks {
 
     private void add(Lock lock) {
         Lock before = locks.get(lock.target());
-        put(before == null ? lock : before.and(lock));
+        Lock after = before == null ? lock : before.and(lock);
+        Invariant.check(after.except().isEmpty(), "a new loss locks again the devices that were spared");
+        put(after);
     }
 
     private void put(Lock lock) {

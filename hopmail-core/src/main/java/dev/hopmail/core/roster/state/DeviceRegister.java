@@ -1,5 +1,6 @@
 package dev.hopmail.core.roster.state;
 
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.store.Footprint;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -61,6 +62,7 @@ public final class DeviceRegister {
                 counts.merge(assigned.host(), 1, Integer::sum);
             }
         }
+        Invariant.atMost("only a host that has a device is counted", counts.size(), hosts.size());
     }
 
     /** Forgets the devices of the hosts that these entries revoke. */

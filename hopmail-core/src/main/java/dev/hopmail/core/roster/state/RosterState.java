@@ -6,6 +6,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.MapHistory;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.roster.protocol.Bundle;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import java.util.ArrayList;
@@ -128,6 +129,20 @@ public final class RosterState {
     }
 
     public void apply(RosterRecord record, long micros) {
+        boolean replacesMap = record instanceof RosterRecord.Founded || record instanceof RosterRecord.Restored;
+        ClusterMap before = founded() && !replacesMap ? map() : null;
+        change(record, micros);
+        if (before != null) {
+            Invariant.atMost("the map's version never falls", before.version(), version());
+            // Other groups tell from this count alone whether they have heard of every revocation.
+            Invariant.atMost(
+                    "no revocation is taken back",
+                    before.revoked().size(),
+                    map().revoked().size());
+        }
+    }
+
+    private void change(RosterRecord record, long micros) {
         footprint = 0;
         switch (record) {
             case RosterRecord.Founded first -> {
