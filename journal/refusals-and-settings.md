@@ -31,6 +31,8 @@ Dialling until the timeout would make every command wait 10 s to say that a tria
 and Python eight bad certificates in a row. A balancer that picks at random among mostly dead servers can still exceed those.
 
 Python kept each address's list of revoked servers, so a revoked server could overwrite the list that named it. It now keeps each server's.
+The first version of that failed `python-interrupt-loses-a-message` with "cannot release un-acquired lock". Ctrl-C can break a `Condition`.
+In a loop of nothing but those questions, 193 of about 17,800 interrupts raised such an error in 0.6.0's code. With a plain lock and sleeps, none of 2,817 did.
 
 ## Settings
 

@@ -1,5 +1,6 @@
 """Which servers have been revoked. A server with a stolen key would not say so itself, so others are asked."""
 
+import _thread
 import dataclasses
 import itertools
 import os
@@ -14,14 +15,16 @@ REFRESH_SECONDS = 60.0
 PATIENCE_SECONDS = 1.0
 # This many even of a single address, which may be a load balancer's.
 QUESTIONS = 5
+POLL_SECONDS = 0.002
 
 
 @dataclasses.dataclass
 class _Asking:
     """One process's questions. A forked child has none of its parent's threads, and its lock may be held."""
 
-    changed: threading.Condition = dataclasses.field(default_factory=threading.Condition)
-    awaited: set[threading.Thread] = dataclasses.field(default_factory=set)
+    lock: threading.Lock = dataclasses.field(default_factory=threading.Lock)
+    # The address of each of the latest questions that has ended.
+    answers: list[int] = dataclasses.field(default_factory=list)
     asked_at: float = float("-inf")
     wait_until: float = float("-inf")
 
@@ -50,25 +53,25 @@ class RevokedServers:
     def refresh(self, most_seconds: float) -> None:
         """Asks if it is time to. Only a client that is new or has been idle waits for the answers."""
         asking = self._askings.get(os.getpid()) or self._askings.setdefault(os.getpid(), _Asking())
-        with asking.changed:
+        # Ctrl-C can break a Condition, which Thread.start uses too. It cannot break a Lock or a sleep.
+        with asking.lock:
             now = time.monotonic()
             if now - asking.asked_at >= REFRESH_SECONDS:
                 if now - asking.asked_at >= 2 * REFRESH_SECONDS:
                     asking.wait_until = now + PATIENCE_SECONDS
-                asking.asked_at = now
+                asking.answers = []
                 shuffled = itertools.cycle(random.sample(range(self._addresses), self._addresses))
-                asking.awaited = {threading.Thread(target=self._hear, args=[address, asking], daemon=True)
-                                  for address in itertools.islice(shuffled, QUESTIONS)}
-                for thread in asking.awaited:
-                    thread.start()
-            asking.changed.wait_for(lambda: not asking.awaited, min(asking.wait_until - now, most_seconds))
+                for address in itertools.islice(shuffled, QUESTIONS):
+                    _thread.start_new_thread(self._hear, (address, asking.answers))
+                asking.asked_at = now
+            answers, deadline = asking.answers, min(asking.wait_until, now + most_seconds)
+        while len(answers) < QUESTIONS and time.monotonic() < deadline:
+            time.sleep(POLL_SECONDS)
 
-    def _hear(self, address: int, asking: _Asking) -> None:
+    def _hear(self, address: int, answers: list[int]) -> None:
         if answer := self._ask(address):
             self._words[address, answer[0]] = answer[1]
-        with asking.changed:
-            asking.awaited.discard(threading.current_thread())
-            asking.changed.notify_all()
+        answers.append(address)
 
     def least_generation(self) -> int:
         """A take-over revokes every server of a lower generation, with an entry such as `generation<5`."""

@@ -1,5 +1,6 @@
 """The client against scripted servers, for the answers that a real cluster cannot be made to give at will."""
 
+import contextlib
 import copy
 import http.server
 import itertools
@@ -7,11 +8,13 @@ import json
 import os
 import pickle
 import shutil
+import signal
 import ssl
 import subprocess
 import sys
 import tempfile
 import threading
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
@@ -19,6 +22,7 @@ from pathlib import Path
 from unittest import mock
 
 from hopmail import Client, DeadLetters, FeedBreak, Filter, HopmailError, Message, Record, Sender, Unsettled
+from hopmail.revoked import RevokedServers
 
 HANG_UP = None
 NOTE = Message("Note", 1)
@@ -36,7 +40,8 @@ def saved(count):
 
 def issue(folder, name="test"):
     subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
-                    "-subj", f"/OU=generation-5/CN={name}", "-addext", "subjectAltName=IP:127.0.0.1", "-keyout", "key.pem",
+                    "-subj", f"/OU=generation-5/CN={name}", "-addext", "subjectAltName=IP:127.0.0.1",
+                    "-keyout", "key.pem",
                     "-out", "cert.pem"], cwd=folder, check=True, capture_output=True)
     shutil.copy(folder / "cert.pem", folder / "ca.pem")
     return folder
@@ -422,6 +427,30 @@ class ClientTest(unittest.TestCase):
             self.assertEqual(client.era(), 7)
             answering[0] = "bad"
             self.assertEqual(self.failure(HopmailError, client.era).code, "untrusted")
+
+    def test_an_interrupt_while_asking_for_revocations_raises_nothing_else(self):
+        armed = []
+
+        def interrupt(*_):
+            if armed:
+                raise armed.pop()
+
+        self.addCleanup(signal.signal, signal.SIGALRM, signal.signal(signal.SIGALRM, interrupt))
+        self.addCleanup(signal.setitimer, signal.ITIMER_REAL, 0)
+        signal.setitimer(signal.ITIMER_REAL, 0.0003, 0.0003)
+        with mock.patch("hopmail.revoked.PATIENCE_SECONDS", 0):
+            for _ in range(2_000):
+                revoked = RevokedServers(1, lambda _: time.sleep(0.001) or ("good", ["bad"]))
+                with contextlib.suppress(KeyboardInterrupt):
+                    armed.append(KeyboardInterrupt)
+                    revoked.refresh(1)
+                    armed.clear()
+        signal.setitimer(signal.ITIMER_REAL, 0)
+
+        revoked = RevokedServers(1, lambda _: ("good", ["bad"]))
+        with mock.patch("hopmail.revoked.PATIENCE_SECONDS", 10):
+            revoked.refresh(10)
+        self.assertIn("bad", revoked)
 
     def in_child(self, action):
         """Gives the text of what the action returns or raises in a forked child."""
