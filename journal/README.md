@@ -146,3 +146,4 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [A refusal is not a success, and a setting is not a hint](refusals-and-settings.md) |
 | | [Naming a failure, and remembering trouble](skips-and-events.md) |
 | | [A leader that nobody new can reach](unreachable-leader.md) |
+| | [Commands and values that declare what was guessed](declared-commands.md) |

@@ -7,7 +7,6 @@ Models noted these while testing or fixing. None has a test, so none is among th
 | Lead | Could cause |
 |---|---|
 | [A group with no leader keeps no count of hosts](bugs/emptied-servers-serve-again.md) | Reinstalled servers that serve callers |
-| A field has `@JsonFormat`, and a converter that makes an enum from another type, such as a date | JSON that 0.5.0 read is refused |
 | A bridge's list of skips keeps only the highest position | A restarted counter's messages are skipped |
 | A full pool of the gateway's clients cuts a replay short | Delivered records answered `too-old` |
 | At level 6, a roster member of 0.6.0 copies a lost command's lock to the device's new host, and one of 0.5.0 does not | A lock that only some leaders show |

@@ -288,38 +288,93 @@ class EnumLabelsTest {
         }
     }
 
-    record WithReaders(
-            Lenient lenient,
-            @JsonDeserialize(using = PositionReader.class) Position field,
+    record ViaReader(
+            @JsonDeserialize(using = PositionReader.class) Position value) {}
 
-            @JsonDeserialize(keyUsing = KeyReader.class) Map<Position, Integer> keys,
+    record ViaKeys(
+            @JsonDeserialize(keyUsing = KeyReader.class) Map<Position, Integer> value) {}
 
-            @JsonDeserialize(contentUsing = PositionReader.class)
-            Map<String, Position> map,
+    record ViaText(
+            @JsonDeserialize(converter = FromText.class) Position value) {}
 
-            @JsonDeserialize(converter = FromText.class) Position converted,
-
+    record ViaTexts(
             @JsonDeserialize(contentConverter = FromText.class)
-            List<Position> list) {
-        static final WithReaders OPEN = new WithReaders(
-                Lenient.OPEN,
-                Position.OPEN,
-                Map.of(Position.OPEN, 1),
-                Map.of("a", Position.OPEN),
-                Position.OPEN,
-                List.of(Position.OPEN));
+            List<Position> value) {}
+
+    record ViaInterface(
+            @JsonDeserialize(using = PositionReader.class) Comparable<Position> value) {}
+
+    @JsonDeserialize(using = HolderReader.class)
+    record ViaHolder(Position value) {}
+
+    static final class HolderReader extends ValueDeserializer<ViaHolder> {
+        @Override
+        public ViaHolder deserialize(JsonParser in, DeserializationContext context) {
+            return new ViaHolder(parse(context.readTree(in).get("value").asString()));
+        }
     }
 
-    @Test
-    void aReaderOfItsOwnGetsOnlyTextFromElsewhere() {
-        Payload written = Payload.of(WithReaders.OPEN);
-        relabel("Off", "On");
-        assertThat(written.as(WithReaders.class)).isEqualTo(WithReaders.OPEN);
+    static Stream<Object> behindOwnReaders() {
+        return Stream.of(
+                Lenient.OPEN,
+                new ViaReader(Position.OPEN),
+                new ViaKeys(Map.of(Position.OPEN, 1)),
+                new ViaText(Position.OPEN),
+                new ViaTexts(List.of(Position.OPEN)),
+                new ViaInterface(Position.OPEN),
+                new ViaHolder(Position.OPEN),
+                new NamedKeys(Map.of("a", Position.OPEN)),
+                new AsList(List.of(Position.OPEN)),
+                new ViaNode(Position.OPEN),
+                new ViaUri(Position.OPEN));
+    }
 
-        String json =
-                "{'lenient':'OFF','field':'OFF','keys':{'Off':1},'map':{'a':'OFF'},'converted':'OFF','list':['OFF']}";
-        assertThat(new Payload("WithReaders", json.replace('\'', '"').getBytes(UTF_8)).as(WithReaders.class))
-                .isEqualTo(WithReaders.OPEN);
+    @ParameterizedTest
+    @MethodSource("behindOwnReaders")
+    void aLabelIsNotWrittenForAReaderOfItsOwn(Object value) {
+        assertThatThrownBy(() -> Payload.of(value)).hasMessageContaining("@JsonValue on toString()");
+    }
+
+    record Unannotated(Position value) {}
+
+    @Test
+    void norIsOneThatWasWrittenEarlierGivenToIt() {
+        byte[] stored = Payload.of(new Unannotated(Position.OPEN)).bytes();
+        relabel("Off", "On");
+
+        for (Class<?> type : List.of(ViaReader.class, ViaText.class, ViaNode.class)) {
+            assertThatThrownBy(() -> new Payload("", stored).as(type)).hasMessageContaining("@JsonValue on toString()");
+        }
+        assertThatThrownBy(() -> new Payload("", "\"On\"".getBytes(UTF_8)).as(Lenient.class))
+                .hasMessageContaining("@JsonValue on toString()");
+    }
+
+    enum Declared {
+        OPEN;
+
+        @JsonValue
+        @Override
+        public String toString() {
+            return "open";
+        }
+    }
+
+    static final class AnyText extends StdConverter<String, Declared> {
+        @Override
+        public Declared convert(String text) {
+            return Declared.valueOf(text.toUpperCase(Locale.ROOT));
+        }
+    }
+
+    record WithForm(
+            @JsonDeserialize(converter = AnyText.class) Declared value) {}
+
+    @Test
+    void anEnumThatDeclaresItsFormMayHaveOne() {
+        Payload written = Payload.of(new WithForm(Declared.OPEN));
+
+        assertThat(written.bytes()).asString(UTF_8).isEqualTo("{\"value\":\"open\"}");
+        assertThat(written.as(WithForm.class).value()).isEqualTo(Declared.OPEN);
     }
 
     enum Keyed {
@@ -419,14 +474,7 @@ class EnumLabelsTest {
 
     static Stream<Object> besideAnnotations() {
         return Stream.of(
-                new KeyedValue(Keyed.OPEN),
-                new NamedValue(Named.OPEN),
-                new NamedKeys(Map.of("a", Position.OPEN)),
-                new AsList(List.of(Position.OPEN)),
-                new ViaNode(Position.OPEN),
-                new ViaUri(Position.OPEN),
-                new ViaItself(Position.OPEN),
-                Converted.OPEN);
+                new KeyedValue(Keyed.OPEN), new NamedValue(Named.OPEN), new ViaItself(Position.OPEN), Converted.OPEN);
     }
 
     @ParameterizedTest
@@ -437,14 +485,5 @@ class EnumLabelsTest {
 
         assertThat(written.as(value.getClass())).isEqualTo(value);
         assertThat(Payload.of(value).as(value.getClass())).isEqualTo(value);
-    }
-
-    @Test
-    void aConverterStillGetsTextFromElsewhere() {
-        byte[] json = "{\"value\":\"OFF\"}".getBytes(UTF_8);
-
-        assertThat(new Payload("ViaUri", json).as(ViaUri.class).value()).isEqualTo(Position.CLOSED);
-        assertThat(new Payload("ViaNode", json).as(ViaNode.class).value()).isEqualTo(Position.CLOSED);
-        assertThat(Payload.of(new ViaUri(null)).as(ViaUri.class).value()).isNull();
     }
 }

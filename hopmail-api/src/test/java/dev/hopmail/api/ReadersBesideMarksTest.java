@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonMerge;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
@@ -103,6 +104,27 @@ class ReadersBesideMarksTest {
     @Test
     void andKeepsItsFieldsFormat() {
         assertThat(read("{'position':'Tripped'}", AnyCase.class).position()).isEqualTo(Position.OPEN);
+    }
+
+    enum Season {
+        WINTER,
+        SUMMER
+    }
+
+    static final class ByDate extends StdConverter<LocalDate, Season> {
+        @Override
+        public Season convert(LocalDate day) {
+            return day.getMonthValue() == 7 ? Season.SUMMER : Season.WINTER;
+        }
+    }
+
+    record Tariff(
+            @JsonFormat(pattern = "dd.MM.uuuu") @JsonDeserialize(converter = ByDate.class)
+            Season season) {}
+
+    @Test
+    void soDoesAConverterFromAnotherType() {
+        assertThat(read("{'season':'01.07.2027'}", Tariff.class).season()).isEqualTo(Season.SUMMER);
     }
 
     interface Limits {}

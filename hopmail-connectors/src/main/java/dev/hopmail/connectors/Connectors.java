@@ -53,8 +53,12 @@ public final class Connectors {
                 throw new IllegalArgumentException(
                         "connector setting '" + key + "' must have the form NAME.SETTING, such as breakers.url");
             }
-            byName.computeIfAbsent(key.substring(0, dot).strip(), _ -> new TreeMap<>())
+            String other = byName.computeIfAbsent(key.substring(0, dot).strip(), _ -> new TreeMap<>())
                     .put(key.substring(dot + 1).strip(), value.strip());
+            if (other != null) {
+                throw new IllegalArgumentException(
+                        "connector setting '" + key.strip() + "' is given twice, with other spacing");
+            }
         });
         return byName;
     }
@@ -97,13 +101,28 @@ public final class Connectors {
     }
 
     private static Connector open(Settings settings) {
-        return settings.flag("shared") ? new Shared(make(settings)) : make(settings);
+        boolean saysShared = settings.has("shared");
+        boolean shared = settings.flag("shared");
+        if (shared && settings.has("devices") && !settings.has("class")) {
+            throw settings.wrong(
+                    "devices", "cannot be given with shared = true, since no host reports a shared connector's");
+        }
+        Connector connector = make(settings);
+        if (saysShared && !shared && connector.shared()) {
+            throw settings.wrong("shared", "is false, but its class says that it is shared");
+        }
+        return shared ? new Shared(connector) : connector;
     }
 
     private static Connector make(Settings settings) {
         Optional<String> ownClass = settings.text("class");
         if (ownClass.isPresent()) {
-            return instantiate(ownClass.get(), settings);
+            Connector own = instantiate(ownClass.get(), settings);
+            if (settings.has("stores_ids") && settings.flag("stores_ids") != own.storesIds()) {
+                throw settings.wrong(
+                        "stores_ids", "is not obeyed by " + ownClass.get() + ", whose storesIds() decides");
+            }
+            return own;
         }
         Endpoint url = settings.url("url").orElseThrow(() -> settings.wrong("url", "is missing"));
         Connector connector = switch (url.scheme()) {

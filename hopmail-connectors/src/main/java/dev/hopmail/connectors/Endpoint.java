@@ -39,6 +39,8 @@ record Endpoint(String scheme, String host, int port, String target) {
             throw new IllegalArgumentException("must not hold a password; use token_file");
         } else if (url.getRawFragment() != null && url.getScheme().equalsIgnoreCase("modbus")) {
             throw new IllegalArgumentException("must end with the address or port; name the unit as in unit = 3");
+        } else if (url.getRawFragment() != null) {
+            throw new IllegalArgumentException("has a #, after which nothing would be sent; write it as %23");
         }
         Matcher parts = AUTHORITY.matcher(url.getRawAuthority());
         if (!parts.matches()) {

@@ -41,7 +41,14 @@ final class ModbusTcp implements Connector {
         if (!url.target().equals("/")) {
             throw settings.wrong("url", "must end with the address or port; name the unit as in unit = 3");
         }
-        line = new ModbusLine(url, settings.number("unit", 0, 255, 1), settings.timeout());
+        int unit = settings.number("unit", 0, 255, 1);
+        if (!settings.flag("allow_broadcast") && unit == 0) {
+            throw settings.wrong(
+                    "unit",
+                    "is 0, which a serial gateway sends to every unit on its line. Give the unit's own number, or set"
+                            + " allow_broadcast = true if you mean that or there is no gateway");
+        }
+        line = new ModbusLine(url, unit, settings.timeout());
         Set<Point> named = new HashSet<>();
         for (ModbusTable table : ModbusTable.values()) {
             settings.addresses(table.setting()).forEach((device, address) -> {

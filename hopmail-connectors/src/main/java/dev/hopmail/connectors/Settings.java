@@ -19,6 +19,11 @@ final class Settings {
         this.unread = new TreeMap<>(values);
     }
 
+    /** Whether it is set, and has yet to be read. */
+    boolean has(String key) {
+        return unread.containsKey(key);
+    }
+
     Optional<String> text(String key) {
         known.add(key);
         return Optional.ofNullable(unread.remove(key));

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.hopmail.api.Connector;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,6 +35,40 @@ public class ConnectorsTest {
                 .isEqualTo(Map.of("dnp3", new Own(Map.of("outstation", "12"))));
     }
 
+    @Test
+    void whatIsUnsafeIsTakenWithItsOption(@TempDir Path folder) throws IOException {
+        String token = Files.writeString(folder.resolve("token"), "secret").toString();
+
+        assertThat(Connectors.open(Map.of(
+                        "a.url",
+                        "modbus://127.0.0.1",
+                        "a.coils.x",
+                        "1",
+                        "a.unit",
+                        "0",
+                        "a.allow_broadcast",
+                        "true",
+                        "b.url",
+                        "http://gateway.invalid",
+                        "b.token_file",
+                        token,
+                        "b.allow_cleartext",
+                        "true",
+                        "c.url",
+                        "http://[::1]:8080",
+                        "c.token_file",
+                        token)))
+                .containsOnlyKeys("a", "b", "c");
+    }
+
+    @Test
+    void aSettingThatIsGivenTwiceIsRefused() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(
+                        () -> Connectors.open(Map.of("a.url", "http://127.0.0.1/1", "a.url ", "http://127.0.0.1/2")))
+                .withMessageContaining("given twice");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             url=http://127.0.0.1                                   | NAME.SETTING
@@ -41,7 +79,7 @@ public class ConnectorsTest {
             a.url=modbus://rtu:five                                | bad address or port
             a.url=http://me:secret@gate_way                        | must not hold a password
             a.url=gateway/breakers                                 | needs a scheme and an address
-            a.url=http://127.0.0.1 a.store_ids=true                | store_ids is not one of its settings: class, devices, read_url, shared, stores_ids
+            a.url=http://127.0.0.1 a.store_ids=true                | store_ids is not one of its settings: allow_cleartext, class, devices, read_url, shared, stores_ids
             a.url=http://127.0.0.1 a.stores_ids=yes                | true or false
             a.url=http://127.0.0.1 a.timeout_ms=5s                 | timeout_ms must be a whole number
             a.url=modbus://127.0.0.1                               | at least one device
@@ -50,6 +88,12 @@ public class ConnectorsTest {
             a.url=modbus://127.0.0.1 a.coils.x=1 a.stores_ids=true | stores_ids is not one of its settings
             a.url=modbus://127.0.0.1/3 a.coils.x=1                 | name the unit
             a.url=modbus://127.0.0.1?unit=3 a.coils.x=1            | name the unit
+            a.url=modbus://127.0.0.1 a.coils.x=1 a.unit=0          | allow_broadcast = true
+            a.url=http://gateway.invalid a.token_file=t            | allow_cleartext = true
+            a.url=https://gateway.invalid a.read_url=http://gateway.invalid a.token_file=t | allow_cleartext = true
+            a.url=http://127.0.0.1/breaker#7                       | write it as %23
+            a.url=http://127.0.0.1 a.shared=true a.devices=x       | devices cannot be given with shared
+            a.class=dev.hopmail.connectors.ConnectorsTest$Own a.stores_ids=true | stores_ids is not obeyed
             a.class=com.example.Dnp3                               | not on the host's class path
             a.class=java.lang.String                               | must be a public Connector
             """)

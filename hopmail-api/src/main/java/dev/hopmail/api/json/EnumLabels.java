@@ -16,6 +16,7 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.BeanDescription;
+import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
@@ -55,14 +56,16 @@ final class EnumLabels {
         }
     }
 
+    private final Class<?> type;
     private final Map<String, Enum<?>> byName = new LinkedHashMap<>();
     private final Map<String, Enum<?>> byLabel = new HashMap<>();
     private final Map<Enum<?>, Long> marks = new HashMap<>();
     /** Its annotations say what a text without a mark means, unless it is the name of a constant that has a label now. */
     private final boolean customised;
 
-    private EnumLabels(Class<?> type, boolean hasOwnReader) {
-        customised = hasOwnReader || Mapping.isCustomised(type);
+    private EnumLabels(Class<?> type) {
+        this.type = type;
+        customised = Mapping.isCustomised(type);
         for (Enum<?> constant : (Enum<?>[]) type.getEnumConstants()) {
             byName.put(constant.name(), constant);
             byLabel.put(constant.toString(), constant);
@@ -95,12 +98,16 @@ final class EnumLabels {
     }
 
     /** Gives null for any other type, and for an enum whose annotations choose its form in that place. */
-    static @Nullable EnumLabels of(Class<?> raw, Place place, boolean hasOwnReader) {
+    static @Nullable EnumLabels of(Class<?> raw, Place place) {
         // A constant with a body has a class of its own.
         Class<?> type = raw.isAnonymousClass() ? raw.getSuperclass() : raw;
-        return type.isEnum() && !Kinds.inJdk(type) && !choosesItsForm(type, place)
-                ? new EnumLabels(type, hasOwnReader)
-                : null;
+        return type.isEnum() && !Kinds.inJdk(type) && !choosesItsForm(type, place) ? new EnumLabels(type) : null;
+    }
+
+    /** Whether it is an enum with a constant that is written there as a label other than its name. */
+    static boolean hasLabels(Class<?> type, Place place) {
+        EnumLabels labels = of(type, place == Place.KEY ? place : Place.VALUE);
+        return labels != null && !labels.marks.isEmpty();
     }
 
     private static boolean choosesItsForm(Class<?> type, Place place) {
@@ -118,14 +125,12 @@ final class EnumLabels {
                 .toList();
     }
 
-    @Nullable
-    Enum<?> read(JsonParser in, DeserializationContext context) {
+    private @Nullable Enum<?> read(JsonParser in, DeserializationContext context) {
         return in.hasToken(JsonToken.VALUE_STRING) ? read(in.getString(), context) : null;
     }
 
     /** Gives null if the text is no constant's. */
-    @Nullable
-    Enum<?> read(String text, DeserializationContext context) {
+    private @Nullable Enum<?> read(String text, DeserializationContext context) {
         Enum<?> labelled = byLabel.get(text);
         if (context.getAttribute(SpareValues.class) instanceof SpareValues reading
                 && !reading.enums().isEmpty()) {
@@ -153,7 +158,6 @@ final class EnumLabels {
             return null;
         }
         if (named != null && labelled != null && !named.equals(labelled)) {
-            Class<?> type = named.getDeclaringClass();
             return context.reportInputMismatch(
                     type,
                     "\"%s\" is the label of %s.%s and the name of another constant; say which with @JsonProperty",
@@ -187,12 +191,12 @@ final class EnumLabels {
         }
 
         private ValueSerializer<?> marking(JavaType type, Place place, ValueSerializer<?> plain) {
-            EnumLabels labels = of(type.getRawClass(), place, false);
+            EnumLabels labels = of(type.getRawClass(), place);
             if (labels == null || labels.marks.isEmpty()) {
                 return plain;
             }
             labelsMet = true;
-            return labels.new Marking(plain);
+            return labels.new Marking(plain, place);
         }
 
         @Override
@@ -203,19 +207,28 @@ final class EnumLabels {
     }
 
     private final class Marking extends DelegatingSerializer {
-        Marking(ValueSerializer<?> plain) {
+        private final Place place;
+
+        Marking(ValueSerializer<?> plain, Place place) {
             super(plain);
+            this.place = place;
+        }
+
+        @Override
+        public ValueSerializer<?> createContextual(SerializationContext context, @Nullable BeanProperty property) {
+            UndeclaredForms.checkWrite(context.getConfig(), type, place, property);
+            return super.createContextual(context, property);
         }
 
         @Override
         protected ValueSerializer<Object> newDelegatingInstance(ValueSerializer<?> plain) {
-            return new Marking(plain);
+            return new Marking(plain, place);
         }
 
         @Override
         public @Nullable ValueSerializer<?> withFormatOverrides(SerializationConfig config, JsonFormat.Value format) {
             ValueSerializer<?> changed = getDelegatee().withFormatOverrides(config, format);
-            return changed == null ? null : new Marking(changed);
+            return changed == null ? null : new Marking(changed, place);
         }
 
         @Override
@@ -248,19 +261,19 @@ final class EnumLabels {
                 JavaType type,
                 BeanDescription.Supplier bean,
                 ValueDeserializer<?> plain) {
-            EnumLabels labels = of(type.getRawClass(), Place.VALUE, false);
+            EnumLabels labels = of(type.getRawClass(), Place.VALUE);
             return labels == null ? plain : labels.new Resolving(plain);
         }
 
         @Override
         public KeyDeserializer modifyKeyDeserializer(
                 DeserializationConfig config, JavaType type, KeyDeserializer plain) {
-            EnumLabels labels = of(type.getRawClass(), Place.KEY, false);
+            EnumLabels labels = of(type.getRawClass(), Place.KEY);
             return labels == null ? plain : labels.before(plain);
         }
     }
 
-    KeyDeserializer before(KeyDeserializer plain) {
+    private KeyDeserializer before(KeyDeserializer plain) {
         return new KeyDeserializer() {
             @Override
             public Object deserializeKey(String key, DeserializationContext context) {
