@@ -136,6 +136,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Values that come back as written](values.md) |
 | | [Values are declared, not guessed](declared-values.md) |
 | | [Connectors](connectors.md) |
+| | [A bridge's progress says whose it is](bridge-progress.md) |
 | | [Binding an effect to its host](bound-effects.md) |
 | | [Caveats that were wrong answers](safe-defaults.md) |
 | | [Finding hosts, and staying on one](knowing-the-fleet.md) |

@@ -23,12 +23,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
-import java.util.function.IntSupplier;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,45 +38,45 @@ public final class Bridge implements Executor, AutoCloseable {
     /** The memory that a record takes beside its content. */
     static final int RECORD_BYTES = 1 << 10;
 
-    /** Below it a bridge may go back to a release that does not read what waits on disk. */
-    static final int SIDINGS_LEVEL = 7;
-
     private static final long ERA_CHECK_NANOS = 5_000_000_000L;
 
     /**
      * How records become mail.
      *
-     * @param sender the name in the client's credentials
+     * @param prefix what its sources' names begin with
      * @param agent a template
      * @param kind a template, or null for raw bytes
      * @param skipsUnknown whether a record for an agent that does not exist is a dead letter, and does not wait
+     * @param takeOver the id of another owner whose progress it may go on from, or null
      */
     public record Settings(
-            String sender,
+            String prefix,
             String agent,
             @Nullable String kind,
             @Nullable String createAs,
             boolean skipsUnknown,
-            Path deadLetters) {}
+            Path deadLetters,
+            @Nullable String takeOver) {}
 
     /** Makes the client end all that it has of a source for an agent, unsettled, when it is next refused. */
     public interface Withdrawal {
         void withdraw(String source, long era, String agent);
     }
 
+    /** The notes that the cluster keeps for bridges. */
+    public interface Roster {
+        /** Replaces a note if it is the expected one, and gives the note as it then is. Empty stands for none. */
+        CompletableFuture<String> swap(String key, String expected, String next);
+    }
+
     /**
      * What a bridge needs of its client beyond the public interface.
      *
-     * @param level the cluster's, as far as the client has heard
-     * @param updateLevel brings that up to the roster's, and says whether it could
-     * @param lacksOnlyRestOfReplay whether a record that is too old fits all that its agent keeps
+     * @param cluster tells its cluster from every other, and stays the same across a restore
      */
-    public record Internals(
-            Withdrawal withdrawal,
-            IntSupplier level,
-            BooleanSupplier updateLevel,
-            Predicate<Receipt> lacksOnlyRestOfReplay) {}
+    public record Internals(Withdrawal withdrawal, Roster roster, String cluster) {}
 
+    /** {@code onKept} takes the place of {@code onSettled} if this disk has the only trace of the record's fate. */
     private record Sent(
             long serial,
             Inbound inbound,
@@ -87,7 +85,13 @@ public final class Bridge implements Executor, AutoCloseable {
             SourceRecord record,
             long era,
             @Nullable Hold hold,
-            Runnable onSettled) {
+            Runnable onSettled,
+            Runnable onKept) {
+        DeadLetters.Mail mail() {
+            String time = record.time() == null ? null : record.time().toString();
+            return new DeadLetters.Mail(source, place.boot(), place.epoch(), record.agent(), record.position(), time);
+        }
+
         SourceOrder.Key line() {
             return new SourceOrder.Key(place.topic(), record.agent());
         }
@@ -95,13 +99,14 @@ public final class Bridge implements Executor, AutoCloseable {
         Sent at(long position) {
             SourceRecord moved =
                     new SourceRecord(record.agent(), position, record.time(), record.payload(), record.traceparent());
-            return new Sent(serial, inbound, place, source, moved, era, hold, onSettled);
+            return new Sent(serial, inbound, place, source, moved, era, hold, onSettled, onKept);
         }
     }
 
     final Warnings warnings = new Warnings();
     final DeadLetters deadLetters;
     final Notebook notebook;
+    final RosterNotes roster;
 
     private final Client client;
     private final Settings settings;
@@ -112,16 +117,12 @@ public final class Bridge implements Executor, AutoCloseable {
     /** The unsettled records that the bridge has numbered, by their latest numbers. */
     private final SequencedMap<Long, Sent> numbered = new LinkedHashMap<>();
 
-    /** The last position that this run has saved. */
-    private final Positions saved = new Positions();
-
-    private final Acknowledged acknowledged = new Acknowledged(warnings);
     private final SourceOrder order = new SourceOrder();
     private final Map<String, Underway<Sent>> underway = new HashMap<>();
     private final Internals internals;
 
     private @Nullable Sidings sidings;
-    private boolean sidingsHaveOnlyCopy;
+    private Executor witness = Runnable::run;
     private boolean jammed;
     private long serials;
     private long eraCheckedAt = System.nanoTime();
@@ -142,6 +143,23 @@ public final class Bridge implements Executor, AutoCloseable {
         era = client.era().join();
         deadLetters = new DeadLetters(settings.deadLetters(), warnings);
         notebook = new Notebook(stateFolder(), warnings);
+        roster = new RosterNotes(internals.roster(), settings.prefix(), warnings);
+    }
+
+    /** {@code positions} has the options of one kind of broker that choose a record's source and position. */
+    Owner owner(List<String> positions) {
+        List<String> feeds = new ArrayList<>(List.of(settings.agent(), Objects.toString(settings.kind(), "")));
+        feeds.addAll(positions);
+        return new Owner(
+                Owner.digest(List.of(internals.cluster())),
+                Owner.digest(feeds),
+                settings.prefix(),
+                settings.takeOver());
+    }
+
+    /** The broker hears of a record that went to this disk, to wait or as a dead letter, only when that executor runs the step. */
+    void witnessWith(Executor executor) {
+        witness = executor;
     }
 
     Path stateFolder() {
@@ -150,18 +168,13 @@ public final class Bridge implements Executor, AutoCloseable {
 
     /** Lets records wait on disk, under that name. {@code resumes} is for a broker that does not keep them too. */
     void openSidings(String name, boolean resumes) throws IOException, InterruptedException {
-        sidingsHaveOnlyCopy = resumes;
         try {
             sidings = Sidings.open(
-                    stateFolder().resolve("waiting-" + name),
+                    PrivateFiles.makeFolder(stateFolder()).resolve("waiting-" + name),
                     resumes,
-                    this::mayHaveKeptOnlyCopies,
                     warnings,
                     resumes ? deadLetters::gap : Bridge::endToReadAgain,
                     this::sendFromDisk);
-            if (resumes) {
-                acknowledged.keepIn(stateFolder().resolve("delivered-" + name));
-            }
         } catch (IOException e) {
             // An earlier run may have left records there, which no later one must pass.
             if (resumes && Files.exists(stateFolder())) {
@@ -175,18 +188,6 @@ public final class Bridge implements Executor, AutoCloseable {
     private static void endToReadAgain(String file, String loss) {
         throw new UncheckedIOException(
                 new IOException(file + ": " + loss + "; start the bridge again, and it reads them from the broker"));
-    }
-
-    /**
-     * Whether any run may have begun to keep some in this era. A restore is a gap of its own. The server that this client
-     * has met may have missed the finalising, so only the roster's word rules it out.
-     */
-    boolean mayHaveKeptOnlyCopies() {
-        return mayKeepOnlyCopies() || !internals.updateLevel().getAsBoolean() || mayKeepOnlyCopies();
-    }
-
-    private boolean mayKeepOnlyCopies() {
-        return internals.level().getAsInt() >= SIDINGS_LEVEL;
     }
 
     long era() {
@@ -221,20 +222,23 @@ public final class Bridge implements Executor, AutoCloseable {
      * @param onSettled runs once the record has left memory, though it may wait on disk
      */
     void deliver(Inbound inbound, Supplier<Place> place, @Nullable Hold hold, Runnable onSettled) {
+        Runnable onKept = () -> witness.execute(onSettled);
         try {
-            submit(inbound, place.get(), hold, onSettled);
+            submit(inbound, place.get(), hold, onSettled, onKept);
         } catch (IllegalArgumentException e) {
             deadLetters.add("invalid", false, inbound, null, String.valueOf(e.getMessage()));
-            finish(hold, onSettled);
+            finish(hold, onKept);
         }
     }
 
-    private void submit(Inbound inbound, Place place, @Nullable Hold hold, Runnable onSettled) {
+    private void submit(Inbound inbound, Place place, @Nullable Hold hold, Runnable onSettled, Runnable onKept) {
         Payload payload = inbound.payload(kind == null ? "" : Limits.checkText("a kind's", kind.fill(inbound)));
         String source = sourceOf(place);
         SourceRecord record =
                 new SourceRecord(agent.fill(inbound), place.position(), place.time(), payload, inbound.traceparent());
-        Sent sent = new Sent(++serials, inbound, place, source, record, era, hold, onSettled);
+        Sent sent = new Sent(++serials, inbound, place, source, record, era, hold, onSettled, onKept);
+        // It refuses a bad boot id now, and not once the record has gone to disk.
+        var _ = place.declareTo(client.source(source, era));
         if (wasSkipped(sent)) {
             skipAgain(sent);
         } else if (sidings != null && sidings.has(record.agent())) {
@@ -245,10 +249,7 @@ public final class Bridge implements Executor, AutoCloseable {
     }
 
     private boolean wasSkipped(Sent sent) {
-        Place place = sent.place();
-        return (place.past() == Place.Past.MAYBE_REPLAYED || place.past() == Place.Past.REPLAYED)
-                && !place.unnumbered()
-                && deadLetters.hasSkipped(sent.source(), sent.record().agent(), place.position());
+        return !sent.place().unnumbered() && deadLetters.hasSkipped(sent.mail());
     }
 
     private void skipAgain(Sent sent) {
@@ -257,7 +258,7 @@ public final class Bridge implements Executor, AutoCloseable {
                 true,
                 sent,
                 "it was skipped before, when " + sent.record().agent() + " did not exist");
-        finish(sent.hold(), sent.onSettled());
+        finish(sent.hold(), sent.onKept());
     }
 
     private void finish(@Nullable Hold hold, Runnable onSettled) {
@@ -268,7 +269,7 @@ public final class Bridge implements Executor, AutoCloseable {
     }
 
     private String sourceOf(Place place) {
-        return Limits.checkName("a source's", settings.sender() + "/" + place.source());
+        return Limits.checkName("a source's", settings.prefix() + "/" + place.source());
     }
 
     private void start(Sent sent) {
@@ -289,7 +290,7 @@ public final class Bridge implements Executor, AutoCloseable {
                 sent.inbound().origin(),
                 record.traceparent(),
                 sent.inbound().bytes());
-        Objects.requireNonNull(sidings).add(line, sent.hold(), sent.onSettled());
+        Objects.requireNonNull(sidings).add(line, sent.hold(), sent.onKept());
     }
 
     private void sendFromDisk(Siding.Line line, Runnable onSettled) {
@@ -297,7 +298,7 @@ public final class Bridge implements Executor, AutoCloseable {
         Place place = line.place();
         SourceRecord record = new SourceRecord(
                 line.agent(), place.position(), place.time(), inbound.payload(line.kind()), line.traceparent());
-        Sent sent = new Sent(++serials, inbound, place, sourceOf(place), record, era, null, onSettled);
+        Sent sent = new Sent(++serials, inbound, place, sourceOf(place), record, era, null, onSettled, onSettled);
         if (wasSkipped(sent)) {
             skipAgain(sent);
         } else {
@@ -314,7 +315,8 @@ public final class Bridge implements Executor, AutoCloseable {
         if (sent.place().unnumbered()) {
             numbered.put(sent.record().position(), sent);
         }
-        Source source = client.source(sent.source(), era).retrying(this::keepsTrying);
+        Source source =
+                sent.place().declareTo(client.source(sent.source(), era)).retrying(this::keepsTrying);
         var _ = (settings.createAs() == null ? source : source.creating(settings.createAs()))
                 .send(sent.record())
                 .thenAccept(receipt -> execute(() -> ended(sent, receipt)));
@@ -363,20 +365,12 @@ public final class Bridge implements Executor, AutoCloseable {
         if (!records.refused(onDisk ? 0 : sidings.agents()) || !(onDisk ? sidings.crowded() : jammed)) {
             return;
         }
-        if (!onDisk && sidingsHaveOnlyCopy && !mayKeepOnlyCopies()) {
-            warnings.add(
-                    "aside",
-                    "Records for " + name + " may hold up others. They can wait in " + stateFolder()
-                            + " only after: hopmail upgrade finalize");
-        } else {
-            records.withdraw();
-            records.records().stream()
-                    .map(Sent::source)
-                    .distinct()
-                    .forEach(source -> internals.withdrawal().withdraw(source, era, name));
-            warnings.add(
-                    "aside", "Records for " + name + " now wait in " + stateFolder() + ", so that others can pass");
-        }
+        records.withdraw();
+        records.records().stream()
+                .map(Sent::source)
+                .distinct()
+                .forEach(source -> internals.withdrawal().withdraw(source, era, name));
+        warnings.add("aside", "Records for " + name + " now wait in " + stateFolder() + ", so that others can pass");
     }
 
     private void returned(Sent sent) {
@@ -417,71 +411,44 @@ public final class Bridge implements Executor, AutoCloseable {
             return;
         }
         // Another bridge may have given the same number to an equal record.
-        if (unnumbered && (hasPassed(receipt) || receipt.status() == Receipt.Status.DUPLICATE)) {
+        if (unnumbered && hasPassed(receipt)) {
             sendAboveLast(sent);
             return;
         } else if (unnumbered) {
             numbered.remove(sent.record().position());
         }
-        if (receipt.acknowledged() && !unnumbered) {
-            acknowledged.add(era, sent.source(), sent.record());
-        }
-        if (receipt.status() == Receipt.Status.SAVED || isOwnRepeat(sent, receipt)) {
-            saved.put(sent.source(), sent.record().agent(), sent.record().position());
-        } else if (problem == Problem.TOO_OLD && isKnownReplay(sent, receipt)) {
-            reportDuplicate(sent, receipt);
-        } else if (problem != null) {
-            // Another bridge may save a skipped record, once its agent exists.
-            boolean mayHaveActed = receipt.status() == Receipt.Status.UNKNOWN || !Source.settles(receipt);
-            keep(problem.name().toLowerCase(Locale.ROOT).replace('_', '-'), mayHaveActed, sent, receipt.detail());
-        } else {
-            reportDuplicate(sent, receipt);
-        }
-        finish(sent.hold(), sent.onSettled());
+        report(sent, receipt);
+        finish(sent.hold(), problem != null || receipt.missed() > 0 ? sent.onKept() : sent.onSettled());
         fellowsOf(sent).settled(sent.serial());
         leave(sent);
     }
 
-    /** Whether the bridge has the evidence that its agent lacks. */
-    private boolean isKnownReplay(Sent sent, Receipt receipt) {
-        return acknowledged.has(era, sent.source(), sent.record())
-                || (sent.place().past() == Place.Past.REPLAYED
-                        && internals.lacksOnlyRestOfReplay().test(receipt));
-    }
-
-    /** A call that timed out may have been saved. Its agent cannot have had a position before a lower one. */
-    private boolean isOwnRepeat(Sent sent, Receipt receipt) {
-        return (receipt.status() == Receipt.Status.DUPLICATE
-                        || internals.lacksOnlyRestOfReplay().test(receipt))
-                && sent.place().past() != Place.Past.MAYBE_REUSED
-                && sent.record().position()
-                        > saved.getOr(sent.source(), sent.record().agent(), Long.MAX_VALUE);
-    }
-
-    private void keep(String code, boolean mayHaveActed, Sent sent, String detail) {
-        SourceRecord record = sent.record();
-        String time = record.time() == null ? null : record.time().toString();
-        DeadLetters.Mail mail = new DeadLetters.Mail(sent.source(), record.agent(), record.position(), time);
-        deadLetters.add(code, mayHaveActed, sent.inbound(), mail, detail);
-    }
-
-    private void reportDuplicate(Sent sent, Receipt receipt) {
-        String had =
-                sent.record().agent() + " has had position " + sent.record().position();
-        if (sent.place().past() == Place.Past.NEW) {
-            keep("repeated", true, sent, had + "; its publisher sent it twice, or its counter has started again");
-        } else if (sent.place().past() == Place.Past.MAYBE_REUSED && hasPassed(receipt)) {
-            keep("too-old", true, sent, had + ", perhaps with a record that the broker has since lost");
-        } else {
-            warnings.add("duplicate", "Not applied again: " + sent.inbound().origin() + ": " + had);
+    private void report(Sent sent, Receipt receipt) {
+        Problem problem = receipt.problem();
+        if (problem != null) {
+            // Another bridge may save a skipped record, once its agent exists.
+            boolean mayHaveActed = receipt.status() == Receipt.Status.UNKNOWN || !Source.settles(receipt);
+            keep(problem.name().toLowerCase(Locale.ROOT).replace('_', '-'), mayHaveActed, sent, receipt.detail());
+        } else if (receipt.status() == Receipt.Status.DUPLICATE) {
+            warnings.add(
+                    "duplicate",
+                    "Not applied again: " + sent.inbound().origin() + ": "
+                            + sent.record().agent() + " has had position "
+                            + sent.record().position());
+        }
+        if (receipt.missed() > 0) {
+            deadLetters.jump(sent.inbound(), sent.mail(), receipt.missed());
         }
     }
 
-    /** Whether its position had passed, and it is not known to be the record that was saved there. */
+    private void keep(String code, boolean mayHaveActed, Sent sent, String detail) {
+        deadLetters.add(code, mayHaveActed, sent.inbound(), sent.mail(), detail);
+    }
+
     private static boolean hasPassed(Receipt receipt) {
-        return receipt.problem() == Problem.NUMBER_REUSED
-                || receipt.problem() == Problem.TOO_OLD
-                || (receipt.acknowledged() && !receipt.detail().isEmpty());
+        return receipt.status() == Receipt.Status.DUPLICATE
+                || receipt.problem() == Problem.NUMBER_REUSED
+                || receipt.problem() == Problem.TOO_OLD;
     }
 
     /** An earlier run's clock may have been ahead. The agent's later records go again too, so that the newest comes last. */
@@ -514,12 +481,18 @@ public final class Bridge implements Executor, AutoCloseable {
                     return client;
                 })
                 .thenCompose(Client::era)
-                .thenAccept(present -> execute(() -> {
-                    if (present > era) {
-                        throw new HopmailException(
-                                Problem.WENT_BACK, "the cluster was restored, and may lack records that were settled");
-                    }
-                }));
+                .thenAccept(present -> execute(() -> requireEra(present)));
+    }
+
+    void requireSameEra() {
+        requireEra(client.era().join());
+    }
+
+    private void requireEra(long present) {
+        if (present > era) {
+            throw new HopmailException(
+                    Problem.WENT_BACK, "the cluster was restored, and may lack records that were settled");
+        }
     }
 
     /** Runs a task in {@link #settle}. From any thread. */
@@ -548,7 +521,6 @@ public final class Bridge implements Executor, AutoCloseable {
 
     private void runSettled() {
         deadLetters.sync();
-        acknowledged.write();
         if (sidings != null) {
             sidings.sync();
         }

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
@@ -23,9 +24,15 @@ final class DeadLetters implements AutoCloseable {
     @JsonInclude(JsonInclude.Include.NON_NULL)
     record Mail(
             String source,
+            @Nullable String boot,
+            @Nullable Long epoch,
             String agent,
             long position,
-            @Nullable String time) {}
+            @Nullable String time) {
+        String series() {
+            return Place.series(source, boot, epoch);
+        }
+    }
 
     /** Its {@code acted} is "never" or "maybe". */
     record Line(
@@ -52,15 +59,16 @@ final class DeadLetters implements AutoCloseable {
     DeadLetters(Path path, Warnings warnings) throws IOException {
         this.path = path;
         this.warnings = warnings;
+        if (Files.exists(path) && !Files.isRegularFile(path)) {
+            throw new IllegalArgumentException("--dead-letters must name a regular file, and " + path + " is none");
+        }
         open().close();
+        PrivateFiles.closeToOthers(path);
         catchUp();
     }
 
     private FileOutputStream open() throws IOException {
-        if (Files.notExists(path)) {
-            new FileOutputStream(path.toFile(), true).close();
-            Notebook.syncNames(path.toRealPath().resolveSibling("."));
-        }
+        PrivateFiles.makeFile(path);
         return new FileOutputStream(path.toFile(), true);
     }
 
@@ -98,16 +106,15 @@ final class DeadLetters implements AutoCloseable {
 
     private void noteSkip(Line line) {
         Mail mail = line.mail();
-        if (mail != null
-                && UNKNOWN_AGENT.equals(line.code())
-                && !hasSkipped(mail.source(), mail.agent(), mail.position())) {
-            skipped.put(mail.source(), mail.agent(), mail.position());
+        if (mail != null && UNKNOWN_AGENT.equals(line.code()) && !hasSkipped(mail)) {
+            skipped.put(mail.series(), mail.agent(), mail.position());
         }
     }
 
-    /** Whoever reads the file may have delivered such a record in another way. */
-    boolean hasSkipped(String source, String agent, long position) {
-        return position <= skipped.getOr(source, agent, Long.MIN_VALUE);
+    /** Whoever reads the file may have delivered such a record in another way. The lines of release 0.6.0 name no epoch. */
+    boolean hasSkipped(Mail mail) {
+        return Stream.of(mail.series(), Place.series(mail.source(), mail.boot(), null))
+                .anyMatch(series -> mail.position() <= skipped.getOr(series, mail.agent(), Long.MIN_VALUE));
     }
 
     /** A full disk or a power cut may have left one, whose record comes again. */
@@ -122,6 +129,14 @@ final class DeadLetters implements AutoCloseable {
 
     void add(String code, boolean mayHaveActed, Inbound record, @Nullable Mail mail, String detail) {
         write(code, mayHaveActed, record.origin(), detail, mail, record.bytes());
+    }
+
+    /** Its publisher's counter has jumped over that many positions just before that one. */
+    void jump(Inbound record, Mail mail, long missed) {
+        String detail = mail.source() + " has jumped to position " + mail.position() + ", so " + mail.agent()
+                + " has missed " + (missed == 1 ? "position " : "positions " + (mail.position() - missed) + " to ")
+                + (mail.position() - 1);
+        write("gap", true, record.origin(), detail, null, null);
     }
 
     /** Some records may never reach the bridge. */

@@ -9,79 +9,81 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * A committed offset, with a note of what it means. Its leader epoch is in the note too, since a consumer that found it in
  * its own field would wait for a new topic to reach it.
  *
- * <p>A bridge of 0.5.0 trusts any note that is not of its own form, as an operator's. So more facts are joined to the topic's
- * id, which makes that bridge replay the whole topic. For a source that predates its id that would double every record, so
- * its note has only a zero before the era.
+ * <p>A bridge of 0.6.0 trusts any note that is not of its own form, as an operator's. So a note has that form, but ends with
+ * a number too large for that bridge, which stops it.
  *
+ * @param owner as {@link Owner#id} gives it, or empty in a note of 0.6.0
  * @param rewoundTo the earliest time that the partition has been rewound to in this era, or {@link #NEVER}
- * @param reusedFrom from where Kafka is using offsets again, after cutting its log
- * @param reusedBelow up to where
+ * @param reach how far a bridge has read, which is far past the offset while one record waits, or {@link #NO_REACH}
  * @param predatesId whether its source was named before the topic had an id
  */
 record KafkaBookmark(
         OffsetAndMetadata place,
+        String owner,
         String topicId,
         long era,
         long rewoundTo,
-        long reusedFrom,
-        long reusedBelow,
+        OffsetAndMetadata reach,
         boolean predatesId) {
     static final long NEVER = Long.MAX_VALUE;
+    static final OffsetAndMetadata NO_REACH = new OffsetAndMetadata(0);
 
-    private static final Pattern NOTE = Pattern.compile("hopmail (?<topic>[^\\s,]+)(?:,rewound=(?<rewound>\\d+))?"
-            + "(?:,reused=(?<from>\\d+)-(?<reused>\\d+))? (?<predates>0)?(?<era>\\d+)(?: (?<epoch>\\d+))?");
+    private static final String END = " " + "9".repeat(20);
+    private static final Pattern NOTE = Pattern.compile("hopmail (?<topic>[^\\s,;]+);owner=(?<owner>[^\\s,;]+)"
+            + ";era=(?<era>\\d{1,18})(?:;epoch=(?<epoch>\\d{1,9}))?(?:;rewound=(?<rewound>\\d{1,18}))?"
+            + "(?:;read=(?<read>\\d{1,18})@(?<readEpoch>\\d{1,9}))?(?<predates>;predates-id)?" + END);
+    private static final Pattern NOTE_OF_0_6_0 =
+            Pattern.compile("hopmail (?<topic>[^\\s,]+)(?:,rewound=(?<rewound>\\d{1,18}))?(?:,reused=\\d+-\\d+)?"
+                    + " (?<predates>0)?(?<era>\\d{1,18})(?: (?<epoch>\\d{1,9}))?");
 
     /** Empty if an operator has set it. */
     static Optional<KafkaBookmark> of(OffsetAndMetadata stored) {
         Matcher note = NOTE.matcher(stored.metadata());
-        if (!note.matches()) {
+        boolean owned = note.matches();
+        if (!owned && !note.usePattern(NOTE_OF_0_6_0).matches()) {
             return Optional.empty();
         }
         return Optional.of(new KafkaBookmark(
                 new OffsetAndMetadata(stored.offset(), number(note, "epoch").map(Long::intValue), ""),
+                owned ? note.group("owner") : "",
                 note.group("topic"),
                 number(note, "era").orElseThrow(),
                 number(note, "rewound").orElse(NEVER),
-                number(note, "from").orElse(0L),
-                number(note, "reused").orElse(0L),
+                owned && note.group("read") != null ? reachOf(note.group("read"), note.group("readEpoch")) : NO_REACH,
                 note.group("predates") != null));
+    }
+
+    static OffsetAndMetadata reachOf(String offset, String epoch) {
+        return new OffsetAndMetadata(Long.parseLong(offset), Optional.of(Integer.valueOf(epoch)), "");
     }
 
     private static Optional<Long> number(Matcher note, String group) {
         return Optional.ofNullable(note.group(group)).map(Long::valueOf);
     }
 
-    KafkaBookmark(OffsetAndMetadata place, String topicId, long era, long rewoundTo, boolean predatesId) {
-        this(place, topicId, era, rewoundTo, 0, 0, predatesId);
-    }
-
     KafkaBookmark at(OffsetAndMetadata next) {
-        return new KafkaBookmark(next, topicId, era, rewoundTo, reusedFrom, reusedBelow, predatesId);
+        return new KafkaBookmark(next, owner, topicId, era, rewoundTo, reach, predatesId);
     }
 
-    KafkaBookmark reusing(long from, long below) {
-        return below <= from
-                ? this
-                : new KafkaBookmark(
-                        place,
-                        topicId,
-                        era,
-                        rewoundTo,
-                        reusedBelow == 0 ? from : Math.min(from, reusedFrom),
-                        Math.max(below, reusedBelow),
-                        predatesId);
+    KafkaBookmark reaching(OffsetAndMetadata furthest) {
+        return new KafkaBookmark(place, owner, topicId, era, rewoundTo, furthest, predatesId);
     }
 
-    boolean isReused(long offset) {
-        return offset >= reusedFrom && offset < reusedBelow;
+    /** A run that reads again what an earlier one has read keeps that one's reach. */
+    KafkaBookmark havingRead(OffsetAndMetadata next) {
+        return next.leaderEpoch().isPresent() && next.offset() > reach.offset() ? reaching(next) : this;
     }
 
     OffsetAndMetadata stored() {
-        String facts = (rewoundTo == NEVER ? "" : ",rewound=" + rewoundTo)
-                + (reusedBelow <= place.offset() ? "" : ",reused=" + reusedFrom + "-" + reusedBelow);
+        String read = reach.leaderEpoch()
+                .filter(_ -> reach.offset() > place.offset())
+                .map(epoch -> ";read=" + reach.offset() + "@" + epoch)
+                .orElse("");
         return new OffsetAndMetadata(
                 place.offset(),
-                "hopmail " + topicId + (predatesId ? " 0" : facts + " ") + era
-                        + place.leaderEpoch().map(epoch -> " " + epoch).orElse(""));
+                "hopmail " + topicId + ";owner=" + owner + ";era=" + era
+                        + place.leaderEpoch().map(epoch -> ";epoch=" + epoch).orElse("")
+                        + (rewoundTo == NEVER ? "" : ";rewound=" + rewoundTo) + read
+                        + (predatesId ? ";predates-id" : "") + END);
     }
 }

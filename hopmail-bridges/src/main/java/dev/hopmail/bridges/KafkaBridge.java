@@ -16,17 +16,25 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads topics as a member of a consumer group. Each partition is a source, and its offsets are the positions. */
+/** Reads topics as a member of a consumer group. Each partition is a source, whose positions are its leader epochs and offsets. */
 public final class KafkaBridge {
     private static final Duration PAUSE = Duration.ofSeconds(1);
     private static final int MOST_FETCHED_BYTES = 32 << 20;
 
     /** What the promise rests on. */
-    private static final Map<String, String> FIXED = Map.of("enable.auto.commit", "false", "auto.offset.reset", "none");
+    private static final Map<String, String> FIXED = Map.of(
+            "enable.auto.commit",
+            "false",
+            "auto.offset.reset",
+            "none",
+            "key.deserializer",
+            ByteArrayDeserializer.class.getName(),
+            "value.deserializer",
+            ByteArrayDeserializer.class.getName());
 
     /**
      * What to read.
@@ -40,7 +48,23 @@ public final class KafkaBridge {
             String group,
             Map<String, String> properties,
             @Nullable Instant rewindTo,
-            boolean acceptsCompaction) {
+            boolean acceptsCompaction,
+            boolean allowsCleartext) {
+        public Settings {
+            if (group.isBlank()) {
+                throw new IllegalArgumentException("--group needs a name");
+            }
+            Map<String, String> fixed = new HashMap<>(FIXED);
+            fixed.put("bootstrap.servers", brokers);
+            fixed.put("group.id", group);
+            KafkaProperties.check(properties, fixed, allowsCleartext);
+        }
+
+        /** Under which a bridge's folder has the id of a topic that it has read. */
+        String noteKey(String topic) {
+            return "kafka " + group + " " + topic;
+        }
+
         Map<String, Object> config(String addresses, int partitions) {
             // A poll unpacks all its records, and each paused partition keeps its last fetch.
             Map<String, Object> config = new HashMap<>(Map.of(
@@ -70,6 +94,7 @@ public final class KafkaBridge {
     private final Map<TopicPartition, Long> waitingBytes = new HashMap<>();
     private final Function<Map<String, Object>, Admin> admins;
     private final Function<Map<String, Object>, Consumer<byte[], byte[]>> consumers;
+    private final Map<String, String> notedIds = new HashMap<>();
     private boolean ready;
 
     public KafkaBridge(Bridge bridge, Settings settings) {
@@ -126,33 +151,53 @@ public final class KafkaBridge {
                 check(admin, topic, topics.ids().get(topic));
             }
             if (topics.ids().isEmpty()) {
+                noteIds(topics);
                 return;
             }
-            try (Consumer<byte[], byte[]> consumer =
-                    consumers.apply(settings.config(brokers.addresses(), topics.partitions()))) {
+            try (Consumer<byte[], byte[]> consumer = consumers.apply(
+                    settings.config(brokers.addresses(), topics.partitions().size()))) {
+                KafkaSession session =
+                        new KafkaSession(bridge, settings, brokers, admin, consumer, topics.ids(), waitingBytes);
+                session.requireOwnOffsets(topics);
+                noteIds(topics);
                 if (!ready) {
                     ready = true;
                     onReady.run();
                 }
-                new KafkaSession(bridge, settings, brokers, admin, consumer, topics.ids(), waitingBytes).serve();
+                session.serve();
             }
         }
     }
 
-    /** Kafka deletes a group's offsets with their topic, so only the notebook can tell that there was another. */
     private void check(Admin admin, String topic, @Nullable Uuid id) throws IOException, InterruptedException {
         if (id == null) {
             object("there is no topic " + topic + " at " + settings.brokers());
         } else if (!settings.acceptsCompaction()) {
             checkCompaction(admin, topic);
         }
-        String key = "kafka " + settings.group() + " " + topic;
-        String before = bridge.notebook.get(key);
-        String now = Objects.toString(id, "");
-        if (!before.isEmpty() && !before.equals(now)) {
+    }
+
+    /** Kafka deletes a group's offsets with their topic, so only the bridge's notes can tell that there was another. */
+    private void noteIds(KafkaTopics topics) throws InterruptedException {
+        for (String topic : settings.topics()) {
+            String id = Objects.toString(topics.ids().get(topic), "");
+            if (!id.equals(notedIds.get(topic))) {
+                noteId(topic, id);
+                notedIds.put(topic, id);
+            }
+        }
+    }
+
+    /** The roster's note outlasts this disk. The folder's outlasts a restore, and a change of the brokers' addresses. */
+    private void noteId(String topic, String id) throws InterruptedException {
+        String folderKey = settings.noteKey(topic);
+        String rosterKey = "kafka/" + Owner.digest(List.of(settings.brokers(), settings.group(), topic));
+        String inRoster = bridge.roster.get(rosterKey);
+        if (!List.of("", id).containsAll(List.of(inRoster, bridge.notebook.get(folderKey)))) {
             bridge.deadLetters.gap(topic, "the topic was deleted or made anew, and whatever was unread in it is gone");
         }
-        bridge.notebook.put(key, now);
+        bridge.notebook.put(folderKey, id);
+        RosterNotes.await(bridge.roster.swap(rosterKey, inRoster, id));
     }
 
     private void checkCompaction(Admin admin, String topic) throws IOException, InterruptedException {
@@ -163,9 +208,11 @@ public final class KafkaBridge {
                                 + " is compacted, so Kafka may remove a record before it is read, and leave no trace;"
                                 + " set its cleanup.policy to delete, or give --accept-compaction if only each key's latest record matters");
             }
-        } catch (ApiException e) {
-            // A reader needs no right to see a topic's settings.
-            bridge.warnings.add("policy", "Cannot tell whether " + topic + " is compacted: " + e.getMessage());
+        } catch (AuthorizationException _) {
+            // Kafka's usual rights for a consumer leave this one out.
+            object("the bridge may not read the settings of " + topic
+                    + ", so it cannot tell whether compaction removes records unseen;"
+                    + " grant it DescribeConfigs on that topic, or give --accept-compaction");
         }
     }
 

@@ -21,7 +21,6 @@ final class KafkaPartition {
     private final Bridge bridge;
     private final TopicPartition partition;
     private final KafkaBookmark start;
-    private final long unchangedBelow;
     private final String name;
     private final String source;
     private final SequencedSet<OffsetAndMetadata> unsettled = new LinkedHashSet<>();
@@ -30,8 +29,7 @@ final class KafkaPartition {
     @Nullable
     OffsetAndMetadata committed;
 
-    KafkaPartition(Bridge bridge, TopicPartition partition, KafkaBookmark start, long unchangedBelow) {
-        this.unchangedBelow = unchangedBelow;
+    KafkaPartition(Bridge bridge, TopicPartition partition, KafkaBookmark start) {
         this.bridge = bridge;
         this.partition = partition;
         this.start = start;
@@ -46,13 +44,9 @@ final class KafkaPartition {
         next = offset;
     }
 
-    OffsetAndMetadata next() {
-        return next;
-    }
-
     /** Whoever starts here passes no unsettled record. */
     KafkaBookmark safe() {
-        return start.at(unsettled.isEmpty() ? next : unsettled.getFirst());
+        return start.at(unsettled.isEmpty() ? next : unsettled.getFirst()).havingRead(next);
     }
 
     static long weight(ConsumerRecord<byte[], byte[]> record) {
@@ -71,13 +65,12 @@ final class KafkaPartition {
                 record.value(),
                 field -> part(record, field));
         Instant time = record.timestamp() > 0 ? Instant.ofEpochMilli(record.timestamp()) : null;
-        Place.Past past = start.isReused(offset)
-                ? Place.Past.MAYBE_REUSED
-                : offset < unchangedBelow ? Place.Past.REPLAYED : Place.Past.MAYBE_REPLAYED;
+        // Kafka's oldest record formats have no leader epoch, and come before all that have.
+        long epoch = record.leaderEpoch().orElse(0);
         OffsetAndMetadata place = new OffsetAndMetadata(offset, record.leaderEpoch(), "");
         unsettled.add(place);
         Hold hold = new Hold(this, () -> unsettled.remove(place));
-        bridge.deliver(inbound, () -> new Place(name, source, offset, time, past), hold, onSettled);
+        bridge.deliver(inbound, () -> new Place(name, source, null, epoch, null, offset, time), hold, onSettled);
     }
 
     private static @Nullable String part(ConsumerRecord<byte[], byte[]> record, String name) {

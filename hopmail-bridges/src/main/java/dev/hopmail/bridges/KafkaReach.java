@@ -1,11 +1,7 @@
 package dev.hopmail.bridges;
 
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Optional;
-import java.util.SequencedMap;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
@@ -16,89 +12,62 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 
-/** Notes how far each partition has been read, which is far past its committed offset while one record waits. */
+/** Finds out, without waiting, for which partitions Kafka can now say whether it still has all that bridges have read. */
 final class KafkaReach {
     private static final int CHECK_MILLIS = 10_000;
-    private static final Pattern NOTE = Pattern.compile("(\\d{1,18}) (\\d{1,9})");
+    private static final Pattern NOTE_OF_0_6_0 = Pattern.compile("(\\d{1,18}) (\\d{1,9})");
 
-    private final Notebook notebook;
-    private final String group;
-    private final Map<String, Uuid> topicIds;
-    private final SequencedMap<TopicPartition, String> unwritten = new LinkedHashMap<>();
+    private final Admin admin;
     private final Map<TopicPartition, KafkaFuture<ListOffsetsResultInfo>> ends = new HashMap<>();
 
-    KafkaReach(Notebook notebook, String group, Map<String, Uuid> topicIds) {
-        this.notebook = notebook;
-        this.group = group;
-        this.topicIds = topicIds;
+    KafkaReach(Admin admin) {
+        this.admin = admin;
+    }
+
+    /** Release 0.6.0 kept the reach in its own folder. */
+    static OffsetAndMetadata of(KafkaBookmark mark, Notebook notebook, String group, TopicPartition partition) {
+        if (!mark.owner().isEmpty()) {
+            return mark.reach();
+        }
+        Matcher note = NOTE_OF_0_6_0.matcher(
+                notebook.get("kafka " + group + " " + mark.topicId() + " " + partition.partition()));
+        return note.matches() ? KafkaBookmark.reachOf(note.group(1), note.group(2)) : KafkaBookmark.NO_REACH;
     }
 
     /**
-     * The notes of those partitions that can be started now. A consumer would wait for one that is down, and for ever for an
-     * epoch that Kafka has lost, so such a note has none.
+     * Those of the reaches whose partitions can be started now. A consumer would wait for one that is down, and for ever for
+     * an epoch that Kafka has lost, so such a reach comes back with none.
      */
-    Map<TopicPartition, OffsetAndMetadata> ofReady(Set<TopicPartition> partitions, Admin admin)
+    Map<TopicPartition, OffsetAndMetadata> ofReady(Map<TopicPartition, OffsetAndMetadata> reaches)
             throws InterruptedException {
-        Map<TopicPartition, OffsetAndMetadata> notes = new HashMap<>();
+        Map<TopicPartition, OffsetAndMetadata> ready = new HashMap<>();
         Map<TopicPartition, OffsetSpec> unasked = new HashMap<>();
-        ends.keySet().retainAll(partitions);
-        for (TopicPartition partition : partitions) {
-            OffsetAndMetadata note = of(partition);
+        ends.keySet().retainAll(reaches.keySet());
+        for (var entry : reaches.entrySet()) {
+            TopicPartition partition = entry.getKey();
+            OffsetAndMetadata reach = entry.getValue();
             KafkaFuture<ListOffsetsResultInfo> end = ends.get(partition);
-            if (note.offset() == 0) {
-                notes.put(partition, note);
+            if (reach.offset() == 0) {
+                ready.put(partition, reach);
             } else if (end == null || end.isCompletedExceptionally()) {
                 unasked.put(partition, OffsetSpec.latest());
             } else if (end.isDone()) {
                 ends.remove(partition);
-                notes.put(
+                ready.put(
                         partition,
                         KafkaTopics.await(end)
                                 .leaderEpoch()
-                                .map(epoch -> epoch < note.leaderEpoch().orElseThrow()
-                                        ? new OffsetAndMetadata(note.offset())
-                                        : note)
-                                .orElse(new OffsetAndMetadata(0)));
+                                .map(epoch -> epoch < reach.leaderEpoch().orElseThrow()
+                                        ? new OffsetAndMetadata(reach.offset())
+                                        : reach)
+                                .orElse(KafkaBookmark.NO_REACH));
             }
         }
         if (!unasked.isEmpty()) {
             ListOffsetsResult asked = admin.listOffsets(unasked, new ListOffsetsOptions().timeoutMs(CHECK_MILLIS));
             unasked.keySet().forEach(partition -> ends.put(partition, asked.partitionResult(partition)));
         }
-        return notes;
-    }
-
-    /** For when a cut has been told, so that the next run does not tell it again. */
-    void forget(TopicPartition partition) {
-        unwritten.put(partition, "");
-    }
-
-    private OffsetAndMetadata of(TopicPartition partition) {
-        Matcher note = NOTE.matcher(unwritten.getOrDefault(partition, notebook.get(key(partition))));
-        return note.matches()
-                ? new OffsetAndMetadata(Long.parseLong(note.group(1)), Optional.of(Integer.valueOf(note.group(2))), "")
-                : new OffsetAndMetadata(0);
-    }
-
-    void readUpTo(TopicPartition partition, OffsetAndMetadata next) {
-        OffsetAndMetadata before = of(partition);
-        int epoch = next.leaderEpoch().orElse(-1);
-        if (epoch > before.leaderEpoch().orElse(-1) || (epoch >= 0 && next.offset() > before.offset())) {
-            unwritten.put(partition, next.offset() + " " + epoch);
-        }
-    }
-
-    /** Each takes a sync, so partitions take turns. */
-    void writeOne() {
-        Map.Entry<TopicPartition, String> note = unwritten.pollFirstEntry();
-        if (note != null) {
-            notebook.put(key(note.getKey()), note.getValue());
-        }
-    }
-
-    private String key(TopicPartition partition) {
-        return "kafka " + group + " " + topicIds.get(partition.topic()) + " " + partition.partition();
+        return ready;
     }
 }

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -22,6 +23,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** One stay in a consumer group. It ends when a topic comes or goes, since offsets then mean other records. */
@@ -30,6 +32,8 @@ final class KafkaSession implements ConsumerRebalanceListener {
     private static final long MOST_BYTES_A_ROUND = 10 << 20;
     private static final long COMMIT_NANOS = 200_000_000;
     private static final long TOPIC_CHECK_NANOS = 5_000_000_000L;
+    private static final String UNMARKED_GROUP = "group";
+    private static final Duration OWNER_CHECK_WAIT = Duration.ofMillis(500);
 
     private final Bridge bridge;
     private final KafkaBridge.Settings settings;
@@ -37,6 +41,7 @@ final class KafkaSession implements ConsumerRebalanceListener {
     private final Admin admin;
     private final Consumer<byte[], byte[]> consumer;
     private final Map<String, Uuid> topicIds;
+    private final Owner owner;
     private final KafkaReach reach;
     private final Set<TopicPartition> unstarted = new HashSet<>();
     private final Map<TopicPartition, KafkaPartition> started = new HashMap<>();
@@ -45,6 +50,7 @@ final class KafkaSession implements ConsumerRebalanceListener {
 
     private long committedAt = System.nanoTime();
     private long topicsCheckedAt = System.nanoTime();
+    private long ownersCheckedAt = System.nanoTime();
 
     KafkaSession(
             Bridge bridge,
@@ -61,7 +67,53 @@ final class KafkaSession implements ConsumerRebalanceListener {
         this.consumer = consumer;
         this.topicIds = topicIds;
         this.waitingBytes = waitingBytes;
-        reach = new KafkaReach(bridge.notebook, settings.group(), topicIds);
+        reach = new KafkaReach(admin);
+        owner = bridge.owner(List.of());
+    }
+
+    /** Before the bridge joins the group, which would take partitions from their owner. */
+    void requireOwnOffsets(KafkaTopics topics) throws IOException {
+        Map<TopicPartition, OffsetAndMetadata> stored = consumer.committed(topics.partitions());
+        requireOwn(stored);
+        // Release 0.6.0 named no owner, so only its folder shows that this bridge succeeds it.
+        for (TopicPartition partition : stored.keySet()) {
+            if (bookmarkIn(stored, partition)
+                            .filter(mark -> mark.owner().isEmpty())
+                            .isPresent()
+                    && bridge.notebook.get(settings.noteKey(partition.topic())).isEmpty()
+                    && !UNMARKED_GROUP.equals(owner.predecessor())) {
+                throw new IOException(
+                        "the group " + settings.group() + " is in use by a bridge of an earlier release, and "
+                                + bridge.stateFolder() + " is not that one's folder. Give this one its own --group."
+                                + " If it replaces the other, stop that one and give --take-over " + UNMARKED_GROUP);
+            }
+        }
+    }
+
+    private void requireOwn(Map<TopicPartition, OffsetAndMetadata> stored) throws IOException {
+        for (TopicPartition partition : stored.keySet()) {
+            owner.require(
+                    bookmarkIn(stored, partition).map(KafkaBookmark::owner).orElse(""),
+                    "the group " + settings.group(),
+                    "--group");
+        }
+    }
+
+    private static Optional<KafkaBookmark> bookmarkIn(
+            Map<TopicPartition, OffsetAndMetadata> stored, TopicPartition partition) {
+        return Optional.ofNullable(stored.get(partition)).flatMap(KafkaBookmark::of);
+    }
+
+    /** Two owners that join a new group together each find only unmarked partitions. */
+    private void watchOwners(KafkaTopics topics) throws IOException {
+        if (System.nanoTime() - ownersCheckedAt > TOPIC_CHECK_NANOS) {
+            ownersCheckedAt = System.nanoTime();
+            try {
+                requireOwn(consumer.committed(topics.partitions(), OWNER_CHECK_WAIT));
+            } catch (TimeoutException _) {
+                // Records flow without the group's coordinator, and the next check asks again.
+            }
+        }
     }
 
     void serve() throws InterruptedException, IOException {
@@ -89,6 +141,7 @@ final class KafkaSession implements ConsumerRebalanceListener {
             if (!topics.ids().equals(topicIds)) {
                 return false;
             }
+            watchOwners(topics);
             topicsCheckedAt = System.nanoTime();
         }
         round.steps.forEach(Runnable::run);
@@ -184,13 +237,11 @@ final class KafkaSession implements ConsumerRebalanceListener {
                 partition.toString(), "Kafka no longer has offset " + offset + ", so the bridge goes on from " + from);
         if (from < offset) {
             // Offsets will come again, and must not be settled by the records that had them before.
-            reach.forget(partition);
             KafkaBookmark safe = progress(partition).safe();
             startAt(
                     partition,
                     safe.at(new OffsetAndMetadata(Math.min(from, safe.place().offset())))
-                            .reusing(from, fork == null ? 0 : offset),
-                    0);
+                            .reaching(KafkaBookmark.NO_REACH));
         } else {
             consumer.seek(partition, from);
             progress(partition).readUpTo(new OffsetAndMetadata(from));
@@ -206,14 +257,10 @@ final class KafkaSession implements ConsumerRebalanceListener {
         Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
         current.forEach((partition, progress) -> {
             OffsetAndMetadata safe = progress.safe().stored();
-            if (safe.offset() < progress.next().offset()) {
-                reach.readUpTo(partition, progress.next());
-            }
             if (!safe.equals(progress.committed)) {
                 offsets.put(partition, safe);
             }
         });
-        reach.writeOne();
         if (!offsets.isEmpty()) {
             consumer.commitAsync(offsets, (_, failure) -> {
                 if (failure == null) {
@@ -243,26 +290,35 @@ final class KafkaSession implements ConsumerRebalanceListener {
     }
 
     private void startNewPartitions() throws InterruptedException, IOException {
-        Map<TopicPartition, OffsetAndMetadata> furthest = reach.ofReady(unstarted, admin);
-        if (furthest.isEmpty()) {
+        if (unstarted.isEmpty()) {
             return;
         }
+        Map<TopicPartition, OffsetAndMetadata> stored = consumer.committed(Set.copyOf(unstarted));
+        requireOwn(stored);
+        Map<TopicPartition, OffsetAndMetadata> reaches = new HashMap<>();
+        for (TopicPartition partition : unstarted) {
+            reaches.put(
+                    partition,
+                    bookmarkIn(stored, partition)
+                            .filter(mark -> mark.topicId().equals(idOf(partition)))
+                            .map(mark -> KafkaReach.of(mark, bridge.notebook, settings.group(), partition))
+                            .orElse(KafkaBookmark.NO_REACH));
+        }
         bridge.deadLetters.catchUp();
-        Map<TopicPartition, OffsetAndMetadata> stored = consumer.committed(furthest.keySet());
-        furthest.forEach((partition, reached) -> {
-            String id = String.valueOf(topicIds.get(partition.topic()));
-            KafkaStart choice = new KafkaStart(bridge, consumer, partition, id, settings.rewindTo());
-            KafkaBookmark start = choice.checkedUpTo(choice.from(stored.get(partition)), reached);
-            if (choice.foundCut()) {
-                reach.forget(partition);
-            }
-            startAt(partition, start, choice.unchangedBelow());
+        reach.ofReady(reaches).forEach((partition, reached) -> {
+            KafkaStart choice =
+                    new KafkaStart(bridge, consumer, partition, idOf(partition), owner.id(), settings.rewindTo());
+            startAt(partition, choice.checkedUpTo(choice.from(stored.get(partition)), reached));
         });
     }
 
-    private void startAt(TopicPartition partition, KafkaBookmark start, long unchangedBelow) {
+    private String idOf(TopicPartition partition) {
+        return String.valueOf(topicIds.get(partition.topic()));
+    }
+
+    private void startAt(TopicPartition partition, KafkaBookmark start) {
         consumer.seek(partition, start.place());
         unstarted.remove(partition);
-        started.put(partition, new KafkaPartition(bridge, partition, start, unchangedBelow));
+        started.put(partition, new KafkaPartition(bridge, partition, start));
     }
 }

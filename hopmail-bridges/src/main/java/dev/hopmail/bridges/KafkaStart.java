@@ -21,19 +21,22 @@ final class KafkaStart {
     private final TopicPartition partition;
     private final String topicId;
     private final long rewindTo;
-    private long unchangedBelow;
-    private boolean cut;
+    private final String owner;
+    /** Up to where the log has been checked for a cut. */
+    private long checkedBelow;
 
     KafkaStart(
             Bridge bridge,
             Consumer<?, ?> consumer,
             TopicPartition partition,
             String topicId,
+            String owner,
             @Nullable Instant rewindTo) {
         this.bridge = bridge;
         this.consumer = consumer;
         this.partition = partition;
         this.topicId = topicId;
+        this.owner = owner;
         this.rewindTo = rewindTo == null ? KafkaBookmark.NEVER : Math.max(0, rewindTo.toEpochMilli());
     }
 
@@ -47,12 +50,11 @@ final class KafkaStart {
             return at(fromOldest("and the group has no offset, so they may never have been read"), false);
         }
         KafkaBookmark mark = KafkaBookmark.of(stored)
-                .orElseGet(() -> new KafkaBookmark(
-                        new OffsetAndMetadata(stored.offset()), topicId, bridge.era(), KafkaBookmark.NEVER, false));
-        if (mark.topicId().equals(Uuid.ZERO_UUID.toString())) {
-            // An upgrade of Kafka has given the topic its id.
-            mark = new KafkaBookmark(mark.place(), topicId, mark.era(), mark.rewoundTo(), true);
-        } else if (!mark.topicId().equals(topicId)) {
+                .orElseGet(() -> bookmark(new OffsetAndMetadata(stored.offset()), KafkaBookmark.NEVER, false));
+        // An upgrade of Kafka has given the topic its id.
+        boolean gainedId = mark.topicId().equals(Uuid.ZERO_UUID.toString());
+        boolean predatesId = gainedId || mark.predatesId();
+        if (!gainedId && !mark.topicId().equals(topicId)) {
             gap("the group's offset is from another topic of this name, so the bridge reads this one from its start");
             return at(oldest(consumer, partition), false);
         }
@@ -63,10 +65,9 @@ final class KafkaStart {
                 gap("Kafka has cut its log back from offset " + mark.place().offset() + " to " + kept
                         + ", and the restored cluster may lack those records");
             }
-            unchangedBelow = mark.place().leaderEpoch().isPresent() ? kept : 0;
-            return at(Math.min(kept, rewound()), mark.predatesId())
-                    .reusing(mark.reusedFrom(), mark.reusedBelow())
-                    .reusing(kept, mark.place().offset());
+            checkedBelow = kept;
+            return at(Math.min(kept, rewound()), predatesId)
+                    .reaching(kept < mark.place().offset() ? KafkaBookmark.NO_REACH : mark.place());
         } else if (restored) {
             throw new HopmailException(
                     Problem.WENT_BACK,
@@ -78,7 +79,7 @@ final class KafkaStart {
                     partition
                             + " has been read again from that time since the last restore, so it goes on from its offset");
         }
-        return mark;
+        return bookmark(mark.place(), mark.rewoundTo(), predatesId);
     }
 
     /** How much of the log before that place Kafka has not cut off. It would say so only to a bridge that read on from there. */
@@ -94,30 +95,17 @@ final class KafkaStart {
      * @param furthest where it had got to, with no leader epoch if Kafka has lost that one
      */
     KafkaBookmark checkedUpTo(KafkaBookmark start, OffsetAndMetadata furthest) {
-        long from = Math.max(unchangedBelow, start.place().offset());
+        long from = Math.max(checkedBelow, start.place().offset());
         if (furthest.offset() <= from) {
             return start;
         }
-        long kept = from;
-        if (furthest.leaderEpoch().isPresent()) {
-            kept = keptUpTo(furthest);
-            unchangedBelow = Math.max(unchangedBelow, kept);
+        long kept = furthest.leaderEpoch().isPresent() ? keptUpTo(furthest) : from;
+        if (kept >= furthest.offset()) {
+            return start.reaching(furthest);
         }
-        cut = kept < furthest.offset();
-        if (cut) {
-            gap("Kafka has cut its log back from offset " + furthest.offset() + ", perhaps as far as " + kept
-                    + ", and some of those records may not have been delivered");
-        }
-        return start.reusing(kept, furthest.offset());
-    }
-
-    boolean foundCut() {
-        return cut;
-    }
-
-    /** Below which offset the log is still as the group has read it. Only a leader epoch can show that. */
-    long unchangedBelow() {
-        return unchangedBelow;
+        gap("Kafka has cut its log back from offset " + furthest.offset() + ", perhaps as far as " + kept
+                + ", and some of those records may not have been delivered");
+        return start;
     }
 
     private long validated(OffsetAndMetadata place) {
@@ -155,7 +143,11 @@ final class KafkaStart {
     }
 
     private KafkaBookmark at(long offset, boolean predatesId) {
-        return new KafkaBookmark(new OffsetAndMetadata(offset), topicId, bridge.era(), rewindTo, predatesId);
+        return bookmark(new OffsetAndMetadata(offset), rewindTo, predatesId);
+    }
+
+    private KafkaBookmark bookmark(OffsetAndMetadata place, long rewoundTo, boolean predatesId) {
+        return new KafkaBookmark(place, owner, topicId, bridge.era(), rewoundTo, KafkaBookmark.NO_REACH, predatesId);
     }
 
     private void gap(String detail) {

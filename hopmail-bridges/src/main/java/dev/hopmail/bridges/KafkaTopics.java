@@ -2,6 +2,7 @@ package dev.hopmail.bridges;
 
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,18 +14,19 @@ import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
-/** Those of a bridge's topics that exist, how many partitions they have in all, and their live brokers' addresses. */
-record KafkaTopics(Map<String, Uuid> ids, int partitions, Set<String> brokers) {
+/** Those of a bridge's topics that exist, their partitions, and their live brokers' addresses. */
+record KafkaTopics(Map<String, Uuid> ids, Set<TopicPartition> partitions, Set<String> brokers) {
     private static final int DESCRIBE_MILLIS = 15_000;
 
     static KafkaTopics read(Admin admin, List<String> names) throws InterruptedException, IOException {
         Map<String, Uuid> ids = new HashMap<>();
-        int partitions = 0;
+        Set<TopicPartition> partitions = new HashSet<>();
         Set<String> brokers = new TreeSet<>();
         for (var answer : admin.describeTopics(names, new DescribeTopicsOptions().timeoutMs(DESCRIBE_MILLIS))
                 .topicNameValues()
@@ -36,7 +38,7 @@ record KafkaTopics(Map<String, Uuid> ids, int partitions, Set<String> brokers) {
                             + " those of a later topic of that name; the brokers need Kafka's protocol 2.8 or later");
                 }
                 ids.put(topic.name(), topic.topicId());
-                partitions += topic.partitions().size();
+                topic.partitions().forEach(each -> partitions.add(new TopicPartition(topic.name(), each.partition())));
                 topic.partitions().stream()
                         .flatMap(partition -> partition.replicas().stream())
                         .filter(broker -> !broker.isEmpty())

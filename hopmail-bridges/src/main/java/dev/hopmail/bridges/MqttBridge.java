@@ -16,10 +16,12 @@ import com.hivemq.client.mqtt.mqtt5.message.subscribe.suback.Mqtt5SubAckReasonCo
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -33,14 +35,18 @@ public final class MqttBridge {
     private static final Duration PAUSE = Duration.ofSeconds(1);
 
     /**
-     * What to read. The last three are templates.
+     * What to read. The texts are templates.
      *
      * @param position null to deliver at least once
+     * @param boot null if positions never start again
+     * @param countsFrom the first position of each boot, or null unless positions rise by one
      */
     public record Settings(
             List<String> topics,
             String source,
             @Nullable String position,
+            @Nullable String boot,
+            @Nullable Long countsFrom,
             @Nullable String time) {
         public Settings {
             for (String topic : topics) {
@@ -60,12 +66,21 @@ public final class MqttBridge {
             if (position != null && new Template("--position", position).constant()) {
                 throw new IllegalArgumentException("--position must name a field that rises, as in --position '{seq}'");
             }
+            if (boot != null && new Template("--boot", boot).constant()) {
+                throw new IllegalArgumentException(
+                        "--boot must name a field that differs after each restart, as in --boot '{boot}'");
+            }
+            if (countsFrom != null && countsFrom < 0) {
+                throw new IllegalArgumentException("a --counter starts at 0 or above");
+            }
         }
     }
 
     private final Bridge bridge;
     private final MqttBroker broker;
     private final Settings settings;
+    private final MqttReading reading;
+    private final MqttProgress progress;
     private final String topicsKey;
     private AtomicLong waitingBytes = new AtomicLong();
     private boolean ready;
@@ -76,7 +91,12 @@ public final class MqttBridge {
         this.bridge = bridge;
         this.broker = broker;
         this.settings = settings;
-        // No note names the broker, whose replacement may have another address.
+        reading = new MqttReading(settings, broker.clientId());
+        List<String> positions = List.of(
+                settings.source(), Objects.toString(settings.position(), ""), Objects.toString(settings.boot(), ""));
+        progress = new MqttProgress(bridge, broker, bridge.owner(positions));
+        bridge.witnessWith(progress::afterStamp);
+        // It does not name the broker, whose replacement may have another address.
         topicsKey = "mqtt topics " + broker.clientId();
     }
 
@@ -103,7 +123,7 @@ public final class MqttBridge {
         bridge.openSidings("mqtt-" + UUID.nameUUIDFromBytes(broker.clientId().getBytes(StandardCharsets.UTF_8)), true);
         boolean welcome = false;
         while (true) {
-            noteEra();
+            progress.check();
             Connection connection = new Connection();
             try {
                 connection.serve(onReady);
@@ -125,28 +145,6 @@ public final class MqttBridge {
         }
     }
 
-    private void noteEra() {
-        String key = "mqtt era " + broker.clientId();
-        String era = Long.toString(bridge.era());
-        if (!List.of("", era).contains(bridge.notebook.get(key))) {
-            bridge.deadLetters.gap(
-                    broker.toString(),
-                    "the cluster was restored, and a broker cannot send again what was acknowledged since the backup");
-        }
-        bridge.notebook.put(key, era);
-    }
-
-    private void noteSession(boolean resumed) {
-        String key = "mqtt session " + broker.clientId();
-        if (resumed && bridge.notebook.get(key).isEmpty() && bridge.mayHaveKeptOnlyCopies()) {
-            bridge.deadLetters.gap(
-                    broker.toString(),
-                    "this session is older than " + bridge.stateFolder()
-                            + ", so any messages that waited on an earlier bridge's disk are missing");
-        }
-        bridge.notebook.put(key, "met");
-    }
-
     private void doubtSession(String detail) {
         if (!gapTold && !bridge.notebook.get(topicsKey).isEmpty()) {
             bridge.deadLetters.gap(broker.toString(), detail);
@@ -157,8 +155,7 @@ public final class MqttBridge {
     /** It has a client of its own, so that a late acknowledgment cannot reach the broker through the next. */
     private final class Connection {
         private final CompletableFuture<Throwable> lost = new CompletableFuture<>();
-        private final MqttIntake intake =
-                new MqttIntake(bridge, new MqttReading(settings, broker.clientId()), waitingBytes, lost::isDone);
+        private final MqttIntake intake = new MqttIntake(bridge, reading, progress, waitingBytes, lost::isDone);
         private final Mqtt5AsyncClient client = broker.newClient(intake.valve::install, lost::complete);
         boolean accepted;
         boolean refused;
@@ -190,7 +187,7 @@ public final class MqttBridge {
             }
         }
 
-        private void connect() {
+        private void connect() throws InterruptedException {
             Mqtt5ConnAck answer;
             try {
                 answer = client.connectWith()
@@ -224,7 +221,14 @@ public final class MqttBridge {
                         "session",
                         "The broker had no session for this client id, so it has kept nothing from before now");
             }
-            noteSession(answer.isSessionPresent());
+            try {
+                progress.claim(
+                        answer.isSessionPresent(),
+                        !bridge.notebook.get(topicsKey).isEmpty());
+            } catch (IOException refusal) {
+                // Unlike a broker's failure, it is not tried again.
+                throw new UncheckedIOException(refusal);
+            }
         }
 
         private void subscribe() throws IOException, InterruptedException {

@@ -1,13 +1,16 @@
 package dev.hopmail.bridges;
 
+import com.hivemq.client.mqtt.MqttClient;
 import com.hivemq.client.mqtt.MqttClientSslConfig;
 import com.hivemq.client.mqtt.lifecycle.MqttClientConnectedListener;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5AsyncClient;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5Client;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5ClientBuilder;
 import dev.hopmail.api.Limits;
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -17,6 +20,7 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Consumer;
 import javax.net.ssl.KeyManagerFactory;
@@ -26,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Where an MQTT broker is, and how to sign in to it. */
 public final class MqttBroker {
     /**
-     * Each is null if it is not needed.
+     * Each text and file is null if it is not needed.
      *
      * @param authorities a PEM file, in place of the JVM's authorities
      * @param keyStore a PKCS #12 file with the client's certificate and key
@@ -36,7 +40,17 @@ public final class MqttBroker {
             @Nullable String password,
             @Nullable Path authorities,
             @Nullable Path keyStore,
-            @Nullable String keyStorePassword) {}
+            @Nullable String keyStorePassword,
+            boolean allowsCleartext) {
+        public Login {
+            if (password != null && user == null) {
+                throw new IllegalArgumentException("HOPMAIL_MQTT_PASSWORD is set, so give --user too");
+            }
+            if (keyStorePassword != null && keyStore == null) {
+                throw new IllegalArgumentException("HOPMAIL_KEY_STORE_PASSWORD is set, so give --key-store too");
+            }
+        }
+    }
 
     private final URI address;
     private final String clientId;
@@ -50,11 +64,18 @@ public final class MqttBroker {
         boolean secure = List.of("ssl", "mqtts").contains(address.getScheme());
         if (address.getHost() == null
                 || address.getUserInfo() != null
+                || !List.of("", "/").contains(address.getRawPath())
+                || address.getRawQuery() != null
+                || address.getRawFragment() != null
                 || !(secure || List.of("tcp", "mqtt").contains(address.getScheme()))) {
             throw new IllegalArgumentException("--broker must look like tcp://HOST:1883 or ssl://HOST:8883");
         }
         if (!secure && (login.authorities() != null || login.keyStore() != null)) {
             throw new IllegalArgumentException("--ca and --key-store need a --broker that starts with ssl://");
+        }
+        if (!secure && login.password() != null && !login.allowsCleartext() && !isLoopback(address.getHost())) {
+            throw new IllegalArgumentException("the password would cross the network in clear;"
+                    + " give a --broker that starts with ssl://, or else --allow-cleartext");
         }
         try {
             tls = secure
@@ -66,6 +87,11 @@ public final class MqttBroker {
         } catch (GeneralSecurityException e) {
             throw new IllegalArgumentException("cannot use --ca or --key-store: " + e.getMessage(), e);
         }
+    }
+
+    private static boolean isLoopback(String host) {
+        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
+        return literal == null ? host.equalsIgnoreCase("localhost") : literal.isLoopbackAddress();
     }
 
     private static @Nullable TrustManagerFactory trust(@Nullable Path authorities)
@@ -94,6 +120,11 @@ public final class MqttBroker {
         KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
         keys.init(KeyStore.getInstance(login.keyStore().toFile(), password), password);
         return keys;
+    }
+
+    String hostAndPort() {
+        int usual = tls == null ? MqttClient.DEFAULT_SERVER_PORT : MqttClient.DEFAULT_SERVER_PORT_SSL;
+        return address.getHost().toLowerCase(Locale.ROOT) + ":" + (address.getPort() < 0 ? usual : address.getPort());
     }
 
     String clientId() {

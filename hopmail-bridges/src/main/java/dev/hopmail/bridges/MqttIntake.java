@@ -25,6 +25,7 @@ final class MqttIntake {
 
     private final Bridge bridge;
     private final MqttReading reading;
+    private final MqttProgress progress;
     private final AtomicLong waitingBytes;
     private final BooleanSupplier lost;
     /** Acknowledgments go in order, so all from the oldest that waits are unacknowledged. */
@@ -36,9 +37,11 @@ final class MqttIntake {
     private long windowMovedAt = System.nanoTime();
 
     /** {@code waitingBytes} counts the messages of earlier connections too. */
-    MqttIntake(Bridge bridge, MqttReading reading, AtomicLong waitingBytes, BooleanSupplier lost) {
+    MqttIntake(
+            Bridge bridge, MqttReading reading, MqttProgress progress, AtomicLong waitingBytes, BooleanSupplier lost) {
         this.bridge = bridge;
         this.reading = reading;
+        this.progress = progress;
         this.waitingBytes = waitingBytes;
         this.lost = lost;
     }
@@ -87,6 +90,7 @@ final class MqttIntake {
     /** As {@link Bridge#settle}. */
     void settle(Duration wait) throws InterruptedException {
         bridge.settle(wait);
+        progress.advance();
         int before = window.size();
         while (!window.isEmpty() && window.element().settled) {
             window.remove();

@@ -4,14 +4,11 @@ import com.hivemq.client.mqtt.datatypes.MqttTopicFilter;
 import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5Publish;
 import java.nio.ByteBuffer;
 import java.time.Instant;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one connection's messages as records. */
+/** Reads messages as records. */
 final class MqttReading {
-    private static final int MOST_REMEMBERED_SOURCES = 200_000;
     private static final int PROPERTY_BYTES = 100;
 
     private final List<MqttTopicFilter> topics;
@@ -19,8 +16,8 @@ final class MqttReading {
     private final Template source;
     private final @Nullable Template position;
     private final @Nullable Template time;
-    /** A broker repeats nothing within one connection. */
-    private final SequencedMap<String, Long> highest = new LinkedHashMap<>();
+    private final @Nullable Template boot;
+    private final @Nullable Long countsFrom;
 
     MqttReading(MqttBridge.Settings settings, String clientId) {
         this.clientId = clientId;
@@ -28,6 +25,8 @@ final class MqttReading {
         source = new Template("--source", settings.source());
         position = settings.position() == null ? null : new Template("--position", settings.position());
         time = settings.time() == null ? null : new Template("--time", settings.time());
+        boot = settings.boot() == null ? null : new Template("--boot", settings.boot());
+        countsFrom = settings.countsFrom();
     }
 
     static Inbound inbound(Mqtt5Publish publish) {
@@ -57,17 +56,16 @@ final class MqttReading {
         String topic = publish.getTopic().toString();
         Instant made = time == null ? null : Stamps.time(time.fill(inbound));
         if (position == null) {
-            return new Place(topic, clientId, Place.UNNUMBERED, made, Place.Past.MAYBE_REPLAYED);
+            return new Place(topic, clientId, Place.UNNUMBERED, made);
         }
-        String name = source.fill(inbound);
-        long number = Stamps.position(position.fill(inbound));
-        long before = highest.getOrDefault(name, -1L);
-        highest.putLast(name, Math.max(before, number));
-        if (highest.size() > MOST_REMEMBERED_SOURCES) {
-            highest.pollFirstEntry();
-        }
-        boolean replayed = number > before && MqttSieve.isDup(publish);
-        return new Place(topic, name, number, made, replayed ? Place.Past.MAYBE_REPLAYED : Place.Past.NEW);
+        return new Place(
+                topic,
+                source.fill(inbound),
+                boot == null ? null : boot.fill(inbound),
+                null,
+                countsFrom,
+                Stamps.position(position.fill(inbound)),
+                made);
     }
 
     /** A broker gives its own meaning to a filter that starts with $. */

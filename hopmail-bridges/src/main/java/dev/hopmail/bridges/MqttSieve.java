@@ -19,29 +19,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Passes whole packets to the client's decoder, which ends the connection over any flaw in a message, so that the broker
  * would send that one for ever. A message loses the properties that no bridge uses, and all past its first 8 MiB. It gains
- * a first user property, with any flaw that is left and with the DUP flag, which the client hides.
+ * a first user property, with any flaw that is left.
  */
 final class MqttSieve extends ByteToMessageDecoder {
     private static final int MOST_BYTES = 8 << 20;
     private static final int DUP = 0b1000;
     private static final int QOS = 0b0110;
-    private static final String SENT_BEFORE = "dup";
 
     private @Nullable ByteBuf packet;
     private int toSkip;
 
-    /** Whether the broker may have sent it before. */
-    static boolean isDup(Mqtt5Publish publish) {
-        return note(publish).getName().toString().equals(SENT_BEFORE);
-    }
-
     /** Empty if it is sound. */
     static String flawOf(Mqtt5Publish publish) {
-        return note(publish).getValue().toString();
-    }
-
-    private static Mqtt5UserProperty note(Mqtt5Publish publish) {
-        return publish.getUserProperties().asList().getFirst();
+        return publish.getUserProperties().asList().getFirst().getValue().toString();
     }
 
     static List<? extends Mqtt5UserProperty> ownProperties(Mqtt5Publish publish) {
@@ -93,7 +83,7 @@ final class MqttSieve extends ByteToMessageDecoder {
         topic.encode(front);
         front.writeBytes(body, (head & QOS) == 0 ? 0 : Short.BYTES);
         ByteBuf properties = Unpooled.buffer().writeByte(MqttProperty.USER_PROPERTY);
-        for (String text : List.of((head & DUP) == 0 ? "" : SENT_BEFORE, flaw)) {
+        for (String text : List.of("", flaw)) {
             MqttBinaryData.encode(text.getBytes(StandardCharsets.UTF_8), properties);
         }
         int given = MqttVariableByteInteger.decode(body);

@@ -7,12 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
-import java.util.function.Function;
 
 /** What a bridge notes for its next run, so that this can tell what was lost in between. No delivery rests on it. */
 final class Notebook {
@@ -40,54 +37,24 @@ final class Notebook {
     void put(String key, String value) {
         if (!get(key).equals(value)) {
             known.put(key, value);
-            write(key, _ -> value);
+            write(key, value);
         }
     }
 
-    /** Adds a line with the time at which the note's file was made, which no copy of it shares. */
-    void putOriginal(String key, String value) {
-        known.remove(key);
-        write(key, made -> value + "\n" + made);
-    }
-
-    /** For a note from {@link #putOriginal}. */
-    boolean isCopy(String key) {
+    private void write(String key, String text) {
         try {
-            return !get(key).endsWith("\n" + timeMade(file(key)));
-        } catch (IOException e) {
-            warn(e);
-            return true;
-        }
-    }
-
-    private static FileTime timeMade(Path file) throws IOException {
-        return Files.readAttributes(file, BasicFileAttributes.class).creationTime();
-    }
-
-    private void write(String key, Function<FileTime, String> text) {
-        try {
-            Path draft = Files.createTempFile(Files.createDirectories(folder), "draft", "");
+            Path draft = Files.createTempFile(
+                    Files.isDirectory(folder) ? folder : PrivateFiles.makeFolder(folder), "draft", "");
             try (FileChannel channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
-                FileTime made = timeMade(draft);
-                Files.writeString(draft, text.apply(made));
-                if (!timeMade(draft).equals(made)) {
-                    // This file system gives the time of the last write instead.
-                    Files.setLastModifiedTime(draft, made);
-                }
+                Files.writeString(draft, text);
                 channel.force(true);
                 Files.move(draft, file(key), StandardCopyOption.ATOMIC_MOVE);
             } finally {
                 Files.deleteIfExists(draft);
             }
-            syncNames(folder);
+            PrivateFiles.syncNames(folder);
         } catch (IOException e) {
             warn(e);
-        }
-    }
-
-    static void syncNames(Path folder) throws IOException {
-        try (FileChannel names = FileChannel.open(folder)) {
-            names.force(true);
         }
     }
 
@@ -98,6 +65,6 @@ final class Notebook {
     }
 
     private void warn(IOException cause) {
-        warnings.add("notebook", "Cannot use " + folder + ", so a gap between two runs may go untold: " + cause);
+        warnings.add("notebook", "Cannot use " + folder + ", so the next run may report a gap: " + cause);
     }
 }

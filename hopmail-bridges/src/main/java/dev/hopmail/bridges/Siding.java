@@ -9,19 +9,15 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -30,6 +26,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 final class Siding {
     private static final Pattern NAME = Pattern.compile("(\\d{19})-(\\d{1,9})\\.jsonl");
+    private static final int DIGEST_CHARS = withDigest(new byte[0]).length() - 1;
     private static final int ENOUGH_WEIGHT = 256 << 10;
 
     /** A record, with what the templates made of it when it came. */
@@ -42,26 +39,14 @@ final class Siding {
             byte[] base64) {
         /** Of what its agent would get. */
         UUID digest() {
-            String facts = agent + "\n" + kind + "\n" + place.source() + "\n" + place.position() + "\n" + place.time();
+            String facts = agent + "\n" + kind + "\n" + place.series() + "\n" + place.position() + "\n" + place.time();
             return UUID.nameUUIDFromBytes((facts + UUID.nameUUIDFromBytes(base64)).getBytes(StandardCharsets.UTF_8));
-        }
-
-        Line perhapsSent() {
-            return new Line(agent, kind, place.perhapsSent(), origin, traceparent, base64);
-        }
-    }
-
-    private record Stored(@Nullable UUID digest, @Nullable Line line) {
-        static Stored of(Line line) {
-            return new Stored(UUID.nameUUIDFromBytes(JsonMapper.shared().writeValueAsBytes(line)), line);
         }
     }
 
     final long number;
     /** By their places in the file. A later turn leaves them out. */
     final BitSet settled = new BitSet(0);
-    /** Whether an earlier run may have sent it. */
-    boolean perhapsSent;
 
     private final Set<Object> keepers = new HashSet<>(0);
     private final List<Runnable> onDelivered = new ArrayList<>(0);
@@ -117,10 +102,16 @@ final class Siding {
     }
 
     void add(Line line) {
-        unwritten.writeBytes(JsonMapper.shared().writeValueAsBytes(Stored.of(line)));
+        unwritten.writeBytes(
+                withDigest(JsonMapper.shared().writeValueAsBytes(line)).getBytes(StandardCharsets.UTF_8));
         unwrittenLines++;
         unwritten.write('\n');
         weight += weightOf(line);
+    }
+
+    private static String withDigest(byte[] line) {
+        return "{\"digest\":\"" + UUID.nameUUIDFromBytes(line) + "\",\"line\":"
+                + new String(line, StandardCharsets.UTF_8) + "}";
     }
 
     static long weightOf(Line line) {
@@ -182,14 +173,8 @@ final class Siding {
         List<String> texts = new ArrayList<>(readSynced(gaps));
         texts.addAll(unwritten.toString(StandardCharsets.UTF_8).lines().toList());
         List<Line> lines = new ArrayList<>();
-        Map<String, Long> highest = new HashMap<>();
         for (String json : texts) {
-            Line line = parse(json, lines.size() + 1);
-            Place place = line.place();
-            // One that does not rise is its publisher's repeat, whoever has sent it.
-            boolean rises = place.position() > highest.getOrDefault(place.source(), -1L);
-            highest.merge(place.source(), place.position(), Math::max);
-            lines.add(perhapsSent && rises ? line.perhapsSent() : line);
+            lines.add(parse(json, lines.size() + 1));
         }
         return lines;
     }
@@ -215,16 +200,13 @@ final class Siding {
     }
 
     private Line parse(String json, int lineNumber) throws IOException {
-        JacksonException cause = null;
-        try {
-            Stored stored = JsonMapper.shared().readValue(json, Stored.class);
-            if (stored.line() != null && Objects.equals(Stored.of(stored.line()).digest(), stored.digest())) {
-                return stored.line();
+        if (json.length() > DIGEST_CHARS) {
+            byte[] line = json.substring(DIGEST_CHARS, json.length() - 1).getBytes(StandardCharsets.UTF_8);
+            if (withDigest(line).equals(json)) {
+                return JsonMapper.shared().readValue(line, Line.class);
             }
-        } catch (JacksonException e) {
-            cause = e;
         }
-        throw new IOException(path() + " is damaged; mend or remove its line " + lineNumber, cause);
+        throw new IOException(path() + " is damaged; mend or remove its line " + lineNumber);
     }
 
     void delivered() {

@@ -5,7 +5,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -25,11 +24,12 @@ final class SidingCount {
     }
 
     /** Tells of the files that an earlier run left and that were not found. */
-    void check(List<Siding> found, BooleanSupplier mayHaveBeenUsed, BiConsumer<String, String> gaps) {
+    void check(List<Siding> found, BiConsumer<String, String> gaps) {
         String note = notebook.get(key());
         if (note.isEmpty()) {
             return;
         }
+        // Release 0.6.0 wrote a second line.
         List<String> words = List.of(note.split("\n", -1)[0].split(" "));
         if (words.size() < 2 || !words.stream().allMatch(word -> word.matches("\\d{1,18}"))) {
             gaps.accept(folder.toString(), "the count of its files of waiting records is damaged");
@@ -45,10 +45,6 @@ final class SidingCount {
             gaps.accept(
                     folder.toString(),
                     "the folder lacks " + (expected - present) + " of its " + expected + " files of waiting records");
-        } else if (notebook.isCopy(key()) && (!found.isEmpty() || mayHaveBeenUsed.getAsBoolean())) {
-            gaps.accept(
-                    folder.toString(),
-                    "the folder is a copy, so any records that waited in it after it was copied are missing");
         }
     }
 
@@ -70,7 +66,7 @@ final class SidingCount {
                 .filter(number -> number <= highest)
                 .toList();
         files -= leftOut.size();
-        notebook.putOriginal(
+        notebook.put(
                 key(),
                 Stream.concat(Stream.of(files, highest), leftOut.stream())
                         .map(String::valueOf)

@@ -19,7 +19,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,20 +78,18 @@ final class Sidings implements AutoCloseable {
      *
      * @param resumes whether what an earlier run left there is sent, and not dropped. Nothing may pass that, so it then
      *     waits for the very first folder
-     * @param mayHaveBeenUsed false if no agent can have begun to wait there, so that an empty copy lacks nothing
      * @param gaps as {@link Siding#read} has it
      * @param send is given what to run once the record is settled
      */
     static Sidings open(
             Path prefix,
             boolean resumes,
-            BooleanSupplier mayHaveBeenUsed,
             Warnings warnings,
             BiConsumer<String, String> gaps,
             BiConsumer<Siding.Line, Runnable> send)
             throws IOException, InterruptedException {
         for (int number = 0; ; number++) {
-            Path folder = Files.createDirectories(Path.of(prefix + "-" + number));
+            Path folder = PrivateFiles.makeFolder(Path.of(prefix + "-" + number));
             FileChannel lock =
                     FileChannel.open(folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
             boolean locked = tryLock(lock);
@@ -103,8 +100,7 @@ final class Sidings implements AutoCloseable {
             }
             if (locked) {
                 Sidings sidings = new Sidings(folder, lock, resumes, warnings, gaps, send);
-                Notebook.syncNames(folder.resolve(".."));
-                sidings.takeOver(mayHaveBeenUsed);
+                sidings.takeOver();
                 return sidings;
             }
             lock.close();
@@ -119,7 +115,7 @@ final class Sidings implements AutoCloseable {
         }
     }
 
-    private void takeOver(BooleanSupplier mayHaveBeenUsed) throws IOException {
+    private void takeOver() throws IOException {
         List<Siding> found = new ArrayList<>();
         try (Stream<Path> files = Files.list(folder)) {
             for (Path path : files.filter(file -> file.toString().endsWith(SUFFIX))
@@ -128,7 +124,7 @@ final class Sidings implements AutoCloseable {
                 found.add(Siding.found(folder, path));
             }
         }
-        count.check(found, mayHaveBeenUsed, gaps);
+        count.check(found, gaps);
         List<Siding> spent = new ArrayList<>();
         for (Siding siding : found) {
             lastNumber = siding.number;
@@ -137,7 +133,6 @@ final class Sidings implements AutoCloseable {
                 spent.add(siding);
             } else {
                 bytes += siding.syncedBytes();
-                siding.perhapsSent = !has(lines.getFirst().agent());
                 of(lines.getFirst().agent()).add(siding);
                 lines.forEach(index::add);
             }
@@ -289,7 +284,7 @@ final class Sidings implements AutoCloseable {
             for (Siding siding : unsynced) {
                 bytes += siding.sync();
             }
-            Notebook.syncNames(folder);
+            PrivateFiles.syncNames(folder);
         } catch (IOException e) {
             warn(e);
             return false;
@@ -329,7 +324,7 @@ final class Sidings implements AutoCloseable {
                 deleted |= Files.deleteIfExists(siding.path());
             }
             if (deleted) {
-                Notebook.syncNames(folder);
+                PrivateFiles.syncNames(folder);
             }
         } catch (IOException e) {
             if (resumes) {

@@ -1,6 +1,6 @@
 package dev.hopmail.bridges;
 
-import java.time.DateTimeException;
+import dev.hopmail.client.IsoTime;
 import java.time.Duration;
 import java.time.Instant;
 
@@ -17,9 +17,12 @@ final class Stamps {
 
     static long position(String text) {
         try {
+            if (text.matches("-?[\\d.]+") && !isNumber(text)) {
+                throw new IllegalArgumentException("a position must be a whole number from 0 up, not " + text);
+            }
             return isNumber(text)
                     ? Long.parseLong(text)
-                    : Duration.between(Instant.EPOCH, instant(text)).toNanos();
+                    : Duration.between(Instant.EPOCH, IsoTime.parse(text)).toNanos();
         } catch (NumberFormatException | ArithmeticException e) {
             throw new IllegalArgumentException(
                     "a position must be below 2^63, or a time from 1970 to 2261, not " + text, e);
@@ -29,20 +32,11 @@ final class Stamps {
     /** In another unit it would give each message a false age. */
     static Instant time(String text) {
         if (!isNumber(text)) {
-            return instant(text);
+            return IsoTime.parse(text);
         }
         if (text.length() == DIGITS_OF_SECONDS || text.length() > DIGITS_OF_MILLIS) {
             throw new IllegalArgumentException("the time " + text + " is not in milliseconds since 1970");
         }
         return Instant.ofEpochMilli(Long.parseLong(text));
-    }
-
-    private static Instant instant(String text) {
-        try {
-            return Instant.parse(text);
-        } catch (DateTimeException e) {
-            throw new IllegalArgumentException(
-                    text + " is neither a whole number from 0 up nor a time like 2027-01-08T18:30:00Z", e);
-        }
     }
 }

@@ -16,13 +16,16 @@ import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -37,8 +40,18 @@ class BridgeTest {
     private final List<String> settled = new ArrayList<>();
     private final List<String> released = new ArrayList<>();
     long era = 1;
-    private int level = Bridge.SIDINGS_LEVEL;
-    private BooleanSupplier updateLevel = () -> true;
+    String name = "live";
+    String template = "{topic}";
+
+    @Nullable
+    String takeOver;
+
+    final Map<String, String> notes = new ConcurrentHashMap<>();
+    Bridge.Roster roster = (key, expected, next) -> CompletableFuture.completedFuture(notes.compute(
+            key,
+            (_, present) -> expected.equals(Objects.toString(present, "")) ? next : Objects.toString(present, "")));
+
+    private final List<String> declared = new ArrayList<>();
     private Source.Patience patience = (_, _) -> true;
     private @Nullable Object keeper;
 
@@ -51,6 +64,10 @@ class BridgeTest {
                 new Class<?>[] {Client.class, Source.class},
                 (self, method, arguments) -> switch (method.getName()) {
                     case "source" -> self;
+                    case "neverRestarts", "boot", "epoch", "counting" -> {
+                        declared.add(method.getName() + (arguments == null ? "" : " " + arguments[0]));
+                        yield self;
+                    }
                     case "retrying" -> {
                         patience = (Source.Patience) arguments[0];
                         yield self;
@@ -71,17 +88,16 @@ class BridgeTest {
         return new Bridge(
                 client,
                 new Bridge.Internals(
-                        (_, _, name) -> IntStream.range(0, receipts.size())
-                                .filter(i -> addressees.get(i).equals(name))
+                        (_, _, stuck) -> IntStream.range(0, receipts.size())
+                                .filter(i -> addressees.get(i).equals(stuck))
                                 .forEach(i -> receipts.get(i).complete(FULL)),
-                        () -> level,
-                        () -> updateLevel.getAsBoolean(),
-                        receipt -> receipt.detail().contains("stopped short")),
-                new Bridge.Settings("scada", "{topic}", null, null, false, deadLetters));
+                        (key, expected, next) -> roster.swap(key, expected, next),
+                        name),
+                new Bridge.Settings("scada", template, null, null, false, deadLetters, takeOver));
     }
 
     private void deliver(Bridge bridge, String text, long position) {
-        deliver(bridge, text, new Place("topic", "plain", position, null, Place.Past.MAYBE_REPLAYED));
+        deliver(bridge, text, new Place("topic", "plain", position, null));
     }
 
     private void deliver(Bridge bridge, String text, Place place) {
@@ -154,7 +170,7 @@ class BridgeTest {
     void aPublishersNewNameWaitsForItsOldOne(@TempDir Path home) throws Exception {
         try (Bridge bridge = bridge(home.resolve("dead"))) {
             for (String boot : List.of("a", "a", "b", "a", "b", "c")) {
-                deliver(bridge, boot, new Place("topic", boot, 0, null, Place.Past.NEW));
+                deliver(bridge, boot, new Place("topic", boot, 0, null));
             }
             assertThat(sent).containsExactly("a", "a");
             answerAll(bridge, Receipt.Status.SAVED, null, "");
@@ -163,83 +179,92 @@ class BridgeTest {
     }
 
     @Test
-    void anUncomparedDuplicateUnderAReusedOffsetIsKept(@TempDir Path home) throws Exception {
+    void aRecordKeepsItsDeclarationsOnDisk(@TempDir Path home) throws Exception {
         try (Bridge bridge = bridge(home.resolve("dead"))) {
-            deliver(bridge, "new", new Place("topic", "plain", 30, null, Place.Past.MAYBE_REUSED));
-            answerAll(bridge, Receipt.Status.DUPLICATE, null, "not compared");
+            setAside(bridge);
+            deliver(bridge, "d", new Place("topic", "relay", "7f", null, 1L, 4, null));
+            deliver(bridge, "e", new Place("topic", "log", null, 3L, null, 4, null));
+            bridge.settle(Duration.ZERO);
         }
-        assertThat(home.resolve("dead")).content().contains("too-old", "\"acted\":\"maybe\"", "\"position\":30");
+        declared.clear();
+        try (Bridge bridge = bridge(home.resolve("dead"))) {
+            bridge.openSidings("test", true);
+            saveAll(bridge);
+        }
+        assertThat(declared).endsWith("neverRestarts", "boot 7f", "counting 1", "epoch 3");
     }
 
     @Test
-    void theClientsOwnRepeatIsNoDeadLetter(@TempDir Path home) throws Exception {
+    void aDuplicateIsNoDeadLetterAndADoubtfulRecordIsOne(@TempDir Path home) throws Exception {
         try (Bridge bridge = bridge(home.resolve("dead"))) {
-            for (long position : List.of(1L, 2L, 2L)) {
-                deliver(bridge, "open", new Place("topic", "plain", position, null, Place.Past.NEW));
-                answerAll(bridge, position == 1 ? Receipt.Status.SAVED : Receipt.Status.DUPLICATE, null, "");
-            }
-        }
-        assertThat(home.resolve("dead")).content().containsOnlyOnce("repeated");
-    }
-
-    @Test
-    void norIsOneThatStopsShortOfItsAgentsLatest(@TempDir Path home) throws Exception {
-        try (Bridge bridge = bridge(home.resolve("dead"))) {
-            deliver(bridge, "open", 1);
-            answerAll(bridge, Receipt.Status.SAVED, null, "");
-            for (String text : List.of("saved by a call that timed out", "from a restarted counter")) {
-                deliver(bridge, text, new Place("topic", "plain", 50, null, Place.Past.NEW));
-                answerAll(bridge, Receipt.Status.UNKNOWN, Problem.TOO_OLD, text + ": the replay stopped short");
-            }
-        }
-        assertThat(home.resolve("dead")).content().hasLineCount(1).contains("from a restarted counter");
-    }
-
-    @Test
-    void aReplayThatIsTooOldIsKeptUnlessThisRunHasDeliveredIt(@TempDir Path home) throws Exception {
-        try (Bridge bridge = bridge(home.resolve("dead"))) {
-            deliver(bridge, "open", 20);
-            answerAll(bridge, Receipt.Status.SAVED, null, "");
-            deliver(bridge, "open", 20);
-            deliver(bridge, "from a restarted counter", 20);
+            deliver(bridge, "repeat", 1);
+            answerAll(bridge, Receipt.Status.DUPLICATE, null, "");
+            deliver(bridge, "doubtful", new Place("topic", "plain", "7f", null, null, 2, null));
             answerAll(bridge, Receipt.Status.UNKNOWN, Problem.TOO_OLD, "not compared");
         }
-        assertThat(home.resolve("dead")).content().containsOnlyOnce("too-old");
+        assertThat(home.resolve("dead")).content().hasLineCount(1).contains("too-old", "maybe", "\"boot\":\"7f\"");
     }
 
     @Test
-    void orAnEarlierRunInTheSameEra(@TempDir Path home) throws Exception {
-        for (int run = 0; run < 4; run++) {
-            assertThat(run == 0 ? "" : Files.readString(home.resolve("dead"))).isEmpty();
-            era = run < 3 ? 1 : 2;
+    void aJumpOfACounterIsAGapThatNamesItsPositions(@TempDir Path home) throws Exception {
+        try (Bridge bridge = bridge(home.resolve("dead"))) {
+            deliver(bridge, "open", 10);
+            receipts.getLast().complete(new Receipt(Receipt.Status.SAVED, 10, null, "", 3));
+            bridge.settle(Duration.ZERO);
+        }
+        assertThat(home.resolve("dead")).content().hasLineCount(1).contains("gap", "f-12 has missed positions 7 to 9");
+    }
+
+    @Test
+    void whatOnlyTheDiskHasIsAcknowledgedOnlyByItsWitness(@TempDir Path home) throws Exception {
+        List<Runnable> witnessed = new ArrayList<>();
+        try (Bridge bridge = bridge(home.resolve("dead"))) {
+            bridge.witnessWith(witnessed::add);
+            deliver(bridge, "delivered", 0);
+            saveAll(bridge);
+            deliver(bridge, "dead", 0);
+            answerAll(bridge, Receipt.Status.REFUSED, Problem.RETIRED, "");
+            assertThat(settled).containsExactly("delivered");
+            settled.clear();
+            setAside(bridge);
+            assertThat(settled).isEmpty();
+            witnessed.forEach(Runnable::run);
+            assertThat(settled).containsExactly("dead", "a", "b", "c");
+        }
+    }
+
+    @Test
+    void otherUsersCannotReadWhatABridgeKeeps(@TempDir Path home) throws Exception {
+        for (String left : List.of("rw-------", "rw-r-----")) {
             try (Bridge bridge = bridge(home.resolve("dead"))) {
                 bridge.openSidings("test", true);
-                deliver(bridge, "open", 20);
-                answerAll(
-                        bridge,
-                        run == 0 ? Receipt.Status.SAVED : Receipt.Status.UNKNOWN,
-                        run == 0 ? null : Problem.TOO_OLD,
-                        "");
             }
+            assertThat(Files.getPosixFilePermissions(home.resolve("dead")))
+                    .isEqualTo(PosixFilePermissions.fromString(left));
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(home.resolve("dead.state"))))
+                    .endsWith("---");
+            Files.setPosixFilePermissions(home.resolve("dead"), PosixFilePermissions.fromString("rw-r--r--"));
+            Files.setPosixFilePermissions(home.resolve("dead.state"), PosixFilePermissions.fromString("rwxr-xr-x"));
         }
-        assertThat(home.resolve("dead")).content().containsOnlyOnce("too-old");
     }
 
     @Test
-    void aReplayNeedsNoMoreProofIfItsBrokerVouchesForIt(@TempDir Path home) throws Exception {
-        String doubt = "cannot tell whether it had this record";
+    void aSkipHoldsOnlyWithinItsBootOrEpoch(@TempDir Path home) throws Exception {
         try (Bridge bridge = bridge(home.resolve("dead"))) {
-            deliver(bridge, "open", new Place("topic", "plain", 20, null, Place.Past.REPLAYED));
-            deliver(bridge, "open", 21);
-            answerAll(
-                    bridge,
-                    Receipt.Status.UNKNOWN,
-                    Problem.TOO_OLD,
-                    doubt + ", since the replay stopped short of its latest");
-            deliver(bridge, "perhaps left out", new Place("topic", "plain", 22, null, Place.Past.REPLAYED));
-            answerAll(bridge, Receipt.Status.UNKNOWN, Problem.TOO_OLD, doubt);
+            Inbound any = new Inbound(() -> "test", new byte[0], _ -> null);
+            for (DeadLetters.Mail mail : List.of(
+                    new DeadLetters.Mail("scada/relay", "1", null, agent, 5, null),
+                    new DeadLetters.Mail("scada/log", null, 1L, agent, 5, null),
+                    new DeadLetters.Mail("scada/old-log", null, null, agent, 5, null))) {
+                bridge.deadLetters.add(DeadLetters.UNKNOWN_AGENT, true, any, mail, "");
+            }
+            for (long n = 1; n <= 2; n++) {
+                deliver(bridge, "boot " + n, new Place("a", "relay", Long.toString(n), null, null, 5, null));
+                deliver(bridge, "epoch " + n, new Place("b", "log", null, n, null, 5, null));
+            }
+            deliver(bridge, "skipped by 0.6.0", new Place("c", "old-log", null, 1L, null, 5, null));
         }
-        assertThat(home.resolve("dead")).content().hasLineCount(2).contains("\"position\":21", "\"position\":22");
+        assertThat(sent).containsExactly("boot 2", "epoch 2");
     }
 
     @Test
@@ -249,33 +274,6 @@ class BridgeTest {
             answerAll(bridge, Receipt.Status.DUPLICATE, null, "");
             assertThat(sent).containsExactly("trip", "trip");
             assertThat(settled).isEmpty();
-        }
-    }
-
-    @Test
-    void noOnlyCopyGoesToDiskWhileTheBridgeMayGoBack(@TempDir Path home) throws Exception {
-        level--;
-        try (Bridge bridge = bridge(home.resolve("dead"))) {
-            setAside(bridge);
-            assertThat(settled).isEmpty();
-            level++;
-            refuseOften(bridge);
-            assertThat(settled).containsExactly("a", "b", "c");
-        }
-    }
-
-    @Test
-    void onlyTheRosterRulesOutThatAnEarlierRunKeptSome(@TempDir Path home) throws Exception {
-        level--;
-        try (Bridge bridge = bridge(home.resolve("dead"))) {
-            assertThat(bridge.mayHaveKeptOnlyCopies()).isFalse();
-            updateLevel = () -> false;
-            assertThat(bridge.mayHaveKeptOnlyCopies()).isTrue();
-            updateLevel = () -> {
-                level++;
-                return true;
-            };
-            assertThat(bridge.mayHaveKeptOnlyCopies()).isTrue();
         }
     }
 
@@ -348,7 +346,7 @@ class BridgeTest {
     private void setAside(Bridge bridge) throws Exception {
         bridge.openSidings("test", keeper == null);
         deliver(bridge, "a", 1);
-        deliver(bridge, "b", new Place("topic", "next boot", 0, Instant.ofEpochSecond(5), Place.Past.NEW));
+        deliver(bridge, "b", new Place("topic", "next boot", 0, Instant.ofEpochSecond(5)));
         refuseOften(bridge);
         assertThat(settled).as("while they keep no others out").isEmpty();
         bridge.jammed(true);
@@ -382,17 +380,6 @@ class BridgeTest {
             }
         }
         assertThat(home.resolve("dead")).isEmptyFile();
-    }
-
-    @Test
-    void aNewRecordFromDiskThatIsCalledADuplicateIsADeadLetter(@TempDir Path home) throws Exception {
-        try (Bridge bridge = bridge(home.resolve("dead"))) {
-            setAside(bridge);
-            for (int i = 0; i < 6; i++) {
-                answerAll(bridge, Receipt.Status.DUPLICATE, null, "");
-            }
-        }
-        assertThat(home.resolve("dead")).content().hasLineCount(1).contains("repeated", "next boot");
     }
 
     @Test
@@ -444,12 +431,12 @@ class BridgeTest {
     @Test
     void aLaterTurnLeavesOutWhatIsSettled(@TempDir Path home) throws Exception {
         List<Runnable> ends = new ArrayList<>();
-        try (Sidings sidings = Sidings.open(
-                home.resolve("waiting"), true, () -> true, new Warnings(), (_, _) -> {}, (line, onSettled) -> {
+        try (Sidings sidings =
+                Sidings.open(home.resolve("waiting"), true, new Warnings(), (_, _) -> {}, (line, onSettled) -> {
                     sent.add(line.origin());
                     ends.add(onSettled);
                 })) {
-            Place place = new Place("topic", "plain", Place.UNNUMBERED, null, Place.Past.NEW);
+            Place place = new Place("topic", "plain", Place.UNNUMBERED, null);
             for (String origin : List.of("a", "b", "c")) {
                 sidings.add(new Siding.Line(agent, "", place, origin, null, new byte[0]), null, () -> {});
             }
@@ -486,7 +473,7 @@ class BridgeTest {
                     DeadLetters.UNKNOWN_AGENT,
                     true,
                     new Inbound(() -> "test", new byte[0], _ -> null),
-                    new DeadLetters.Mail("scada/plain", "f-12", position, null),
+                    new DeadLetters.Mail("scada/plain", null, null, "f-12", position, null),
                     "there is no f-12");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -517,16 +504,5 @@ class BridgeTest {
         }
         assertThat(sent).containsExactly("b", "c");
         assertThat(home.resolve("dead.state/waiting-test-0")).isDirectoryNotContaining("glob:**.jsonl");
-    }
-
-    @Test
-    void aSkippedRecordStaysSkippedThoughItsBrokerVouchesForTheReplay(@TempDir Path home) throws Exception {
-        skip(home.resolve("dead"), 1);
-        try (Bridge bridge = bridge(home.resolve("dead"))) {
-            for (Place.Past past : Place.Past.values()) {
-                deliver(bridge, past.name(), new Place("topic", "plain", 1, null, past));
-            }
-        }
-        assertThat(sent).containsExactlyInAnyOrder("NEW", "MAYBE_REUSED");
     }
 }

@@ -16,6 +16,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsResult;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -29,6 +30,15 @@ import org.junit.jupiter.api.io.TempDir;
 /** The bridge against Kafka's clients as the test plays them. */
 class KafkaClientsTest {
     private static final TopicPartition PARTITION = new TopicPartition("alarms", 0);
+    private static final OffsetAndMetadata ANOTHERS = new KafkaBookmark(
+                    new OffsetAndMetadata(5),
+                    "trial.feeds.scada",
+                    Uuid.ONE_UUID.toString(),
+                    1,
+                    KafkaBookmark.NEVER,
+                    KafkaBookmark.NO_REACH,
+                    false)
+            .stored();
 
     private final RuntimeException end = new IllegalStateException("the test is over");
     /** Each runs as one admin client is made. */
@@ -37,14 +47,24 @@ class KafkaClientsTest {
     private final List<Object> bootstraps = new ArrayList<>();
     private final Path deadLetters;
     private boolean revoked;
+    private Map<TopicPartition, OffsetAndMetadata> stored = Map.of();
+
+    private MockConsumer<byte[], byte[]> consumer = newConsumer();
 
     /** As under the newer group protocol, its assignment still shows a partition after that was revoked. */
-    private final MockConsumer<byte[], byte[]> consumer = new MockConsumer<>("none") {
-        @Override
-        public synchronized Set<TopicPartition> assignment() {
-            return revoked ? Set.of(PARTITION) : super.assignment();
-        }
-    };
+    private MockConsumer<byte[], byte[]> newConsumer() {
+        return new MockConsumer<>("none") {
+            @Override
+            public synchronized Set<TopicPartition> assignment() {
+                return revoked ? Set.of(PARTITION) : super.assignment();
+            }
+
+            @Override
+            public synchronized Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> partitions) {
+                return stored;
+            }
+        };
+    }
 
     KafkaClientsTest(@TempDir Path home) {
         deadLetters = home.resolve("dead");
@@ -68,7 +88,7 @@ class KafkaClientsTest {
     }
 
     private Throwable run(Bridge bridge, Uuid topicId) {
-        var settings = new KafkaBridge.Settings("played", List.of("alarms"), "hopmail", Map.of(), null, true);
+        var settings = new KafkaBridge.Settings("played", List.of("alarms"), "hopmail", Map.of(), null, true, false);
         return catchThrowable(
                 () -> new KafkaBridge(bridge, settings, config -> admin(config, topicId), _ -> consumer).run(() -> {}));
     }
@@ -83,6 +103,39 @@ class KafkaClientsTest {
     void aTopicWithNoIdIsRefused() throws IOException {
         consumer.schedulePollTask(throwing(end));
         assertThat(run(Uuid.ZERO_UUID)).hasMessageContaining("alarms has no id");
+    }
+
+    @Test
+    void anotherOwnersGroupIsNotEvenJoined() throws IOException {
+        stored = Map.of(PARTITION, ANOTHERS);
+        consumer.schedulePollTask(throwing(end));
+        assertThat(run(Uuid.ONE_UUID)).hasMessageContaining("another cluster");
+        assertThat(consumer.subscription()).isEmpty();
+    }
+
+    @Test
+    void theLastReleasesGroupNeedsItsFolder() throws IOException {
+        stored = Map.of(PARTITION, new OffsetAndMetadata(5, "hopmail " + Uuid.ONE_UUID + " 1"));
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(run(Uuid.ONE_UUID)).hasMessageEndingWith("--take-over group");
+            connections.add(() -> {});
+            consumer = newConsumer();
+        }
+        new Notebook(Path.of(deadLetters + ".state"), new Warnings())
+                .put("kafka hopmail alarms", Uuid.ONE_UUID.toString());
+        consumer.schedulePollTask(throwing(end));
+        assertThat(run(Uuid.ONE_UUID)).isSameAs(end);
+    }
+
+    @Test
+    void aPartitionThatAnotherOwnerHasMarkedSinceIsNotRead() throws IOException {
+        consumer.updateBeginningOffsets(Map.of(PARTITION, 0L));
+        consumer.schedulePollTask(() -> {
+            stored = Map.of(PARTITION, ANOTHERS);
+            consumer.rebalance(List.of(PARTITION));
+        });
+        consumer.schedulePollTask(throwing(end));
+        assertThat(run(Uuid.ONE_UUID)).hasMessageContaining("another cluster");
     }
 
     @Test
@@ -122,7 +175,8 @@ class KafkaClientsTest {
         consumer.schedulePollTask(throwing(end));
         try (Bridge bridge = new BridgeTest().bridge(deadLetters)) {
             assertThat(run(bridge, Uuid.ONE_UUID)).isSameAs(end);
-            assertThat(bridge.deadLetters.hasSkipped("scada/plain", "f-12", 2)).isTrue();
+            assertThat(bridge.deadLetters.hasSkipped(new DeadLetters.Mail("scada/plain", null, null, "f-12", 2, null)))
+                    .isTrue();
         }
     }
 }

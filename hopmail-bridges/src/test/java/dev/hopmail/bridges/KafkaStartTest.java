@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -26,7 +27,6 @@ class KafkaStartTest {
     private long end = 200;
     private @Nullable OffsetAndMetadata fork;
     private OffsetAndMetadata furthest = new OffsetAndMetadata(0);
-    private long unchangedBelow;
     /** Empty if its records have no timestamps. */
     private Map<TopicPartition, OffsetAndTimestamp> firstAtTheTime = Map.of();
 
@@ -54,11 +54,8 @@ class KafkaStartTest {
         consumer.updateEndOffsets(Map.of(PARTITION, end));
         consumer.assign(List.of(PARTITION));
         try (Bridge bridge = new BridgeTest().bridge(deadLetters)) {
-            KafkaStart choice = new KafkaStart(bridge, consumer, PARTITION, "id", rewindTo);
-            KafkaBookmark start =
-                    choice.checkedUpTo(choice.from(note == null ? null : new OffsetAndMetadata(100, note)), furthest);
-            unchangedBelow = choice.unchangedBelow();
-            return start;
+            KafkaStart choice = new KafkaStart(bridge, consumer, PARTITION, "id", "owner", rewindTo);
+            return choice.checkedUpTo(choice.from(note == null ? null : new OffsetAndMetadata(100, note)), furthest);
         }
     }
 
@@ -97,48 +94,77 @@ class KafkaStartTest {
     }
 
     @Test
-    void theLastReleaseTakesNoNoteForAnOperators() {
-        for (boolean predatesId : new boolean[] {false, true}) {
-            var mark = new KafkaBookmark(new OffsetAndMetadata(5, Optional.of(3), ""), "id", 0, 7, 2, 9, predatesId);
-            assertThat(mark.stored().metadata()).matches("hopmail \\S+ \\d+ 3");
-            assertThat(KafkaBookmark.of(mark.stored()))
-                    .hasValue(predatesId ? new KafkaBookmark(mark.place(), "id", 0, KafkaBookmark.NEVER, true) : mark);
+    void aNoteIsReadBackWholeAndNoDamagedOneEndsTheBridge() {
+        SplittableRandom random = new SplittableRandom(62);
+        for (int i = 0; i < 5_000; i++) {
+            var place = new OffsetAndMetadata(
+                    random.nextLong(1L << 40), Optional.of(random.nextInt(99)).filter(_ -> random.nextBoolean()), "");
+            var mark = new KafkaBookmark(
+                    place,
+                    new Owner("live", "feeds", "a, b;" + (char) random.nextInt(0x500), null).id(),
+                    "id",
+                    random.nextLong(1L << 45),
+                    random.nextBoolean() ? KafkaBookmark.NEVER : random.nextLong(1L << 45),
+                    random.nextBoolean()
+                            ? KafkaBookmark.NO_REACH
+                            : new OffsetAndMetadata(place.offset() + 1 + i, Optional.of(i), ""),
+                    random.nextBoolean());
+            assertThat(KafkaBookmark.of(mark.stored())).hasValue(mark);
+            String note = mark.stored().metadata();
+            assertThat(note).as("too large an era for 0.6.0").matches("hopmail [^\\s,]+ 9{20}");
+            int at = random.nextInt(note.length());
+            String damaged = note.substring(0, at) + note.substring(random.nextInt(note.length()));
+            KafkaBookmark.of(new OffsetAndMetadata(7, damaged))
+                    .ifPresent(read -> assertThat(read.place().offset()).isEqualTo(7));
         }
     }
 
     @Test
-    void onlyALeaderEpochShowsThatTheLogIsUnchanged() throws IOException {
-        start(0, "hopmail id 0", Instant.EPOCH);
-        assertThat(unchangedBelow).isZero();
-        start(0, "hopmail id 0 3", Instant.EPOCH);
-        assertThat(unchangedBelow).isEqualTo(100);
+    void aNoteOfTheLastReleaseKeepsItsFactsAndGainsAnOwner() throws IOException {
+        assertThat(start(0, "hopmail id,rewound=7,reused=2-900 1 3", null))
+                .isEqualTo(new KafkaBookmark(
+                        new OffsetAndMetadata(100, Optional.of(3), ""),
+                        "owner",
+                        "id",
+                        1,
+                        7,
+                        KafkaBookmark.NO_REACH,
+                        false));
+    }
+
+    @Test
+    void aReplayKeepsTheReachOfTheRunBeforeUntilItHasPassedIt() throws IOException {
         furthest = new OffsetAndMetadata(180, Optional.of(3), "");
-        start(0, "hopmail id 1 3", null);
-        assertThat(unchangedBelow).isEqualTo(180);
-        fork = new OffsetAndMetadata(150);
-        start(0, "hopmail id 1 3", null);
-        assertThat(unchangedBelow).isEqualTo(150);
+        KafkaBookmark mark = start(0, "hopmail id 1 3", null);
+        assertThat(mark.havingRead(new OffsetAndMetadata(120, Optional.of(3), ""))
+                        .stored()
+                        .metadata())
+                .contains(";read=180@3");
+        assertThat(mark.havingRead(new OffsetAndMetadata(190, Optional.of(4), ""))
+                        .stored()
+                        .metadata())
+                .contains(";read=190@4");
     }
 
     @Test
     void anOffsetThatIsHeldBackHidesNoCutOfTheLog() throws IOException {
         furthest = new OffsetAndMetadata(180, Optional.of(3), "");
-        assertThat(start(0, "hopmail id 1 3", null).isReused(179)).isFalse();
+        assertThat(start(0, "hopmail id 1 3", null).reach()).isEqualTo(furthest);
         assertThat(deadLetters).isEmptyFile();
         fork = new OffsetAndMetadata(150);
-        assertThat(start(0, "hopmail id 1 3", null)).matches(mark -> mark.isReused(150) && !mark.isReused(149));
+        assertThat(start(0, "hopmail id 1 3", null).reach()).isEqualTo(KafkaBookmark.NO_REACH);
         furthest = new OffsetAndMetadata(180);
-        assertThat(start(0, "hopmail id 1 3", null).isReused(100)).isTrue();
+        start(0, "hopmail id 1 3", null);
         assertThat(deadLetters).content().contains("as far as 150", "as far as 100");
     }
 
     @Test
     void aRewindHidesNoCutOfTheLog() throws IOException {
         end = 60;
-        assertThat(start(0, "hopmail id 0", Instant.EPOCH).isReused(99)).isTrue();
+        start(0, "hopmail id 0", Instant.EPOCH);
         end = 200;
         fork = new OffsetAndMetadata(50);
-        assertThat(start(0, "hopmail id 0 3", Instant.EPOCH)).matches(mark -> mark.isReused(50) && !mark.isReused(49));
+        start(0, "hopmail id 0 3", Instant.EPOCH);
         assertThat(deadLetters).content().contains("from offset 100 to 60", "from offset 100 to 50");
     }
 

@@ -46,11 +46,11 @@ class MqttWireTest {
     private Future<?> start(String host, BridgeTest cluster, CountDownLatch started) {
         return threads.submit(() -> {
             try (Bridge bridge = cluster.bridge(deadLetters)) {
-                var login = new MqttBroker.Login(null, null, null, null, null);
+                var login = new MqttBroker.Login(null, null, null, null, null, false);
                 new MqttBridge(
                                 bridge,
                                 new MqttBroker(host + ":" + broker.getLocalPort(), "hopmail", login),
-                                new MqttBridge.Settings(List.of("t"), "{topic}", null, null))
+                                new MqttBridge.Settings(List.of("t"), "{topic}", null, null, null, null))
                         .run(started::countDown);
                 return true;
             }
@@ -98,7 +98,7 @@ class MqttWireTest {
     void flawedAndHugeMessagesAreDeadLetters() throws IOException {
         try (Socket line = accept()) {
             // With the CONNACK comes a message to the topic #, with an empty response topic and the payload format 2.
-            write(line, "2003010000 320b 000123 0001 05 080000 0102");
+            write(line, "2003000000 320b 000123 0001 05 080000 0102");
             assertThat(await(line, PUBACK)).startsWith("0001");
             publish(line, 2, 20 << 20);
             assertThat(await(line, PUBACK)).startsWith("0002");
@@ -110,7 +110,7 @@ class MqttWireTest {
     void pingsGoOnWhileThereIsNoRoom() throws Exception {
         try (Socket line = accept()) {
             // It sets a keep-alive of 3 s.
-            write(line, "2006 0100 03 130003");
+            write(line, "2006 0000 03 130003");
             var flood = threads.submit(() -> {
                 for (int id = 1; id <= 200; id++) {
                     publish(line, id, 1 << 20);

@@ -3,17 +3,15 @@ package dev.hopmail.bridges;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.hopmail.bridges.Place.Past;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,7 +23,7 @@ class SidingsTest {
     private final List<String> gaps = new ArrayList<>();
     private final List<Long> settled = new ArrayList<>();
     private final Path home;
-    private boolean finalised = true;
+    private @Nullable Long epoch;
     private Sidings sidings;
 
     SidingsTest(@TempDir Path home) throws Exception {
@@ -35,12 +33,7 @@ class SidingsTest {
 
     private Sidings open() throws Exception {
         return Sidings.open(
-                home.resolve("waiting"),
-                true,
-                () -> finalised,
-                new Warnings(),
-                (_, detail) -> gaps.add(detail),
-                (line, onSettled) -> {
+                home.resolve("waiting"), true, new Warnings(), (_, detail) -> gaps.add(detail), (line, onSettled) -> {
                     sent.add(line.place());
                     onSettled.run();
                 });
@@ -51,14 +44,14 @@ class SidingsTest {
         sidings.close();
     }
 
-    private static Siding.Line line(Past past, long position, String text) {
-        Place place = new Place("topic", "plain", position, null, past);
+    private Siding.Line line(long position, String text) {
+        Place place = new Place("topic", "plain", null, epoch, null, position, null);
         return new Siding.Line("f-12", "", place, "test", null, text.getBytes(StandardCharsets.UTF_8));
     }
 
-    private void add(Past past, long... positions) {
+    private void add(long... positions) {
         for (long position : positions) {
-            sidings.add(line(past, position, "trip"), null, () -> settled.add(position));
+            sidings.add(line(position, "trip"), null, () -> settled.add(position));
             sidings.sync();
         }
     }
@@ -85,65 +78,44 @@ class SidingsTest {
         }
     }
 
-    private Path note() throws IOException {
-        try (Stream<Path> files = Files.list(home)) {
-            return files.filter(Files::isRegularFile).findAny().orElseThrow();
-        }
-    }
-
-    private void restartWithNoteOfAnotherFile() throws Exception {
-        Files.writeString(note(), Files.readString(note()).replaceFirst("\n.*", "\n" + FileTime.fromMillis(0)));
-        restart();
-    }
-
     private void restart() throws Exception {
         close();
         sidings = open();
     }
 
     @Test
-    void aNewRecordStaysNewOnDisk() {
-        add(Past.NEW, 0, 1, 0);
-        deliverAll();
-        assertThat(sent).extracting(Place::past).containsExactly(Past.NEW, Past.NEW, Past.NEW);
-    }
-
-    @Test
-    void unlessAnEarlierRunMayHaveSentIt() throws Exception {
-        add(Past.NEW, 0, 1, 2, 0);
-        sidings.sendNext();
-        sidings.sync();
-        restartWithLastFile(text -> text);
-        deliverAll();
-        assertThat(sent)
-                .extracting(Place::past)
-                .containsExactly(Past.NEW, Past.MAYBE_REPLAYED, Past.MAYBE_REPLAYED, Past.NEW);
-    }
-
-    @Test
     void aBrokersRepeatIsNotKeptTwice() throws Exception {
-        add(Past.NEW, 0, 1, Place.UNNUMBERED);
+        add(0, 1, Place.UNNUMBERED);
         restartWithLastFile(text -> text);
-        add(Past.MAYBE_REPLAYED, 0, 1, Place.UNNUMBERED, 2);
-        sidings.add(line(Past.MAYBE_REPLAYED, 1, "another"), null, () -> {});
+        add(0, 1, Place.UNNUMBERED, 2);
+        sidings.add(line(1, "another"), null, () -> {});
         assertThat(deliverAll()).containsExactly(0L, 1L, Place.UNNUMBERED, Place.UNNUMBERED, 2L, 1L);
     }
 
     @Test
     void butItHoldsItsOffsetBack() {
-        add(Past.MAYBE_REPLAYED, 0, 1);
+        epoch = 3L;
+        add(0, 1);
         List<String> released = new ArrayList<>();
-        sidings.add(line(Past.REPLAYED, 0, "trip"), new Hold("a partition", () -> released.add("first")), () -> {});
-        add(Past.REPLAYED, 1, 2);
+        sidings.add(line(0, "trip"), new Hold("a partition", () -> released.add("first")), () -> {});
+        add(1, 2);
         assertThat(released).isEmpty();
         assertThat(deliverAll()).containsExactly(0L, 1L, 2L);
         assertThat(released).hasSize(1);
     }
 
     @Test
+    void anOffsetInALaterEpochIsNoRepeat() {
+        for (epoch = 3L; epoch <= 4; epoch++) {
+            add(0, 1);
+        }
+        assertThat(deliverAll()).containsExactly(0L, 1L, 0L, 1L);
+    }
+
+    @Test
     void recordsThatMetAFullDiskLeaveMemoryOnceItHasRoom() {
         sidings.mostBytes = -1;
-        add(Past.NEW, 0, 1);
+        add(0, 1);
         assertThat(settled).isEmpty();
         sidings.mostBytes = Long.MAX_VALUE;
         sidings.sendNext();
@@ -153,7 +125,7 @@ class SidingsTest {
 
     @Test
     void aFileThatHasLostRecordsIsOneGap() throws Exception {
-        add(Past.NEW, 0, 1, 2, 3);
+        add(0, 1, 2, 3);
         restartWithLastFile(text -> text.lines().findFirst().orElseThrow());
         restartWithLastFile(text -> text);
         assertThat(deliverAll()).containsExactly(0L, 1L);
@@ -162,7 +134,7 @@ class SidingsTest {
 
     @Test
     void aTornWriteIsNone() throws Exception {
-        add(Past.NEW, 0, 1);
+        add(0, 1);
         restartWithLastFile(text -> text + "\0\0\n{\"dig");
         assertThat(deliverAll()).containsExactly(0L, 1L);
         assertThat(gaps).isEmpty();
@@ -170,14 +142,14 @@ class SidingsTest {
 
     @Test
     void aChangedRecordIsNotSent() {
-        add(Past.NEW, 0, 1);
+        add(0, 1);
         assertThatThrownBy(() -> restartWithLastFile(text -> text.replace("\"position\":1", "\"position\":9")))
                 .hasMessageContaining("damaged");
     }
 
     @Test
     void noFlippedBitChangesALine() throws IOException {
-        add(Past.NEW, 0);
+        add(0);
         Path file = files().getFirst();
         byte[] sound = Files.readAllBytes(file);
         for (int bit = 0; bit < 8 * sound.length; bit++) {
@@ -187,7 +159,7 @@ class SidingsTest {
             try {
                 assertThat(Siding.found(home.resolve("waiting-0"), file).read((_, detail) -> gaps.add(detail)))
                         .usingRecursiveComparison()
-                        .isEqualTo(List.of(line(Past.NEW, 0, "trip")));
+                        .isEqualTo(List.of(line(0, "trip")));
             } catch (IOException e) {
                 assertThat(e).hasMessageContaining("damaged");
             }
@@ -197,7 +169,7 @@ class SidingsTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void aFileThatIsMissingIsOneGap(int which) throws Exception {
-        add(Past.NEW, 0, 1);
+        add(0, 1);
         Files.delete(files().get(which));
         restart();
         restart();
@@ -208,7 +180,7 @@ class SidingsTest {
 
     @Test
     void soIsOneThatGoesWhileTheBridgeRuns() throws Exception {
-        add(Past.NEW, 0, 1);
+        add(0, 1);
         Files.delete(files().getFirst());
         assertThat(deliverAll()).containsExactly(1L);
         restart();
@@ -216,46 +188,8 @@ class SidingsTest {
     }
 
     @Test
-    void soIsAFolderThatIsPutBackFromACopy() throws Exception {
-        Path note = note();
-        byte[] copy = Files.readAllBytes(note);
-        FileTime made = Files.readAttributes(note, BasicFileAttributes.class).creationTime();
-        // A file system's clock moves in steps.
-        while (Files.readAttributes(note, BasicFileAttributes.class)
-                .creationTime()
-                .equals(made)) {
-            add(Past.NEW, settled.size());
-        }
-        close();
-        for (Path file : files()) {
-            Files.delete(file);
-        }
-        Files.write(note, copy);
-        sidings = open();
-        restart();
-        assertThat(gaps).singleElement().asString().contains("is a copy");
-    }
-
-    @Test
-    void butNotBeforeAnythingCanWaitThere() throws Exception {
-        finalised = false;
-        restartWithNoteOfAnotherFile();
-        finalised = true;
-        restart();
-        assertThat(gaps).isEmpty();
-    }
-
-    @Test
-    void unlessItsFilesHaveOutlastedARestore() throws Exception {
-        add(Past.NEW, 0);
-        finalised = false;
-        restartWithNoteOfAnotherFile();
-        assertThat(gaps).singleElement().asString().contains("is a copy");
-    }
-
-    @Test
     void aDeliveredFileThatOutlivesACrashHidesNoLoss() throws Exception {
-        add(Past.NEW, 0, 1);
+        add(0, 1);
         List<Path> both = files();
         byte[] first = Files.readAllBytes(both.getFirst());
         sidings.sendNext();
@@ -270,7 +204,7 @@ class SidingsTest {
     @ValueSource(booleans = {false, true})
     void recordsThatCannotBeWrittenWaitInMemory(boolean mended) throws Exception {
         Path second = Files.createDirectory(new Siding(home.resolve("waiting-0"), 2).path());
-        add(Past.NEW, 0, 1, 2);
+        add(0, 1, 2);
         assertThat(settled).containsExactly(0L);
         if (mended) {
             Files.delete(second);

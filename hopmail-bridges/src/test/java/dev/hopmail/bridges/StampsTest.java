@@ -19,6 +19,13 @@ class StampsTest {
     }
 
     @Test
+    void everyUsualFormOfAnIsoTimeIsRead() {
+        for (String text : List.of("2027-01-08T19:30+01", "2027-01-08T19:30:00+0100", "20270108T183000Z")) {
+            assertThat(Stamps.time(text)).isEqualTo("2027-01-08T18:30:00Z");
+        }
+    }
+
+    @Test
     void aTimeInAnotherUnitIsRefused() {
         assertThat(Stamps.time("1799433000000")).isEqualTo("2027-01-08T18:30:00Z");
         for (String text : List.of("1799433000", "1799433000000000", "1799433000000000000")) {

@@ -1,12 +1,11 @@
 package dev.hopmail.cli.bridge;
 
 import dev.hopmail.bridges.KafkaBridge;
+import dev.hopmail.client.IsoTime;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.DateTimeException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -41,9 +40,11 @@ final class KafkaCommand implements Callable<Integer> {
 
     @Option(
             names = "--group",
+            required = true,
             paramLabel = "NAME",
-            description = "The consumer group, whose bridges share the work. Default: hopmail")
-    private String group = "hopmail";
+            description =
+                    "The consumer group, whose bridges share the work. Each use of a topic needs its own. Before 0.7.0 the default was hopmail.")
+    private String group = "";
 
     @Option(
             names = "--config",
@@ -60,7 +61,8 @@ final class KafkaCommand implements Callable<Integer> {
 
     @Option(
             names = "--accept-compaction",
-            description = "Read compacted topics, whose older records may be removed unread and unreported.")
+            description =
+                    "Read topics that are or may be compacted, whose older records Kafka may remove unread and unreported.")
     private boolean acceptsCompaction;
 
     @Mixin
@@ -68,8 +70,9 @@ final class KafkaCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        var settings = new KafkaBridge.Settings(brokers, topics, group, properties(), rewindTime(), acceptsCompaction);
-        try (MailOptions.Running running = mail.new Running(Duration.ofSeconds(1))) {
+        var settings = new KafkaBridge.Settings(
+                brokers, topics, group, properties(), rewindTime(), acceptsCompaction, mail.allowsCleartext);
+        try (MailOptions.Running running = mail.new Running()) {
             new KafkaBridge(running.bridge, settings)
                     .run(() -> System.out.println("Bridging " + String.join(", ", topics) + " from " + brokers));
         } catch (InterruptedException _) {
@@ -79,7 +82,7 @@ final class KafkaCommand implements Callable<Integer> {
     }
 
     private Map<String, String> properties() throws IOException {
-        Properties properties = new Properties();
+        Properties properties = new UniqueProperties();
         if (config != null) {
             properties.load(new StringReader(Files.readString(config).replaceFirst("^\\uFEFF", "")));
         }
@@ -87,10 +90,23 @@ final class KafkaCommand implements Callable<Integer> {
                 .collect(Collectors.toMap(name -> name, properties::getProperty));
     }
 
+    /** Plain properties keep only the last of two lines for one name. */
+    private static final class UniqueProperties extends Properties {
+        private static final long serialVersionUID = 1;
+
+        @Override
+        public synchronized @Nullable Object put(Object name, Object value) {
+            if (!getOrDefault(name, value).equals(value)) {
+                throw new IllegalArgumentException("--config has two values for " + name);
+            }
+            return super.put(name, value);
+        }
+    }
+
     private @Nullable Instant rewindTime() {
         try {
-            return rewindTo == null ? null : rewindTo.equals("start") ? Instant.EPOCH : Instant.parse(rewindTo);
-        } catch (DateTimeException e) {
+            return rewindTo == null ? null : rewindTo.equals("start") ? Instant.EPOCH : IsoTime.parse(rewindTo);
+        } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("--rewind-to must be start, or a time like 2027-01-08T18:30:00Z", e);
         }
     }

@@ -2,11 +2,18 @@ package dev.hopmail.cli.bridge;
 
 import dev.hopmail.bridges.Bridge;
 import dev.hopmail.cli.Connection;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.node.Feature;
+import dev.hopmail.core.node.Levels;
+import dev.hopmail.core.roster.protocol.RosterAnswer;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.runtime.log.ProcessLog;
+import dev.hopmail.runtime.tls.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -44,9 +51,27 @@ final class MailOptions {
 
     @Option(
             names = "--dead-letters",
+            required = true,
             paramLabel = "FILE",
-            description = "Where records that cannot be delivered are appended. Default: dead-letters.jsonl")
-    private Path deadLetters = Path.of("dead-letters.jsonl");
+            description =
+                    "Where records that cannot be delivered are appended. Keep it, and the folder FILE.state, on a lasting disk.")
+    private Path deadLetters = Path.of("");
+
+    @Option(
+            names = "--source-prefix",
+            paramLabel = "NAME",
+            description =
+                    "What its sources' names begin with. Keep it when the client is renamed. Default: the client's name.")
+    private @Nullable String prefix;
+
+    @Option(
+            names = "--take-over",
+            paramLabel = "ID",
+            description = "Go on from the progress of a bridge that this one replaces. A refusal gives the id.")
+    private @Nullable String takeOver;
+
+    @Option(names = "--allow-cleartext", description = "Send the broker a password or token without TLS.")
+    boolean allowsCleartext;
 
     @Mixin
     private final Connection connection = new Connection();
@@ -57,26 +82,24 @@ final class MailOptions {
         private final ClientNode client;
         private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
-        /** {@code lull} is how long the broker may pause in the middle of a replay. */
-        Running(Duration lull) throws IOException {
+        Running() throws IOException {
             if (raw == (kind != null)) {
                 throw new IllegalArgumentException("give --kind with the class of the messages, or else --raw");
+            }
+            if (skipsUnknown && createAs != null) {
+                throw new IllegalArgumentException("with --create no agent is unknown, so leave out --skip-unknown");
             }
             client = connection.open();
             // A bridge bounds what waits by reading less.
             client.limitWaitingMail(Long.MAX_VALUE / 2);
             try {
+                String cluster = cluster();
+                requireLevel();
+                String name = prefix == null ? connection.identity().name() : prefix;
                 bridge = new Bridge(
                         client,
-                        new Bridge.Internals(
-                                client.ownSources()::withdraw,
-                                client.env().levels()::current,
-                                () -> client.confirmedTopology()
-                                        .handle((_, failure) -> failure == null)
-                                        .join(),
-                                _ -> false),
-                        new Bridge.Settings(
-                                connection.identity().name(), agent, kind, createAs, skipsUnknown, deadLetters));
+                        new Bridge.Internals(client.ownSources()::withdraw, this::swapNote, cluster),
+                        new Bridge.Settings(name, agent, kind, createAs, skipsUnknown, deadLetters, takeOver));
             } catch (IOException | RuntimeException e) {
                 client.close();
                 throw e;
@@ -87,6 +110,31 @@ final class MailOptions {
                 closed.completeOnTimeout(false, 3, TimeUnit.SECONDS).join();
                 ProcessLog.flush();
             }));
+        }
+
+        /** A drill has the authority of the cluster that it copies, and must not take that one's records. */
+        private String cluster() {
+            boolean drill = client.topology().join().map().drill();
+            return Credentials.load(connection.credentials()).authorityId() + (drill ? " drill" : "");
+        }
+
+        private void requireLevel() {
+            Levels levels = client.env().levels();
+            if (!levels.has(Feature.BRIDGE_PROGRESS)) {
+                // The server that has answered may have missed the finalising.
+                client.confirmedTopology().join();
+            }
+            if (!levels.has(Feature.BRIDGE_PROGRESS)) {
+                throw new HopmailException(
+                        Problem.CONFLICT,
+                        Levels.notYet("this bridge", Feature.BRIDGE_PROGRESS.level(), levels.current())
+                                + ". Until then, run the bridge of the release before");
+            }
+        }
+
+        private CompletableFuture<String> swapNote(String key, String expected, String next) {
+            return client.call(ClusterMap.ROSTER, new RosterRequest.SwapBridgeNote(key, expected, next))
+                    .thenApply(answer -> ((RosterAnswer.BridgeNote) answer).text());
         }
 
         @Override

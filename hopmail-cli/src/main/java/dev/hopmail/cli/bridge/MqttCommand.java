@@ -4,7 +4,6 @@ import dev.hopmail.bridges.MqttBridge;
 import dev.hopmail.bridges.MqttBroker;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +46,26 @@ final class MqttCommand implements Callable<Integer> {
     private @Nullable String position;
 
     @Option(
+            names = "--boot",
+            paramLabel = "TEMPLATE",
+            description = "What differs each time that a publisher's position starts again, such as '{boot}'.")
+    private @Nullable String boot;
+
+    @Option(
+            names = "--never-restarts",
+            description = "Declare that a position never starts again, not even when its publisher restarts.")
+    private boolean neverRestarts;
+
+    @Option(
+            names = "--counter",
+            arity = "0..1",
+            fallbackValue = "1",
+            paramLabel = "FIRST",
+            description =
+                    "Declare that positions rise by one for each agent, from 1 or from FIRST. Each jump is then reported as a gap.")
+    private @Nullable Long countsFrom;
+
+    @Option(
             names = "--at-least-once",
             description = "Do without a position. A message may then take effect twice after a failure.")
     private boolean atLeastOnce;
@@ -54,8 +73,8 @@ final class MqttCommand implements Callable<Integer> {
     @Option(
             names = "--source",
             paramLabel = "TEMPLATE",
-            description = "What has a counter of its own, such as '{topic}/{boot}'. Default: {topic}")
-    private String source = "{topic}";
+            description = "What has a counter of its own, such as '{topic}/{unit}'. Default: {topic}")
+    private @Nullable String source;
 
     @Option(
             names = "--time",
@@ -84,24 +103,42 @@ final class MqttCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (atLeastOnce == (position != null)) {
-            throw new IllegalArgumentException(
-                    "MQTT has no offsets, so give either --position with a field that rises, such as '{seq}', or --at-least-once if a message may take effect twice");
-        }
-        var settings = new MqttBridge.Settings(topics, source, position, time);
+        checkDeclarations();
+        var settings =
+                new MqttBridge.Settings(topics, source == null ? "{topic}" : source, position, boot, countsFrom, time);
         var login = new MqttBroker.Login(
                 user,
-                System.getenv("HOPMAIL_MQTT_PASSWORD"),
+                variable("HOPMAIL_MQTT_PASSWORD"),
                 authorities,
                 keyStore,
-                System.getenv("HOPMAIL_KEY_STORE_PASSWORD"));
+                variable("HOPMAIL_KEY_STORE_PASSWORD"),
+                mail.allowsCleartext);
         MqttBroker broker = new MqttBroker(url, clientId, login);
-        try (MailOptions.Running running = mail.new Running(Duration.ofSeconds(5))) {
+        try (MailOptions.Running running = mail.new Running()) {
             new MqttBridge(running.bridge, broker, settings)
                     .run(() -> System.out.println("Bridging " + String.join(", ", topics) + " from " + url));
         } catch (InterruptedException _) {
             // The process is being stopped.
         }
         return 0;
+    }
+
+    private void checkDeclarations() {
+        if (atLeastOnce == (position != null)) {
+            throw new IllegalArgumentException(
+                    "MQTT has no offsets, so give either --position with a field that rises, such as '{seq}', or --at-least-once if a message may take effect twice");
+        } else if (atLeastOnce && (boot != null || neverRestarts || countsFrom != null || source != null)) {
+            throw new IllegalArgumentException(
+                    "--boot, --never-restarts, --counter and --source describe a --position, so they cannot go with --at-least-once");
+        } else if (!atLeastOnce && neverRestarts == (boot != null)) {
+            throw new IllegalArgumentException(
+                    "a counter that starts again would pass for a repeat, so give either --boot with a field that differs after each restart,"
+                            + " such as '{boot}', or --never-restarts. If neither holds, give --at-least-once in place of --position");
+        }
+    }
+
+    private static @Nullable String variable(String name) {
+        String value = System.getenv(name);
+        return value == null || value.isEmpty() ? null : value;
     }
 }

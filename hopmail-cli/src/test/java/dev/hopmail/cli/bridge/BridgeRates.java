@@ -57,8 +57,8 @@ class BridgeRates {
                 var _ = producer.send(new ProducerRecord<>("rates", agent(i), Yard.event(i, NOTE)));
             }
         }
-        Process bridge =
-                yard.bridge("Kafka", "kafka --topic rates --agent {key} --broker " + config.get("bootstrap.servers"));
+        Process bridge = yard.bridge(
+                "Kafka", "kafka --topic rates --group rates --agent {key} --broker " + config.get("bootstrap.servers"));
         time(yard, "Kafka", () -> {});
         Yard.kill(bridge);
     }
@@ -67,7 +67,8 @@ class BridgeRates {
         int port = Ports.freeRange(1);
         Brokers.mosquitto(yard, port);
         String options =
-                "mqtt --topic rates/+ --client-id rates --agent {2} --position {seq} --broker 127.0.0.1:" + port;
+                "mqtt --topic rates/+ --client-id rates --agent {2} --position {seq} --never-restarts --broker 127.0.0.1:"
+                        + port;
         Process first = yard.bridge("MQTT", options);
         yard.awaitText("MQTT", "Bridging");
         Yard.kill(first);

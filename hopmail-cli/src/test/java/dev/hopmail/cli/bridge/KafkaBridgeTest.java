@@ -318,7 +318,7 @@ class KafkaBridgeTest {
     }
 
     @Test
-    void recordsUnderOffsetsThatKafkaUsedAgainAreNotPassed() throws Exception {
+    void recordsUnderOffsetsThatKafkaUsedAgainAreDelivered() throws Exception {
         createTopic("cut", 1);
         Process bridge = bridge("cut", "--group cut");
         Path log = yard.home.resolve("kafka-data/cut-0/00000000000000000000.log");
@@ -338,7 +338,8 @@ class KafkaBridgeTest {
         produce("cut", List.of("b"), 0, 10);
         bridge = bridge("cut", "--group cut");
         awaitCommitted("cut", 16);
-        assertThat(yard.deadCodes("cut")).containsOnly("gap", "number-reused");
+        assertThat(yard.deadCodes("cut")).containsOnly("gap");
+        yard.awaitExactly("cut", "f-cut-a", 11);
         yard.awaitExactly("cut", "f-cut-b", 10);
         Yard.kill(bridge);
     }

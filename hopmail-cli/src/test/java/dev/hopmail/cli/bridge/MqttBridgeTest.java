@@ -23,6 +23,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MqttBridgeTest {
     private static Yard yard;
@@ -73,7 +75,7 @@ class MqttBridgeTest {
 
     @Test
     void eachMessageTakesEffectOnceThoughTheBridgeIsKilledAndTheBrokerRestarts() throws Exception {
-        String options = "--position {seq} --create Sequence";
+        String options = "--position {seq} --never-restarts --create Sequence";
         Process bridge = subscribed("kill", options);
         AtomicBoolean flowing = new AtomicBoolean(true);
         AtomicInteger published = new AtomicInteger();
@@ -111,7 +113,7 @@ class MqttBridgeTest {
 
     @Test
     void aBacklogOfMoreThanAllPacketIdsNeedsOneConnectionAndPassesAMissingAgent() throws Exception {
-        String options = "--position {seq}";
+        String options = "--position {seq} --never-restarts";
         yard.client.create("f-long-a", "Sequence").join();
         Yard.kill(subscribed("long", options));
         publish("long/nobody", events(0, 1, ""));
@@ -141,7 +143,7 @@ class MqttBridgeTest {
         yard.client.create("f-dead-a", "Sequence").join();
         yard.client.create("f-dead-gone", "Sequence").join();
         yard.client.retire("f-dead-gone").join();
-        Process bridge = subscribed("dead", "--position {seq} --skip-unknown");
+        Process bridge = subscribed("dead", "--position {seq} --never-restarts --skip-unknown");
         publish("dead/a", Stream.of("{\"seq\":", "{}", "{\"seq\": -1}"));
         yard.await("dead", () -> yard.deadCodes("dead").size() == 3);
         publish("dead/gone", events(0, 1, ""));
@@ -149,9 +151,9 @@ class MqttBridgeTest {
         publish("dead/a", events(0, 100, "first life"));
         publish("dead/a", events(0, 2, "first life"));
         publish("dead/a", events(0, 100, "second life"));
-        yard.await("dead", () -> yard.deadCodes("dead").size() == 107);
+        yard.await("dead", () -> yard.deadCodes("dead").size() == 105);
         assertThat(yard.deadCodes("dead"))
-                .containsOnly("invalid", "retired", "unknown-agent", "repeated", "number-reused", "too-old");
+                .containsOnly("invalid", "retired", "unknown-agent", "number-reused", "too-old");
         yard.awaitExactly("dead", "f-dead-a", 100);
 
         yard.admin("sources f-dead-a --forget scada/dead/a --accept-repeats");
@@ -161,36 +163,45 @@ class MqttBridgeTest {
     }
 
     @Test
-    void aNewRunKeepsWhatARestartedCounterAndAnOldSubscriptionBring() throws Exception {
-        String options = "--position {seq} --create Sequence";
+    void aNewBootTakesEffectAndAnOldSubscriptionsMessageIsKept() throws Exception {
+        String options = "--position {seq} --boot {note} --create Sequence";
         Process bridge = subscribed("anew", options + " --topic other/+");
-        publish("anew/a", events(0, 60, ""));
+        publish("anew/a", events(0, 60, "first"));
         yard.awaitExactly("anew", "f-anew-a", 60);
-        // So that the next run is unlikely to see any of the first life.
-        publish("anew/b", events(0, 1, ""));
-        yard.awaitExactly("anew", "f-anew-b", 1);
         Yard.kill(bridge);
         bridge = bridge("anew", options);
         yard.await("anew", () -> yard.text("anew").split("Bridging", -1).length > 2);
-        publish("anew/a", events(0, 8, ""));
-        publish("anew/a", events(32, 44, "second life"));
-        publish("other/a", events(0, 1, ""));
-        publish("anew/a", events(60, 61, ""));
-        yard.awaitExactly("anew", "f-anew-a", 61);
-        yard.await("anew", () -> yard.deadCodes("anew").size() == 21);
-        assertThat(yard.deadCodes("anew"))
-                .containsOnly("repeated", "too-old", "invalid")
-                .containsOnlyOnce("invalid")
-                .filteredOn("too-old"::equals)
-                .hasSize(12);
+        publish("anew/a", events(32, 44, "first"));
+        publish("other/a", events(0, 1, "first"));
+        publish("anew/a", events(0, 1, "x".repeat(1_000)));
+        publish("anew/a", events(0, 8, "second"));
+        yard.await(
+                "anew",
+                () -> yard.count("f-anew-a") >= 68 && yard.deadCodes("anew").size() >= 2);
+        assertThat(yard.count("f-anew-a")).isEqualTo(68);
+        assertThat(yard.deadCodes("anew")).containsExactly("invalid", "invalid");
         assertThat(yard.count("f-other-a")).isZero();
         Yard.kill(bridge);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "--position {seq}",
+                "--position {seq} --boot {boot} --never-restarts",
+                "--at-least-once --source {2}",
+                "--at-least-once --counter",
+                "--at-least-once --create Sequence --skip-unknown"
+            })
+    void optionsThatAreMissingOrWouldHaveNoEffectAreRefused(String options) throws Exception {
+        assertThat(yard.exitOf("refused", bridge("refused", options))).isEqualTo(2);
     }
 
     @Test
     void withoutAPositionItStartsOnlyIfAtLeastOnceIsAskedFor() throws Exception {
         assertThat(yard.exitOf("plain", bridge("plain", "--create Sequence"))).isEqualTo(2);
-        assertThat(yard.exitOf("plain", bridge("plain", "--position {seq} --topic $share/all/plain/+")))
+        assertThat(yard.exitOf(
+                        "plain", bridge("plain", "--position {seq} --never-restarts --topic $share/all/plain/+")))
                 .isEqualTo(2);
         assertThat(yard.text("plain").lines()).hasSize(2).allMatch(line -> line.contains("--at-least-once"));
 
@@ -211,7 +222,7 @@ class MqttBridgeTest {
 
     @Test
     void aSessionThatWasLostWhileTheBridgeWasStoppedIsAGap() throws Exception {
-        Yard.kill(subscribed("lost", "--position {seq}"));
+        Yard.kill(subscribed("lost", "--position {seq} --never-restarts"));
         Mqtt5BlockingClient cleaner = Mqtt5Client.builder()
                 .identifier("lost")
                 .serverHost("127.0.0.1")
@@ -219,23 +230,23 @@ class MqttBridgeTest {
                 .buildBlocking();
         cleaner.connect();
         cleaner.disconnect();
-        Process bridge = bridge("lost", "--position {seq}");
+        Process bridge = bridge("lost", "--position {seq} --never-restarts");
         yard.awaitText("lost.dead", "has lost this session");
         Yard.kill(bridge);
     }
 
     @Test
     void soIsAFolderThatWasLost() throws Exception {
-        Yard.kill(subscribed("moved", "--position {seq}"));
+        Yard.kill(subscribed("moved", "--position {seq} --never-restarts"));
         Files.move(yard.home.resolve("moved.dead.state"), yard.home.resolve("left behind"));
-        Process bridge = bridge("moved", "--position {seq}");
-        yard.awaitText("moved.dead", "is older than");
+        Process bridge = bridge("moved", "--position {seq} --never-restarts");
+        yard.awaitText("moved.dead", "is new");
         Yard.kill(bridge);
     }
 
     @Test
     void aWidenedFilterBringsNoSecondCopy() throws Exception {
-        String options = "--position {seq} --create Sequence --topic wider/";
+        String options = "--position {seq} --never-restarts --create Sequence --topic wider/";
         Yard.kill(subscribed("wide", options + "a"));
         Process bridge = bridge("wide", options + "#");
         yard.await("wide", () -> yard.text("wide").split("Bridging", -1).length > 2);
@@ -243,7 +254,7 @@ class MqttBridgeTest {
         yard.awaitExactly("wide", "f-wider-a", 5);
         publish("wider/a", events(0, 1, "other"));
         yard.awaitText("wide.dead", "number-reused");
-        assertThat(yard.deadCodes("wide")).doesNotContain("repeated");
+        assertThat(yard.deadCodes("wide")).containsExactly("number-reused");
         Yard.kill(bridge);
         assertThat(yard.exitOf("wide", bridge("wide", options + "# --topic +/a")))
                 .isEqualTo(2);
@@ -251,7 +262,7 @@ class MqttBridgeTest {
 
     @Test
     void aRestoreIsReportedAsAGap() throws Exception {
-        Process bridge = subscribed("back", "--position {seq} --create Sequence");
+        Process bridge = subscribed("back", "--position {seq} --never-restarts --create Sequence");
         publish("back/a", events(0, 10, ""));
         yard.awaitExactly("back", "f-back-a", 10);
         yard.admin("backup " + yard.home.resolve("backup"));

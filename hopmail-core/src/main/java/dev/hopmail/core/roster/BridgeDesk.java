@@ -2,7 +2,6 @@ package dev.hopmail.core.roster;
 
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
-import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.roster.state.BridgeNotes;
@@ -21,8 +20,13 @@ final class BridgeDesk {
                     "a bridge's note and its key may each have " + MOST_CHARS + " characters");
         }
         String name = swap.key().substring(0, Math.max(0, swap.key().indexOf('/')));
-        if (!new Identity(Identity.Role.SEND, decision.caller).owns(name + "/")) {
-            throw new HopmailException(Problem.DENIED, decision.caller + " may not send under the name " + name);
+        String caller = decision.caller;
+        if (!name.equals(caller)
+                && decision.state.map().grants().stream().noneMatch(grant -> grant.coversSource(caller, swap.key()))) {
+            throw new HopmailException(
+                    Problem.DENIED,
+                    caller + " may not send under the name " + name + "; an admin can allow that with: hopmail allow "
+                            + caller + " --source " + name);
         }
         BridgeNotes notes = decision.state.bridges;
         String present = notes.get(swap.key());

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Planner;
 import dev.hopmail.core.roster.protocol.RosterAnswer.BridgeNote;
+import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.roster.protocol.RosterRequest.SwapBridgeNote;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,10 +48,12 @@ class BridgeDeskTest {
     }
 
     @Test
-    void aClientHasOnlyTheNotesOfItsOwnName() {
+    void aClientHasOnlyTheNotesOfNamesThatItMaySendUnder() {
         for (String key : List.of("scada/mqtt/hopmail", "admin-2/mqtt/hopmail", "admin", "")) {
             assertThat(problemOf(swap(key, "", "first"))).isEqualTo(Problem.DENIED);
         }
+        leader.ask(new RosterRequest.Allow(CreationGrant.ofSource("admin", "scada"), true));
+        assertThat(swap("scada/mqtt/hopmail", "", "first")).isEqualTo(new BridgeNote("first"));
     }
 
     @Test
