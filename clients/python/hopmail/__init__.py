@@ -6,7 +6,7 @@ from .feeds import FeedPage, FeedRecord
 from .filters import Filter
 from .messages import Json, Message
 from .sender import Receipt, Sender
-from .source import Record, Source
+from .source import Gap, Record, Source
 
 __all__ = [
     "Broadcast",
@@ -16,6 +16,7 @@ __all__ = [
     "FeedPage",
     "FeedRecord",
     "Filter",
+    "Gap",
     "HopmailError",
     "Json",
     "Message",

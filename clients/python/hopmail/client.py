@@ -63,13 +63,18 @@ class Client:
         """What a new source begins with. It changes when the cluster is restored."""
         return int(self._transport.call("GET", "/v1/era")["era"])
 
-    def source(self, name: str, era: int, *, create_as: str | None = None) -> Source:
-        """The name is as a sender's. With `create_as`, a record for an unknown agent creates one of that type."""
+    def source(self, name: str, era: int, *, create_as: str | None = None, never_restarts: bool = False,
+               counts_from: int | None = None) -> Source:
+        """The name is as a sender's. With `create_as`, a record for an unknown agent creates one of that type.
+
+        Say `never_restarts` if no position is ever used twice, or else give each record its boot or epoch. With `counts_from`,
+        each agent's positions rise by one from that number, and every jump is reported.
+        """
         # The server's refusal of a whole request would be taken for that of each record.
         for text in (name, name if create_as is None else create_as):
             if not 0 < len(text.encode("utf-16-le")) <= 2 * NAME_CHARS or not text.isprintable() or text[0] == "@":
                 raise ValueError(f"{text!r} must be 1 to {NAME_CHARS} printable characters, and not start with @")
-        return Source(self._transport, name, int(era), create_as)
+        return Source(self._transport, name, int(era), create_as, never_restarts, counts_from)
 
     def create(self, name: str, type: str, *, host: str | None = None, message: object = None) -> None:
         """Creates an agent, perhaps with a first message. A name is used once, ever."""

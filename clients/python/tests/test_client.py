@@ -322,16 +322,32 @@ class ClientTest(unittest.TestCase):
         self.assertEqual([[each["agent"] for each in request.body["messages"]] for request in self.requests],
                          [["a", "@b", "c"], ["a"], ["@b", "c"], ["@b"], ["c"]])
 
-    def test_a_replay_is_proved_across_requests_only_by_all_the_latest_records(self):
-        old = {"outcome": "unknown", "code": "too-old", "detail": "why", "retry": False}
-        first = refusal(409, "too-old", retry=False, receipts=[old] + [old | {"provable": True}] * 999)
-        for matches, dead in ((16, 1), (15, 1_000)):
-            self.answers = [first, (200, {"receipts": [{"outcome": "duplicate"}] * matches})]
-            records = [Record("a", position, NOTE) for position in range(1_000 + matches)]
+    def test_each_boot_goes_in_its_own_request_and_gaps_are_returned(self):
+        self.answers = [saved(2), (200, {"receipts": [{"outcome": "saved", "missed": 2}]})]
+        records = [Record("a", position, NOTE, boot=boot) for boot, position in (("x", 1), ("x", 2), ("y", 3))]
 
-            error = self.failure(DeadLetters, self.client.source("scada", 1).send_all, records)
+        gaps = self.client.source("scada", 1, counts_from=1).send_all(records)
 
-            self.assertEqual(len(error.records), dead)
+        self.assertEqual([(gap.record, gap.missed) for gap in gaps], [(records[2], 2)])
+        self.assertEqual([(request.body["boot"], request.body["countsFrom"], len(request.body["messages"]))
+                          for request in self.requests], [("x", 1, 2), ("y", 1, 1)])
+
+    def test_a_bad_declaration_sends_nothing(self):
+        for never_restarts, epoch in ((True, {"boot": "x"}), (False, {"boot": ""}), (False, {"epoch": -1}),
+                                      (False, {"boot": "x", "epoch": 1})):
+            with self.assertRaises(ValueError):
+                self.client.source("scada", 1, never_restarts=never_restarts).send("a", 1, NOTE, **epoch)
+        self.assertEqual(self.requests, [])
+
+    def test_a_server_that_knows_no_declarations_makes_no_dead_letters(self):
+        status, problem = refusal(400, "invalid", retry=False, outcome="not-saved")
+        self.answers = [(status, problem | {"detail": 'the body has an unknown field "neverRestarts"'}), saved(1)]
+        source = self.client.source("scada", 1, never_restarts=True)
+
+        self.failure(Unsettled, source.send, "a", 1, NOTE)
+        source.flush()
+
+        self.assertEqual(len(self.requests), 2)
 
     def test_a_source_of_an_old_era_stops_for_good(self):
         self.answers = [refusal(409, "went-back", retry=False, receipts=[{"code": "went-back"}])]

@@ -26,7 +26,7 @@ public final class EventBuffer implements Connector {
         if (inlet.host().equals(host)) {
             var _ = inlet.source("wrapped").send("f-relay", Short.MIN_VALUE, new Sequence.Event(0, ""));
             report(
-                    inlet.source("relay").creating("Sequence"),
+                    inlet.source("relay").neverRestarts().creating("Sequence"),
                     500 * acknowledged.toFile().length());
         }
     }

@@ -163,6 +163,24 @@ class ApiTest {
     }
 
     @Test
+    void aSourceDeclaresItsBootsItsCounterAndItsName() throws Exception {
+        String era = admin.get("/v1/era").expect(200).at("/era");
+        String body = "{'source':'old/relay','era':" + era + ",'createAs':'Meter',%s,'messages':[{'agent':'booted',"
+                + "'position':%d,'after':null,'kind':'Reading','value':{'number':1}}]}";
+        String grant = "{'sender':'admin','source':'old'}";
+        admin.post("/v1/mail", body.formatted("'boot':'a'", 1)).expect(403, "denied");
+        admin.order("/v1/grants/allow", grant).expect(204);
+        grid.await(() -> admin.post("/v1/mail", body.formatted("'boot':'a'", 1)).at("/receipts/0/outcome").equals("duplicate"));
+        assertThat(admin.post("/v1/mail", body.formatted("'boot':'b'", 1)).at("/receipts/0/outcome")).isEqualTo("saved");
+        assertThat(admin.post("/v1/mail", body.formatted("'boot':'b','countsFrom':1", 5)).at("/receipts/0/missed")).isEqualTo("3");
+        assertThat(admin.get("/v1/agents/booted/sources").at("/sources/0/lastGap")).isEqualTo("positions 2 to 4 of boot b");
+        admin.post("/v1/mail", body.formatted("'boot':'b','epoch':1", 6)).expect(400, "invalid");
+        admin.post("/v1/mail", body.formatted("'boot':'b','neverRestarts':true", 6)).expect(400, "invalid");
+        admin.post("/v1/mail", body.formatted("'epoch':1", 6)).expect(409, "conflict");
+        admin.order("/v1/grants/remove", grant).expect(204);
+    }
+
+    @Test
     void closingAClientEndsARecordThatWaits() {
         CompletableFuture<Receipt> refused = new CompletableFuture<>();
         CompletableFuture<Receipt> sent;
