@@ -34,6 +34,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Rolling upgrades](rolling-upgrades.md) |
 | | [Opening data from below the live levels](old-level-folders.md) |
 | | [Each agent keeps each source's position](sources.md) |
+| | [A source declares its name and its epochs](source-epochs.md) |
 | | [Rejecting a message](rejecting-messages.md) |
 | | [The control plane](control-plane.md) |
 | **Trade-offs, measured on both sides** | [District size](district-size.md) |

@@ -20,3 +20,5 @@ On real processes 210 events then took effect 211 times, so `twice-restarted-cou
 
 **Cost.** Of two devices with one name and no times, the one that lags by over 16 makes dead letters until it is renamed. So does a counter with no times that starts again at a standby, as it always did at its own host.
 A backlog with times can meet the same end if its device has not yet counted beside a namesake, or has over 16 of them.
+
+**In 0.7.0** this comparison is gone. A device [goes by its registered name, and declares its boots](../source-epochs.md).

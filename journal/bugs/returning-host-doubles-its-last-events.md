@@ -16,3 +16,5 @@ at each event, so a counter that restarts at a standby is taken, and is compared
 which no agent can tell from the standby of that script. Its clock now differs.
 
 **Cost.** Level 7, and up to 290 bytes for a host's source. A second device with the same name for the same agent makes dead letters until one of its events differs. With no times and a lower counter, that can last until it is renamed.
+
+**In 0.7.0** this comparison is gone. A device [goes by its registered name, and declares its boots](../source-epochs.md).

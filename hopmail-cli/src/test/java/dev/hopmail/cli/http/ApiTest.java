@@ -170,12 +170,19 @@ class ApiTest {
         String grant = "{'sender':'admin','source':'old'}";
         admin.post("/v1/mail", body.formatted("'boot':'a'", 1)).expect(403, "denied");
         admin.order("/v1/grants/allow", grant).expect(204);
-        grid.await(() -> admin.post("/v1/mail", body.formatted("'boot':'a'", 1)).at("/receipts/0/outcome").equals("duplicate"));
-        assertThat(admin.post("/v1/mail", body.formatted("'boot':'b'", 1)).at("/receipts/0/outcome")).isEqualTo("saved");
-        assertThat(admin.post("/v1/mail", body.formatted("'boot':'b','countsFrom':1", 5)).at("/receipts/0/missed")).isEqualTo("3");
-        assertThat(admin.get("/v1/agents/booted/sources").at("/sources/0/lastGap")).isEqualTo("positions 2 to 4 of boot b");
+        await(
+                () -> admin.post("/v1/mail", body.formatted("'boot':'a'", 1)).at("/receipts/0/outcome"),
+                "duplicate"::equals);
+        assertThat(admin.post("/v1/mail", body.formatted("'boot':'b'", 1)).at("/receipts/0/outcome"))
+                .isEqualTo("saved");
+        assertThat(admin.post("/v1/mail", body.formatted("'boot':'b','countsFrom':1", 5))
+                        .at("/receipts/0/missed"))
+                .isEqualTo("3");
+        assertThat(admin.get("/v1/agents/booted/sources").at("/sources/0/lastGap"))
+                .isEqualTo("positions 2 to 4 of boot b");
         admin.post("/v1/mail", body.formatted("'boot':'b','epoch':1", 6)).expect(400, "invalid");
-        admin.post("/v1/mail", body.formatted("'boot':'b','neverRestarts':true", 6)).expect(400, "invalid");
+        admin.post("/v1/mail", body.formatted("'boot':'b','neverRestarts':true", 6))
+                .expect(400, "invalid");
         admin.post("/v1/mail", body.formatted("'epoch':1", 6)).expect(409, "conflict");
         admin.order("/v1/grants/remove", grant).expect(204);
     }

@@ -233,8 +233,8 @@ public final class Depot implements Service<DepotRecord> {
     }
 
     /** For a restore that has replayed into it. */
-    public DepotRewrite rewrite(long micros) {
-        return new DepotRewrite(machine.rules, micros);
+    public DepotRewrite rewrite(int level, long micros) {
+        return new DepotRewrite(machine.rules, level, micros);
     }
 
     /** For whoever has replayed a backup into it. */

@@ -68,7 +68,7 @@ final class Rewrite {
                 .forEach(shipment -> sources.computeIfAbsent(
                         shipment.source(), source -> replay(source).state()));
         Depot replayed = replay(group);
-        DepotRewrite depot = replayed.rewrite(micros);
+        DepotRewrite depot = replayed.rewrite(remains.level(), micros);
         depot.drop(agent -> {
             Census.Whereabouts newest = census.agents().get(agent);
             return newest == null

@@ -278,6 +278,15 @@ class SourceReceiptsTest {
         expectNoDuplicate(rig.await(send(151)));
     }
 
+    @KnownIssue
+    void aCounterThatWasFalselyDeclaredNeverToRestartGivesNoDuplicate() {
+        rig.create("a", "host-1");
+        sendAll(0, 200, this::send);
+
+        Receipt ofNewRecord = rig.await(source.send("a", 100, NOON.plusSeconds(100), "new"));
+        ExpectedFailure.rightBehaviour(() -> assertThat(ofNewRecord.status()).isNotEqualTo(Receipt.Status.DUPLICATE));
+    }
+
     private static void expectNoDuplicate(Receipt ofNewRecord) {
         assertThat(ofNewRecord.problem()).isEqualTo(Problem.TOO_OLD);
         assertThat(ofNewRecord.detail()).contains("declare");

@@ -4,14 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Source;
+import dev.hopmail.core.backup.Backup;
+import dev.hopmail.core.backup.BackupJob;
+import dev.hopmail.core.backup.MemoryStore;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.core.node.Tuning;
+import dev.hopmail.core.parcel.ParcelFrame;
+import dev.hopmail.core.restore.Remains;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.sim.cluster.SimHost;
+import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.sim.fault.RollingUpgrade;
+import dev.hopmail.sim.load.Backups;
 import dev.hopmail.sim.world.SimMachine;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +57,23 @@ class SourceUpgradeTest {
     void bootsAndCountersWaitForTheLevel() {
         assertThat(rig.await(source.boot("b").send("a", 0, "x")).detail()).contains("needs level 8");
         assertThat(rig.await(source.counting(1).send("a", 0, "x")).detail()).contains("needs level 8");
+    }
+
+    @Test
+    void aRestoreThatLandsANewbornGivesItAMarkOfTheBackupsLevel() {
+        Runnable mend = rig.drop(frame -> frame instanceof ParcelFrame.Piece);
+        var _ = source.creating(Rig.TYPE).send("b", 1, "trip");
+        rig.runSeconds(1);
+        MemoryStore store = new MemoryStore();
+        rig.await(BackupJob.start(
+                rig.newClient(), store, BackupJob.Settings.once(Backups.AUTHORITY), BackupJob.Listener.NONE));
+        new SimRestore(rig.cluster).run(Remains.of(Backup.open(store)));
+        mend.run();
+        rig.runSeconds(10);
+        ClientNode later = rig.newClient();
+        assertThat(rig.await(later.source("ops/log", rig.await(later.era())).send("b", 1, "trip"))
+                        .status())
+                .isEqualTo(Receipt.Status.DUPLICATE);
     }
 
     @Test

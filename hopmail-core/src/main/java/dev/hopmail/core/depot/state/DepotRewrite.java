@@ -1,7 +1,6 @@
 package dev.hopmail.core.depot.state;
 
 import dev.hopmail.core.call.AgentRequest;
-import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.group.SteadyTime;
 import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.parcel.Cargo;
@@ -24,11 +23,11 @@ public final class DepotRewrite {
     private final Rules rules;
     private final DepotState state;
 
-    /** It changes that state, which must be in no running member. */
-    public DepotRewrite(Rules rules, long micros) {
+    /** It changes that state, which must be in no running member, by the rules of the level at which the era begins. */
+    public DepotRewrite(Rules rules, int level, long micros) {
         this.rules = rules;
         this.state = rules.state;
-        rules.format = Codec.FORMAT;
+        rules.format = level;
         rules.micros = micros;
     }
 
