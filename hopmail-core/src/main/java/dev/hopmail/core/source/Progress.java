@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far an agent has got in one source.
  *
- * @param epochs the one that was written last comes last
+ * @param epochs the one that was written last comes last, but {@link Epoch#ONLY} is always first
  * @param droppedThrough the highest of a log's epochs that is no longer kept, or -1
  * @param forgottenMicros the latest time of any record from before an operator had the source forgotten
  * @param missed how many positions its counter has jumped, in all
@@ -24,7 +24,7 @@ public record Progress(List<EpochMark> epochs, long droppedThrough, long forgott
 
     @Nullable
     EpochMark of(Epoch epoch) {
-        for (EpochMark mark : epochs.reversed()) {
+        for (EpochMark mark : epoch.isOnly() ? epochs.subList(0, Math.min(1, epochs.size())) : epochs.reversed()) {
             if (mark.epoch().equals(epoch)) {
                 return mark;
             }
@@ -44,7 +44,7 @@ public record Progress(List<EpochMark> epochs, long droppedThrough, long forgott
             next.replaceAll(each -> each.epoch().equals(mark.epoch()) ? mark : each);
         } else {
             next.removeIf(each -> each.epoch().equals(mark.epoch()));
-            next.add(mark);
+            next.add(mark.epoch().isOnly() ? 0 : next.size(), mark);
         }
         int aged = next.size() - 1 - DETAILED_EPOCHS;
         // Records from before the source named its epochs can be known only by their details.

@@ -140,6 +140,19 @@ class SourceUpgradeTest {
     }
 
     @Test
+    void aStandbyThatNamesNoBootsCannotTakeADeviceBackToThat() {
+        records.order(new RosterRequest.AssignDevices("host-1", List.of("r"), false));
+        Source standby = records.device("host-4", "r").retrying((_, _) -> false);
+        records.sendTimed(standby, 0, 10, 0);
+        finalise();
+        records.order(new RosterRequest.Allow(CreationGrant.ofSource("host-4", "device:r"), true));
+        assertThat(records.sendTimed(records.device("host-1", "r").boot("b"), 0, 20, 500))
+                .containsExactly("0 SAVED");
+        assertThat(records.sendTimed(standby, 0, 20, 500)).containsExactly("0 NUMBER_REUSED", "10 CONFLICT");
+        records.assertActed(30);
+    }
+
+    @Test
     void anEventThatLeftItsHostBeforeTheUpgradeAndComesLateActsOnce() {
         records.order(new RosterRequest.AssignDevices("host-1", List.of("r"), false));
         Runnable release = rig.network.hold(frame -> frame instanceof CallFrame.Call call
