@@ -108,6 +108,10 @@ public final class UpgradeCommand extends OperatorCommand {
             name = "finalize",
             description = "Raise the cluster to its new release's level. Nothing can go back afterwards.")
     static final class Finalize extends Step {
+        private static final String DEVICE_EVENTS =
+                "\nDevices' own events now come from @device:NAME. They wait unless the device is assigned to their host,"
+                        + " or that is a standby with: hopmail allow HOST --source device:NAME";
+
         @Option(
                 names = "--without",
                 paramLabel = "NAME",
@@ -126,7 +130,7 @@ public final class UpgradeCommand extends OperatorCommand {
                         "The cluster is at level " + before.level() + ", and no server runs a release of a later one.");
             } else {
                 RosterAnswer.Upgrade after = upgrades.finalise(before.offered(), without);
-                output.print(after, "The cluster is now at level " + after.level() + ".");
+                output.print(after, "The cluster is now at level " + after.level() + "." + DEVICE_EVENTS);
             }
             return 0;
         }
