@@ -17,5 +17,4 @@ Models noted these while testing or fixing. None has a test, so none is among th
 
 - A server twice refused to start when a spill file was deleted during its start. The next start worked.
 - Enums' marks reach a device as trailing spaces through a host of 0.5.0.
-- `announced-era-is-given-up` once could not run on crowded cores: with syncs of 5 s, no server confirmed the announcement in time.
 - `restore-repeats-commands` twice could not run on crowded cores, since its timer fired before the backup was made.

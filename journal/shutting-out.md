@@ -31,6 +31,12 @@ None of these was built or measured.
 | A counter as the generation | Two take-overs from one old copy of the folder would get the same number. It is taken from the clock, and is at least one more than the folder's |
 | Hosts and clients refuse earlier generations after every restore | The servers that took part keep their certificates, so each host would need the list of exceptions, and a server with a company's certificate could be locked out |
 
+## What went wrong
+
+Keeping links by name made `announced-era-is-given-up` fail twice in a row: with syncs of 5 s, no server confirmed the announcement. It had done that once in 0.6.0, unexplained.
+A client gives up a link after 3 s of silence and asks again, and each repeat queued a sync of its own behind the last. Probably one server's link had been kept alive
+by the client's other calls to that address. A repeat now waits for the first sync.
+
 ## What it costs
 
 - A command that is killed between the promises and the announcement leaves the cluster standing still. The roster does not serve then, so the next restore holds clients and hosts.

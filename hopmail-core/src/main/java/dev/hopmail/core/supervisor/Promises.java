@@ -42,7 +42,7 @@ final class Promises {
     /** The era whose announcement it has taken, or 0. */
     private long redeemed;
 
-    private CompletableFuture<?> noting = CompletableFuture.completedFuture(null);
+    private @Nullable CompletableFuture<?> noting;
     private long warnedNanos;
 
     /** Before the server's members start. */
@@ -111,7 +111,10 @@ final class Promises {
     /** It tells nobody before the note is synced, so that a power cut cannot leave every server waiting for the era. */
     private void noteRedeemed(Consumer<Answer> reply) {
         Invariant.check(env.eras().promised(), "a server stands still until it has switched to the era that it begins");
-        noting = area.redeem(redeemed);
+        // A repeated request waits for the same write. With one of its own, it would never catch up on a slow disk.
+        if (noting == null || noting.isCompletedExceptionally()) {
+            noting = area.redeem(redeemed);
+        }
         Staging.answerAfter(env, server, noting, answer -> {
             reply.accept(answer);
             if (answer instanceof ServerAnswer.Done) {
@@ -135,7 +138,7 @@ final class Promises {
     void beat() {
         if (given.isEmpty() || env.eras().superseded()) {
             return;
-        } else if (redeemed != 0 && noting.isDone()) {
+        } else if (redeemed != 0 && (noting == null || noting.isDone())) {
             noteRedeemed(_ -> {});
         } else if (env.nanos() - warnedNanos > WARN_NANOS) {
             warnedNanos = env.nanos();
