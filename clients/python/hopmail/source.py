@@ -27,7 +27,8 @@ MALFORMED = ("invalid", "too-large")
 class Record:
     """`position` rises from each of an agent's records to the next. All of it must be the same at each replay.
 
-    If positions start again, give `boot`, an id that no other boot has had, or for a log that can be cut its rising `epoch`.
+    If positions start again, give `boot`, an id that no other boot has had.
+    For a log that can be cut, give its rising `epoch`.
     """
 
     agent: str

@@ -1,6 +1,7 @@
 package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Source;
@@ -54,8 +55,10 @@ class SourceUpgradeTest {
     }
 
     @Test
-    void bootsAndCountersWaitForTheLevel() {
+    void bootsCountersAndGrantedNamesWaitForTheLevel() {
         assertThat(rig.await(source.boot("b").send("a", 0, "x")).detail()).contains("needs level 8");
+        assertThatThrownBy(() -> records.order(new RosterRequest.Allow(CreationGrant.ofSource("ops", "old"), true)))
+                .hasMessageContaining("needs level 8");
         assertThat(rig.await(source.counting(1).send("a", 0, "x")).detail()).contains("needs level 8");
     }
 
