@@ -26,6 +26,9 @@ The MQTT rule errs on the safe side. A bridge that dies between its very first c
 | A number in the folder and the roster | Two copies can both reach the same number, if one crashed before the roster heard |
 | **A random stamp, swapped in the roster** | The folder keeps the last two, so a crash between the writes is no gap. It costs one roster commit for each batch that goes to disk, and none for delivered messages |
 
+The first version kept a message's room in the bridge until its stamp came. `stalled-depot-stops-the-bridge` then failed, since its two dead servers stall the roster too.
+Acknowledging without the stamp would have let an image hide a loss. So unstamped messages have 64 MiB of their own, and only a longer outage of the roster stops the others.
+
 ## No bridge below level 8
 
 At level 7 there is no place for these notes, and no agent knows boots or epochs. A bridge that ran there would need all of 0.6.0's guesses, or would be less safe than 0.6.0.

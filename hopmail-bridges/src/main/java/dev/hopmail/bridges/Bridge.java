@@ -222,7 +222,15 @@ public final class Bridge implements Executor, AutoCloseable {
      * @param onSettled runs once the record has left memory, though it may wait on disk
      */
     void deliver(Inbound inbound, Supplier<Place> place, @Nullable Hold hold, Runnable onSettled) {
-        Runnable onKept = () -> witness.execute(onSettled);
+        deliver(inbound, place, hold, () -> {}, onSettled);
+    }
+
+    /** {@code onWritten} runs if the record has gone to this disk, before the witness is given {@code onSettled}. */
+    void deliver(Inbound inbound, Supplier<Place> place, @Nullable Hold hold, Runnable onWritten, Runnable onSettled) {
+        Runnable onKept = () -> {
+            onWritten.run();
+            witness.execute(onSettled);
+        };
         try {
             submit(inbound, place.get(), hold, onSettled, onKept);
         } catch (IllegalArgumentException e) {

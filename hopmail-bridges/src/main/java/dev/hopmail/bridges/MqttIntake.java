@@ -19,6 +19,7 @@ final class MqttIntake {
 
     private static final class Arrival {
         boolean settled;
+        boolean awaitsStamp;
     }
 
     final MqttValve valve = new MqttValve(this::hasRoom);
@@ -80,8 +81,17 @@ final class MqttIntake {
             window.add(arrival);
             windowMovedAt = takenAt;
         }
-        bridge.deliver(inbound, () -> reading.placeOf(publish, inbound), null, () -> {
-            waitingBytes.addAndGet(-weight);
+        Runnable onWritten = () -> {
+            // Its room goes to other agents' messages, which an outage of the roster would otherwise keep out.
+            arrival.awaitsStamp = progress.reserve(weight);
+            waitingBytes.addAndGet(arrival.awaitsStamp ? -weight : 0);
+        };
+        bridge.deliver(inbound, () -> reading.placeOf(publish, inbound), null, onWritten, () -> {
+            if (arrival.awaitsStamp) {
+                progress.release(weight);
+            } else {
+                waitingBytes.addAndGet(-weight);
+            }
             arrival.settled = true;
             publish.acknowledge();
         });

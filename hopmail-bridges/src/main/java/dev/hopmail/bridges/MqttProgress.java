@@ -19,6 +19,7 @@ final class MqttProgress {
     /** What {@code --take-over} names for a session that has no owner that this cluster knows. */
     static final String ANY_SESSION = "session";
 
+    private static final long MOST_UNSTAMPED_BYTES = 64 << 20;
     private static final String OWN = "--client-id and --dead-letters";
 
     private record Stamp(String owner, String broker) {
@@ -45,6 +46,7 @@ final class MqttProgress {
     private boolean restored;
     private boolean claimed;
     private long checkedEra = -1;
+    private long unstampedBytes;
 
     MqttProgress(Bridge bridge, MqttBroker broker, Owner owner) {
         this.bridge = bridge;
@@ -72,6 +74,7 @@ final class MqttProgress {
         claimed = false;
         change = null;
         waiting.clear();
+        unstampedBytes = 0;
     }
 
     private void readRoster() throws IOException, InterruptedException {
@@ -126,6 +129,17 @@ final class MqttProgress {
                     + " give --take-over " + ANY_SESSION);
         }
         gap("this session was taken over, so any messages that an earlier bridge kept or left elsewhere are missing");
+    }
+
+    /** Takes memory for a message that is on disk, and that the broker's client keeps until it is acknowledged. Says whether there was any. */
+    boolean reserve(long bytes) {
+        boolean fits = unstampedBytes + bytes <= MOST_UNSTAMPED_BYTES;
+        unstampedBytes += fits ? bytes : 0;
+        return fits;
+    }
+
+    void release(long bytes) {
+        unstampedBytes -= bytes;
     }
 
     /** Runs a step once the roster would show a loss of what the disk has now. */
