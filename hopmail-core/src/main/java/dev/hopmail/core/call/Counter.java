@@ -17,6 +17,7 @@ public enum Counter {
     MESSAGES_REFUSED("Transmissions refused by a full mailbox"),
     MESSAGES_DOUBTED("Transmissions that needed their sender to vouch"),
     MAIL_PROBES("Questions, with no payload, about mail that has gone unanswered"),
+    MAIL_TURNED_BACK("Transmissions and probes that a home or a pointer could not pass on"),
     ROOM_REQUESTS("Requests for room in a full mailbox, each for all of a depot's senders"),
     HOPS("Changes of host"),
     HOPS_BETWEEN_DEPOTS("Changes of host that moved a mailbox to another depot"),

@@ -143,7 +143,9 @@ public final class Depot implements Service<DepotRecord> {
         if (frame instanceof FrameBytes bytes) {
             Intake intake = Objects.requireNonNull(leader).intake();
             if (fromServer && bytes.tag() == Envelope.TAG) {
-                intake.addEnvelopes(bytes);
+                long cost = intake.addEnvelopes(bytes);
+                context.took(link.peerGroup(), cost);
+                leader.admission().mailTaken(cost);
             } else if (!fromServer && bytes.tag() == HostFrame.TURNED) {
                 Uplinks.Uplink uplink = uplinks.heard(link, frame);
                 if (uplink != null) {

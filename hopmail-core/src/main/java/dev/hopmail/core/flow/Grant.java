@@ -3,7 +3,7 @@ package dev.hopmail.core.flow;
 /**
  * What a group lets each other group have on the way to it.
  *
- * @param mailBytes of unanswered mail
+ * @param mailBytes the {@linkplain Credits credit} of the group that it is sent to
  * @param hops the parcels on the way at which a hop must wait. New, rescued and drained agents have nowhere to wait.
  * @param largestParcel the footprint of the largest agent that it has memory for
  * @param largestBacklog how much more it has disk for, if that is mail
@@ -17,12 +17,11 @@ public record Grant(int mailBytes, int hops, long largestParcel, long largestBac
     /** The same for one that must leave its host. A busy depot takes most of a tenth of a second over each. */
     public static final int FORCED_PARCELS = 2_048;
 
-    private static final int MAIL_BYTES_IN_ALL = 128 << 20;
+    /** What a group that is keeping up grants, before it has shared out its credit. */
+    public static final Grant USUAL = new Grant(Credits.MOST_BYTES, PARCELS, Long.MAX_VALUE, Long.MAX_VALUE, 0);
 
-    /** What a group that is keeping up grants, in a cluster of that many. */
-    public static Grant among(int groups) {
-        return new Grant(
-                Math.clamp(MAIL_BYTES_IN_ALL / groups, 1 << 20, 8 << 20), PARCELS, Long.MAX_VALUE, Long.MAX_VALUE, 0);
+    public Grant withMailBytes(int credit) {
+        return new Grant(credit, hops, largestParcel, largestBacklog, held);
     }
 
     /** Slows hops, to a trickle at most. With none at all, busy depots would each wait for the others to take an agent. */

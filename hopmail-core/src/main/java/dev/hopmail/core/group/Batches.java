@@ -2,6 +2,7 @@ package dev.hopmail.core.group;
 
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Slice;
+import dev.hopmail.core.flow.Credits;
 import dev.hopmail.core.log.ReplicatedLog;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Levels;
@@ -21,7 +22,6 @@ final class Batches<R> implements OpenEntry {
     private static final long LONGEST_OPEN_NANOS = 200_000_000;
 
     private static final int MAX_UNCOMMITTED = 128;
-    private static final long OVERLOAD_BYTES = 48 << 20;
 
     private record Batch(Slice entry, int records, List<Runnable> afterwards) {}
 
@@ -44,6 +44,7 @@ final class Batches<R> implements OpenEntry {
     private boolean wakeScheduled;
     private long pendingBytes;
     private long pendingRecords;
+    private long waitingSince;
     private long proposedEntries;
     private long proposedBytes;
 
@@ -143,6 +144,9 @@ final class Batches<R> implements OpenEntry {
         }
         while (!full.isEmpty()) {
             Batch batch = full.remove();
+            if (uncommitted.isEmpty()) {
+                waitingSince = context.env().nanos();
+            }
             uncommitted.add(batch);
             proposedEntries++;
             proposedBytes += batch.entry().length();
@@ -156,6 +160,7 @@ final class Batches<R> implements OpenEntry {
             Invariant.check(own.entry().length() == entry.length(), "a leader applies what it proposed");
             pendingBytes -= entry.length();
             pendingRecords -= own.records();
+            waitingSince = context.env().nanos();
         }
         state.apply(entry);
         if (own != null) {
@@ -182,8 +187,17 @@ final class Batches<R> implements OpenEntry {
         return pace.hostsMayWait();
     }
 
+    /** How long its proposals have waited without any commit. */
+    long stallNanos() {
+        return uncommitted.isEmpty() ? 0 : context.env().nanos() - waitingSince;
+    }
+
+    long pendingBytes() {
+        return pendingBytes;
+    }
+
     boolean overloaded() {
-        return pendingBytes > OVERLOAD_BYTES;
+        return pendingBytes > Credits.MOST_PROPOSED_BYTES;
     }
 
     /** What is proposed is held in the log and on its links, and a small record may add far more than its size. */

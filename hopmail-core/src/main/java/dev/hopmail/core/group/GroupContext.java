@@ -115,6 +115,27 @@ public interface GroupContext<R> {
 
     Grant grantFrom(int group);
 
+    /**
+     * Takes that group's credit for a frame whose answer will not come back here, and says whether there was any. Each of its
+     * announcements renews that credit.
+     */
+    default boolean spendCredit(int group, long bytes) {
+        return true;
+    }
+
+    /** Whether a letter of that cost may go beside that much. A small one may pass the grant, and for a large one it asks for more. */
+    default boolean hasCreditFor(int group, long bytes, long usedBytes) {
+        return true;
+    }
+
+    /** This leader has begun on that much of the work that another group has spent credit on. */
+    default void took(int group, long bytes) {}
+
+    /** The term of that group's leader, as far as this one has heard. */
+    default long termOf(int group) {
+        return 0;
+    }
+
     /** Whether that group's last two announcements came from different leaders, or from different runs of one. */
     boolean justChanged(int group);
 

@@ -149,6 +149,11 @@ public sealed interface GroupFrame extends Frame {
     @Tag(64)
     record MarkSeen(long cut) implements GroupFrame, Control {}
 
+    /** From a leader whose next letter costs more than its grant covers. The answer is a {@link Leading} with a larger one. */
+    @Tag(55)
+    @Since(8)
+    record AskCredit(long bytes) implements GroupFrame, Control {}
+
     /** From a group's heir to other groups, whose leaders answer with {@link Leading}. */
     @Tag(39)
     record Scouting(Landmark seen) implements GroupFrame, Control, Testimony {

@@ -204,6 +204,12 @@ public final class Headroom {
         return Math.min(LEAST_TRANSIT_BYTES, budget() / 8) + Math.max(0, spare()) / 8;
     }
 
+    /** What other groups may have on the way to this one. Like hints, it lies in the part of the heap that the budget leaves over. */
+    public long inboundBytes() {
+        int depots = Math.max(1, context.topology().depotsOn(context.server()).size());
+        return Math.clamp(budget() / 8 / depots, 1 << 20, 64 << 20);
+    }
+
     /** This server's. */
     public BytePool pool() {
         return budget.pool();

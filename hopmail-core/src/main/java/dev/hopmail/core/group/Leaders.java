@@ -1,8 +1,10 @@
 package dev.hopmail.core.group;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.flow.Credits;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.log.Seen;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
 import java.util.List;
@@ -25,6 +27,10 @@ final class Leaders {
     private static final int APART_TICKS = 400;
 
     private static final int FORWARDING_BACKLOG_BYTES = 4 << 20;
+    // Among 400 groups that is a dozen small letters each, so a pair that seldom talks needs no word about its grant.
+    private static final int BASE_CREDIT_BYTES = 2 << 20;
+    private static final int SMALL_BYTES = 32 << 10;
+    private static final long ASK_CREDIT_NANOS = 100_000_000;
     private static final int MOST_BACKLOG_BYTES = 16 << 20;
     // In a blackout a depot has news at every tick, and every other group to tell.
     private static final int CHANGES_TOLD_A_TICK = 40;
@@ -48,12 +54,20 @@ final class Leaders {
         long downStamp;
         long hasOwnDownStamp;
         Grant grant = Grant.NONE;
+        /** Of its credit, on frames whose answers go elsewhere, since its last announcement. */
+        long spentBytes;
+        /** The credit that it was last told of. */
+        int toldBytes;
+
+        long askAt;
+
         int strangers;
         int admitted;
 
         Leader(Peers.Peer peer, long now) {
             this.peer = peer;
             this.announceAt = now;
+            this.askAt = now;
         }
     }
 
@@ -66,6 +80,7 @@ final class Leaders {
     private List<String> ownHostsDown = List.of();
     private long ownDownStamp;
     private Grant ownGrant = Grant.NONE;
+    private Credits<Integer> credits;
     private long ledSince;
     private long changeAt;
     private int hostsReportedDown;
@@ -80,6 +95,7 @@ final class Leaders {
         this.service = service;
         this.seen = seen;
         this.peers = peers;
+        this.credits = new Credits<>(BASE_CREDIT_BYTES, context.env().nanos());
     }
 
     void topologyChanged() {
@@ -102,6 +118,7 @@ final class Leaders {
     void lead() {
         ledSince = context.env().nanos();
         changeAt = ledSince;
+        credits = new Credits<>(BASE_CREDIT_BYTES, ledSince);
         // They may be from before a fresh start, and would have it refuse callers until every depot is heard.
         ownStrangers = 0;
         othersStrangers = 0;
@@ -173,6 +190,51 @@ final class Leaders {
         return leader != null && leader.justChanged;
     }
 
+    boolean spendCredit(int group, long bytes) {
+        Leader leader = leaders.get(group);
+        if (leader == null
+                || leader.spentBytes >= leader.grant.mailBytes()
+                || !fits(leader, bytes, leader.spentBytes)) {
+            return false;
+        }
+        leader.spentBytes += bytes;
+        return true;
+    }
+
+    boolean hasCreditFor(int group, long bytes, long usedBytes) {
+        Leader leader = leaders.get(group);
+        if (leader == null || fits(leader, bytes, usedBytes)) {
+            return true;
+        }
+        long now = context.env().nanos();
+        if (usedBytes == 0 && now - leader.askAt >= 0) {
+            leader.askAt = now + ASK_CREDIT_NANOS;
+            peers.send(leader.peer, new GroupFrame.AskCredit(bytes));
+        }
+        return false;
+    }
+
+    /** A letter may pass its grant if every group could send one like it at once. The other's memory is taken to be like this one's. */
+    private boolean fits(Leader leader, long bytes, long usedBytes) {
+        return bytes <= SMALL_BYTES
+                || usedBytes + bytes <= leader.grant.mailBytes()
+                || bytes <= context.headroom().inboundBytes() / leaders.size()
+                || !context.env().levels().has(Feature.RECEIVER_CREDIT);
+    }
+
+    void askedForCredit(int group, long bytes) {
+        credits.asked(group, bytes, context.env().nanos());
+    }
+
+    void took(int group, long bytes) {
+        credits.took(group, bytes);
+    }
+
+    long termOf(int group) {
+        Leader leader = leaders.get(group);
+        return leader == null ? 0 : leader.term;
+    }
+
     Grant grantFrom(int group) {
         Leader leader = leaders.get(group);
         return leader == null ? ownGrant : leader.grant;
@@ -239,9 +301,10 @@ final class Leaders {
         othersAdmitted += leading.admitted() - leader.admitted;
         leader.admitted = leading.admitted();
         leader.grant = leading.grant();
+        leader.spentBytes = 0;
         leader.gatherNanos = leading.gatherNanos();
         if (news && context.leading()) {
-            peers.send(from, announcement(from.group));
+            peers.send(from, announcementTo(leader));
         }
         return news;
     }
@@ -260,8 +323,9 @@ final class Leaders {
     }
 
     /** Only while leading. */
-    void tick(List<String> hostsDown, Grant grant) {
+    void tick(List<String> hostsDown, Grant grant, Credits.Load load) {
         long now = context.env().nanos();
+        credits.review(now, load);
         boolean changed = now - changeAt >= 0 && (!hostsDown.equals(ownHostsDown) || !grant.equals(ownGrant));
         if (changed) {
             changeAt = now + leaders.size() / CHANGES_TOLD_A_TICK * GroupContext.TICK_NANOS;
@@ -275,12 +339,13 @@ final class Leaders {
             leader.confirmed &= now - leader.heardAt < STALE_NANOS;
             leader.ticksApart = leader.confirmed && leader.hearsUs ? 0 : leader.ticksApart + 1;
             leader.kept.expire(now);
-            if (now - leader.announceAt < 0 && !(changed && leader.confirmed)) {
+            boolean urgent = leader.confirmed && (changed || credits.isNews(leader.peer.group, leader.toldBytes));
+            if (now - leader.announceAt < 0 && !urgent) {
                 continue;
             }
-            GroupFrame.Leading announcement = announcement(leader.peer.group);
+            GroupFrame.Leading announcement = announcementTo(leader);
             if (leader.confirmed) {
-                peers.send(leader.peer, announcement, changed ? 0 : Frame.LEISURE_NANOS);
+                peers.send(leader.peer, announcement, urgent ? 0 : Frame.LEISURE_NANOS);
             } else {
                 ask(leader.peer.group, leader.searches++ > 0 ? ALL : leader.linkLost ? 2 : 1, announcement);
             }
@@ -299,6 +364,12 @@ final class Leaders {
                         peers.send(peers.peer(server, group), frame, frame.leisurely() ? Frame.LEISURE_NANOS : 0));
     }
 
+    private GroupFrame.Leading announcementTo(Leader leader) {
+        GroupFrame.Leading announcement = announcement(leader.peer.group);
+        leader.toldBytes = announcement.grant().mailBytes();
+        return announcement;
+    }
+
     GroupFrame.Leading announcement(int to) {
         Leader other = leaders.get(to);
         return new GroupFrame.Leading(
@@ -306,7 +377,7 @@ final class Leaders {
                 other != null && other.hasOwnDownStamp == ownDownStamp ? List.of() : ownHostsDown,
                 ownDownStamp,
                 other == null ? 0 : other.downStamp,
-                ownGrant,
+                ownGrant.withMailBytes(credits.grantTo(to)),
                 context.gatherNanos(),
                 connected(to),
                 context.landmark().boot(),

@@ -14,6 +14,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.Slice;
+import dev.hopmail.core.flow.Credits;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.log.Landmark;
 import dev.hopmail.core.log.LogFrame;
@@ -198,7 +199,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         if (leading) {
             leaders.hearsStrangers(strangers.count(topology, group), strangers.admitted());
             strangers.weigh(leaders.strangers(), leaders.admitted());
-            leaders.tick(service.hostsDown(), service.grant(usualGrant()));
+            leaders.tick(service.hostsDown(), service.grant(Grant.USUAL), load());
             crossCheck.tick();
         } else if (!haltNoted && !log.halted().isEmpty()) {
             haltNoted = true;
@@ -221,8 +222,13 @@ public final class Member<R> implements Node, GroupContext<R> {
         }
     }
 
-    private Grant usualGrant() {
-        return Grant.among(topology.map().groups().size());
+    private Credits.Load load() {
+        return new Credits.Load(
+                leaders.groups().size(),
+                env.inboxNanos(),
+                batches.stallNanos(),
+                batches.pendingBytes(),
+                headroom.inboundBytes());
     }
 
     @Override
@@ -317,6 +323,7 @@ public final class Member<R> implements Node, GroupContext<R> {
                             .forEach(service::leaderChanged);
                 }
             }
+            case GroupFrame.AskCredit(long bytes) -> leaders.askedForCredit(peer.group, bytes);
             case GroupFrame.Scouting _ -> {
                 if (leading) {
                     link.send(leaders.announcement(peer.group), Frame.LEISURE_NANOS);
@@ -724,6 +731,26 @@ public final class Member<R> implements Node, GroupContext<R> {
     }
 
     @Override
+    public boolean spendCredit(int target, long bytes) {
+        return target == group || leaders.spendCredit(target, bytes);
+    }
+
+    @Override
+    public boolean hasCreditFor(int target, long bytes, long usedBytes) {
+        return target == group || leaders.hasCreditFor(target, bytes, usedBytes);
+    }
+
+    @Override
+    public void took(int sender, long bytes) {
+        leaders.took(sender, bytes);
+    }
+
+    @Override
+    public long termOf(int target) {
+        return target == group ? term() : leaders.termOf(target);
+    }
+
+    @Override
     public void tellMembers(int target, Frame frame) {
         topology.members(target).forEach(member -> peers.send(peers.peer(member, target), frame));
     }
@@ -764,7 +791,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         if (serves) {
             leaders.lead();
             crossCheck.lead();
-            leaders.tick(List.of(), usualGrant());
+            leaders.tick(List.of(), Grant.USUAL, load());
             service.lead();
         } else if (served) {
             service.follow();

@@ -10,6 +10,7 @@ import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.feed.FeedRequest;
+import dev.hopmail.core.flow.Credits;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Lanes;
@@ -119,6 +120,12 @@ final class HomeLeader {
     }
 
     void receive(int from, Frame frame) {
+        if (frame instanceof Envelope envelope && envelope.body() instanceof Body.Awaited awaited) {
+            context.took(
+                    from,
+                    Credits.cost(
+                            awaited instanceof Body.Mail mail ? mail.letter().bytes() : 0));
+        }
         switch (frame) {
             case Envelope envelope when FeedAddress.is(envelope.to()) -> feeds.receive(envelope);
             case Envelope envelope -> route(envelope);
@@ -310,6 +317,7 @@ final class HomeLeader {
 
     void tick() {
         shipper.tick();
+        forwarding.tick();
         ticksSinceAskAgain = Math.min(ticksSinceAskAgain + 1, ASK_AGAIN_GAP_TICKS);
         if (callsLost && ticksSinceAskAgain == ASK_AGAIN_GAP_TICKS) {
             // A client's own questions are rationed, so after an outage thousands of its calls would take seconds.

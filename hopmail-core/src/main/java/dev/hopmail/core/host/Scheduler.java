@@ -201,6 +201,7 @@ final class Scheduler implements Job.Listener {
             }
         }
         behind = !runnable.isEmpty();
+        window.setMailWaits(behind);
     }
 
     /** Gives the number of turns that it planned. */

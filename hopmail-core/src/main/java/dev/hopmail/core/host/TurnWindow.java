@@ -52,6 +52,7 @@ final class TurnWindow {
     // them.
     private final Unapplied timers = new Unapplied();
     private int turnWindow = FIRST_WINDOW;
+    private boolean mailWaits;
     private long sent;
     private long applied;
     private long unpinged;
@@ -86,7 +87,10 @@ final class TurnWindow {
         turnWindow = pulse.turnWindow();
         applied = pulse.applied();
         heavy.applied(applied);
-        timers.applied(applied);
+        // A depot that is behind puts off its answer to a ping, to hold timers back.
+        if (pulse.ping() != 0 || pingsUnanswered == 0) {
+            timers.applied(applied);
+        }
         if (pulse.ping() != 0) {
             pingsUnanswered--;
             pingedSince = pulse.ping();
@@ -121,7 +125,7 @@ final class TurnWindow {
     boolean pingDue() {
         return unpinged >= MOST_UNPINGED_BYTES
                 || timersUnpinged >= timerWindow.size() / 4
-                || (pingsUnanswered == 0 && roomForTimers() <= 0);
+                || (pingsUnanswered == 0 && timers.weight > 0 && roomForTimers() <= 0);
     }
 
     HostFrame.Ping ping() {
@@ -163,7 +167,12 @@ final class TurnWindow {
         return turnWindow - (sent - applied) - unsent.getAsLong();
     }
 
+    /** Timers leave most of the depot's grant to mail while that waits. */
     long roomForTimers() {
-        return timerWindow.size() - timers.weight;
+        return Math.min(timerWindow.size(), Math.ceilDiv(turnWindow, mailWaits ? 8 : 2)) - timers.weight;
+    }
+
+    void setMailWaits(boolean waits) {
+        mailWaits = waits;
     }
 }

@@ -20,6 +20,7 @@ public final class Circuits {
     private final Map<Circuit.Key, Circuit> open = new LinkedHashMap<>();
     private final List<Circuit> urgent = new ArrayList<>();
     private final TrunkInbox inbox = new TrunkInbox();
+    private final DeferredFrames deferred;
     private long halves;
     private boolean dispatchDue;
 
@@ -27,6 +28,7 @@ public final class Circuits {
         this.owner = owner;
         this.exchange = exchange;
         this.group = group;
+        this.deferred = new DeferredFrames(owner, (server, frame, _) -> take(server, frame));
     }
 
     /** Begins to take other groups' frames, if this is a group's member. Just before the node starts. */
@@ -59,7 +61,7 @@ public final class Circuits {
     /** From any thread. It copies the frame. */
     void post(String server, TrunkFrame.OfCircuit frame) {
         if (inbox.add(server, frame, 0)) {
-            owner.execute(() -> inbox.drain((from, next, _) -> take(from, next)));
+            owner.execute(() -> deferred.take(inbox));
         }
     }
 
@@ -102,8 +104,15 @@ public final class Circuits {
         urgent.add(circuit);
     }
 
+    /** As {@code Env.inboxNanos}. */
+    public long inboxNanos() {
+        return deferred.waitNanos();
+    }
+
+    /** What waits to be sent or to be taken in. */
     public long backlogBytes() {
-        return open.values().stream().mapToLong(Circuit::backlogBytes).sum();
+        return deferred.bytes()
+                + open.values().stream().mapToLong(Circuit::backlogBytes).sum();
     }
 
     /** Ends a burst. */

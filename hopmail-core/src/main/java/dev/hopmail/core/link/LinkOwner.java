@@ -27,6 +27,11 @@ public interface LinkOwner extends Env {
     /** The node has sent a frame, which took that many bytes. */
     default void sent(Frame frame, int bytes) {}
 
+    /** A clock that also advances within a burst, which a simulated one does not by itself. */
+    default long workNanos() {
+        return nanos();
+    }
+
     /** Reports a peer's misbehaviour to the operator. */
     void warn(String problem);
 

@@ -21,7 +21,7 @@ public final class ReceiverQueue extends Spillable {
     public static final int BACKLOG_BYTES = 4 << 20;
 
     private static final int RETURNED_LETTERS = 4_096;
-    private static final long RETURNED_BYTES = 16 << 20;
+    public static final long RETURNED_BYTES = 16 << 20;
 
     private final MailHeader sender;
     private final String receiver;
@@ -258,8 +258,8 @@ public final class ReceiverQueue extends Spillable {
     }
 
     /** The last number that one record may return with the letter at that position. All of a long queue would stall every member. */
-    public long lastReturnedWith(int index) {
-        int letters = Math.clamp(RETURNED_BYTES / (bytes / size() + 1), 1, RETURNED_LETTERS);
+    public long lastReturnedWith(int index, long mostBytes) {
+        int letters = Math.clamp(mostBytes / (bytes / size() + 1), 1, RETURNED_LETTERS);
         return seq(Math.min(index + letters, size()) - 1);
     }
 

@@ -16,6 +16,11 @@ public interface Env extends Executor {
         return 0;
     }
 
+    /** How long the oldest frame from another group has been waiting for this node to get to it. */
+    default long inboxNanos() {
+        return 0;
+    }
+
     /** Whether its process is so young that its code may not be compiled yet, and its work takes far longer than it will. */
     default boolean warmingUp() {
         return false;

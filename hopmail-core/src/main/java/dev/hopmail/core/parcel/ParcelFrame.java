@@ -1,6 +1,7 @@
 package dev.hopmail.core.parcel;
 
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.flow.Credits;
 import dev.hopmail.core.group.SteadyTime;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Observer;
@@ -26,6 +27,13 @@ public sealed interface ParcelFrame extends Frame {
             int format,
             @Nullable SteadyTime sent)
             implements ParcelFrame {
+        /** In its target's credit. */
+        public long cost() {
+            return Credits.cost(fragments.stream()
+                    .mapToInt(fragment -> fragment.bytes().length())
+                    .sum());
+        }
+
         /** Whether it is all of its parcel. */
         public boolean alone() {
             return from.equals(Position.START) && to.isEnd();

@@ -1,6 +1,7 @@
 package dev.hopmail.core.parcel;
 
 import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.flow.Credits;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Backlog;
@@ -30,6 +31,9 @@ public final class Shipper {
     private static final int TICKS_PER_REVIEW = 10;
     private static final int PROBES_PER_REVIEW = 256;
 
+    /** Where a piece ends, and its cost in credit. */
+    private record Sent(Position end, long cost) {}
+
     private static final class Shipment {
         final Parcel parcel;
         final long footprint;
@@ -39,23 +43,26 @@ public final class Shipper {
         @Nullable
         Cutter cutter;
 
-        /** Where each piece ends that has been sent and not yet committed. */
-        final ArrayDeque<Position> unanswered = new ArrayDeque<>(2);
+        final PieceQueue<Shipment> queue;
+
+        /** The pieces that have been sent and not yet committed. */
+        final ArrayDeque<Sent> unanswered = new ArrayDeque<>(2);
 
         final PieceWindow window = new PieceWindow(LEAST_WINDOW_PIECES);
         Position committed = Position.START;
         long probeAt;
         long patience = PATIENCE_NANOS;
 
-        Shipment(Parcel parcel, long backlogBytes, Observer.@Nullable Hop hop) {
+        Shipment(Parcel parcel, long backlogBytes, Observer.@Nullable Hop hop, PieceQueue<Shipment> queue) {
             this.parcel = parcel;
+            this.queue = queue;
             this.footprint = parcel.cargo().footprint() + Math.min(backlogBytes, Parcel.BACKLOG_IN_HEAP_BYTES);
             this.hop = hop;
             this.room = roomFor(footprint, Math.max(0, backlogBytes - Parcel.BACKLOG_IN_HEAP_BYTES));
         }
 
         Position sent() {
-            return unanswered.isEmpty() ? committed : unanswered.getLast();
+            return unanswered.isEmpty() ? committed : unanswered.getLast().end();
         }
 
         /** If an earlier leader's pieces have taken the target elsewhere, those that are on their way will not fit. */
@@ -63,15 +70,30 @@ public final class Shipper {
             committed = next;
             while (!unanswered.isEmpty()) {
                 window.answered(nanos);
-                if (unanswered.remove().equals(next)) {
+                Sent oldest = unanswered.remove();
+                queue.charge(-oldest.cost());
+                if (oldest.end().equals(next)) {
                     return;
                 }
             }
             window.restart();
         }
+
+        void forgetUnanswered() {
+            unanswered.forEach(piece -> queue.charge(-piece.cost()));
+            unanswered.clear();
+        }
+
+        boolean hasPieceToSend() {
+            return window.open() && !sent().isEnd();
+        }
     }
 
     private static final class Debt {
+        // Apart, or one large agent would shut out all small ones.
+        final PieceQueue<Shipment> small = new PieceQueue<>();
+        final PieceQueue<Shipment> large = new PieceQueue<>();
+
         int parcels;
         int bulky;
         long bulkyBytes;
@@ -132,9 +154,11 @@ public final class Shipper {
     public boolean welcomesHop(int target) {
         Debt debt = debts.get(target);
         int granted = context.grantFrom(target).hops();
+        // An agent runs while its hop waits, but not while its parcel does.
         return debt == null
-                || debt.parcels < Math.max(1, granted)
-                || context.grantFrom(context.group()).hops() <= granted;
+                || (debt.small.isEmpty()
+                        && (debt.parcels < Math.max(1, granted)
+                                || context.grantFrom(context.group()).hops() <= granted));
     }
 
     /** As {@link Grant#largestBacklog}, by that group's tightest member. In steps, since each change is announced. */
@@ -216,7 +240,11 @@ public final class Shipper {
 
     public void ship(Parcel parcel, Observer.@Nullable Hop hop) {
         Backlog backlog = outbound.backlog(parcel.id());
-        Shipment shipment = new Shipment(parcel, backlog == null ? 0 : backlog.footprint(), hop);
+        long backlogBytes = backlog == null ? 0 : backlog.footprint();
+        Debt debt = debts.computeIfAbsent(parcel.id().group(), _ -> new Debt());
+        boolean large =
+                parcel.cargo().footprint() + backlogBytes > context.tuning().pieceBytes();
+        Shipment shipment = new Shipment(parcel, backlogBytes, hop, large ? debt.large : debt.small);
         shipments.put(parcel.id(), shipment);
         charge(parcel.id().group(), shipment.footprint, 1);
         pump(shipment);
@@ -237,22 +265,40 @@ public final class Shipper {
             encodedBytes += bulky(shipment.footprint) ? shipment.footprint : 0;
             shipment.cutter = new Cutter(parcel.cargo(), outbound.backlog(parcel.id()));
         }
-        while (shipment.window.open() && !shipment.sent().isEnd()) {
-            Position from = shipment.sent();
-            Cutter.Cut cut = shipment.cutter.cut(from, context.tuning().pieceBytes());
-            shipment.unanswered.add(cut.to());
-            shipment.window.sent(context.env().nanos());
-            context.send(
-                    parcel.id().group(),
-                    new ParcelFrame.Piece(
-                            parcel.id().number(),
-                            from,
-                            cut.to(),
-                            cut.fragments(),
-                            from.equals(Position.START) ? shipment.hop : null,
-                            Codec.FIRST_LEVEL,
-                            parcel.cargo().timed() ? context.steady() : null));
+        if (shipment.hasPieceToSend()) {
+            shipment.queue.add(shipment);
         }
+        serve(parcel.id().group(), shipment.queue);
+    }
+
+    private void serve(int target, PieceQueue<Shipment> queue) {
+        if (!queue.isEmpty() && context.mayShipTo(target)) {
+            queue.serve(context.grantFrom(target).mailBytes(), this::sendPiece);
+        }
+    }
+
+    private boolean sendPiece(Shipment shipment) {
+        if (shipment.cutter == null || !shipment.hasPieceToSend()) {
+            return false;
+        }
+        Parcel parcel = shipment.parcel;
+        Position from = shipment.sent();
+        Cutter.Cut cut = shipment.cutter.cut(from, context.tuning().pieceBytes());
+        ParcelFrame.Piece piece = new ParcelFrame.Piece(
+                parcel.id().number(),
+                from,
+                cut.to(),
+                cut.fragments(),
+                from.equals(Position.START) ? shipment.hop : null,
+                Codec.FIRST_LEVEL,
+                parcel.cargo().timed() ? context.steady() : null);
+        long now = context.env().nanos();
+        shipment.unanswered.add(new Sent(cut.to(), piece.cost()));
+        shipment.queue.charge(piece.cost());
+        shipment.window.sent(now);
+        shipment.probeAt = now + shipment.patience;
+        context.send(parcel.id().group(), piece);
+        return shipment.hasPieceToSend();
     }
 
     private void dropEncoding(Shipment shipment) {
@@ -270,10 +316,13 @@ public final class Shipper {
         }
         if (have.next().isEnd()) {
             shipments.remove(id);
+            shipment.forgetUnanswered();
+            shipment.queue.remove(shipment);
             charge(target, shipment.footprint, -1);
             dropEncoding(shipment);
             debts.computeIfAbsent(target, _ -> new Debt()).landed++;
             onLanded.accept(id);
+            serve(target, shipment.queue);
         } else if (shipment.committed.before(have.next())) {
             shipment.reached(have.next(), context.env().nanos());
             shipment.patience = PATIENCE_NANOS;
@@ -300,6 +349,13 @@ public final class Shipper {
     }
 
     public void tick() {
+        // A grant may have grown.
+        if (!shipments.isEmpty()) {
+            debts.forEach((target, debt) -> {
+                serve(target, debt.small);
+                serve(target, debt.large);
+            });
+        }
         if (++ticks % TICKS_PER_REVIEW != 0) {
             return;
         }
@@ -316,7 +372,10 @@ public final class Shipper {
                 dropEncoding(shipment);
             } else if (shipment.cutter == null && hasRoom(encodedBytes, shipment.footprint)) {
                 pump(shipment);
-            } else if (now - shipment.probeAt >= 0 && probes++ < PROBES_PER_REVIEW) {
+            } else if (now - shipment.probeAt >= 0
+                    && !(shipment.unanswered.isEmpty() && shipment.queue.has(shipment))
+                    && probes++ < PROBES_PER_REVIEW
+                    && context.spendCredit(id.group(), Credits.OVERHEAD_BYTES)) {
                 shipment.patience = Math.min(2 * shipment.patience, MOST_PATIENCE_NANOS);
                 shipment.probeAt = now + shipment.patience;
                 context.send(
@@ -328,7 +387,7 @@ public final class Shipper {
     }
 
     private void repeat(Shipment shipment) {
-        shipment.unanswered.clear();
+        shipment.forgetUnanswered();
         shipment.window.restart();
         shipment.patience = PATIENCE_NANOS;
         pump(shipment);

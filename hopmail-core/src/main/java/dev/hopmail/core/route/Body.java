@@ -80,7 +80,12 @@ public sealed interface Body {
 
     /** The answer to mail, on its way to the sender. */
     @Tag(RESPONSE)
-    record Response(String receiver, Place place, Verdict verdict, long seq, long detail) implements Body {}
+    record Response(String receiver, Place place, Verdict verdict, long seq, long detail) implements Body {
+        /** Whether it is what a {@link Probe} gets when mail or its answer has been lost. */
+        public boolean answersProbe() {
+            return verdict == Verdict.GAP || (verdict == Verdict.SAVED && detail == 0);
+        }
+    }
 
     /** A sweep's question to the sender of an idle lane. */
     @Tag(ASK_MARK)

@@ -19,6 +19,7 @@ public sealed interface RouteFrame extends Frame
                 RouteFrame.Relay,
                 RouteFrame.Report,
                 RouteFrame.Finished,
+                RouteFrame.Forwarded,
                 RouteFrame.Retired,
                 RouteFrame.Recorded,
                 RouteFrame.Room,
@@ -32,6 +33,24 @@ public sealed interface RouteFrame extends Frame
     record Saved(Rounds rounds) implements RouteFrame, Control {
         @Override
         public boolean patient() {
+            return true;
+        }
+    }
+
+    /** Tells a depot where its mail has been passed on to, so that it charges that group's channel. */
+    @Tag(56)
+    @Since(8)
+    record Forwarded(List<Leg> legs) implements RouteFrame, Control {
+        /**
+         * One transmission's step to another group.
+         *
+         * @param number as {@link Envelope#legs}, since two forwarders' frames may arrive in either order
+         * @param term that of the leader that it was sent to
+         */
+        public record Leg(String sender, String receiver, long round, int number, int group, long term, Place place) {}
+
+        @Override
+        public boolean leisurely() {
             return true;
         }
     }

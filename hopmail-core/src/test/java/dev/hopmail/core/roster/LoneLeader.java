@@ -334,7 +334,7 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
 
     @Override
     public Grant grantFrom(int target) {
-        return Grant.among(1);
+        return Grant.USUAL;
     }
 
     @Override

@@ -34,6 +34,11 @@ final class Processor {
         spentNanos += capacity.nanosFor(frameBytes) + others * capacity.nanosFor(0);
     }
 
+    /** In this burst so far. */
+    long spentNanos() {
+        return spentNanos;
+    }
+
     /** The time spent since the last call. */
     long takeSpentNanos() {
         long spent = spentNanos;

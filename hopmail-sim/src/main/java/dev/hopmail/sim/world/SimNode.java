@@ -241,6 +241,16 @@ public final class SimNode implements LinkOwner {
     }
 
     @Override
+    public long inboxNanos() {
+        return circuits.inboxNanos();
+    }
+
+    @Override
+    public long workNanos() {
+        return nanos() + processor.spentNanos();
+    }
+
+    @Override
     public boolean warmingUp() {
         return process.machine().warmingUp;
     }

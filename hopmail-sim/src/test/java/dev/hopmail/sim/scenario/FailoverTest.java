@@ -2,6 +2,7 @@ package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Tuning;
@@ -12,6 +13,7 @@ import dev.hopmail.sim.cluster.SimServer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What a change of leader costs in frames. */
@@ -39,13 +41,14 @@ class FailoverTest {
     }
 
     @Test
-    void aRunOfNewLeadersBringsAFewRepeatsAndNotOneEach() {
+    void newLeadersOfOtherGroupsBringNoRepeatAndNoProbe() {
         Rig rig = new Rig(48, 1, Tuning.DEFAULT);
         rig.create("sender", "host-1");
         rig.create("receiver", "host-2");
         rig.on("go", (turn, _) -> turn.send("receiver", "once"));
         rig.runSeconds(15);
-        List<Frame> transmissions = watch(rig, frame -> Rig.carries(frame, Body.Mail.class));
+        List<Frame> transmissions =
+                watch(rig, frame -> Rig.carries(frame, Body.Mail.class) || Rig.carries(frame, Body.Probe.class));
         Runnable mend = rig.drop(frame -> Rig.carries(frame, Body.Mail.class));
         rig.send("sender", "go");
         rig.runSeconds(0.1);
@@ -54,11 +57,37 @@ class FailoverTest {
         bystanders.removeAll(List.of(rig.leaderOf(rig.depotOf("host-1")), rig.leaderOf(rig.home())));
         transmissions.clear();
         bystanders.getFirst().machine().kill();
-        rig.runSeconds(0.19);
-        assertThat(transmissions).hasSize(1);
+        rig.runSeconds(0.8);
+        assertThat(transmissions).isEmpty();
 
         mend.run();
         assertThat(rig.awaitDiary("receiver", 1)).containsExactly("once");
+    }
+
+    @Test
+    void mailThatAHomePassedOnIsSentAgainAsSoonAsItsDepotHasANewLeader() {
+        Rig rig = new Rig();
+        rig.runSeconds(15);
+        List<SimServer> leaders = List.of(rig.leaderOf(rig.home()), rig.leaderOf(rig.depotOf("host-1")));
+        String host = Stream.of("host-3", "host-5")
+                .filter(each -> !leaders.contains(rig.leaderOf(rig.depotOf(each))))
+                .findFirst()
+                .orElseThrow();
+        rig.create("sender", "host-1");
+        rig.create("receiver", host);
+        rig.on("go", (turn, _) -> turn.send("receiver", "once"));
+        List<Frame> lost =
+                watch(rig, frame -> frame instanceof Envelope envelope && envelope.via() == Envelope.Via.HOME);
+        Runnable mend = rig.drop(frame -> frame instanceof Envelope envelope && envelope.via() == Envelope.Via.HOME);
+        rig.send("sender", "go");
+        rig.runSeconds(0.2);
+        mend.run();
+        assertThat(lost).hasSize(1);
+
+        rig.leaderOf(rig.depotOf(host)).machine().kill();
+
+        assertThat(rig.awaitDiary("receiver", 1)).containsExactly("once");
+        assertThat(rig.count(Counter.MAIL_PROBES)).isZero();
     }
 
     @Test

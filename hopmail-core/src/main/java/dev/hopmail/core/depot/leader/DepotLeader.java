@@ -315,6 +315,7 @@ public final class DepotLeader implements DepotEvents {
             }
             case ParcelFrame.Piece piece -> takePiece(group, piece);
             case RouteFrame.Saved saved -> outboxes.lone().saved(saved);
+            case RouteFrame.Forwarded forwarded -> forwarded.legs().forEach(outboxes::forwarded);
             case RouteFrame.Room room -> outboxes.room(room);
             case RouteFrame.AskHost ask -> openAttempts.passOn(ask);
             case RouteFrame.HostAnswer(String host, HostFrame.AttemptsEnded answer) ->
@@ -330,6 +331,7 @@ public final class DepotLeader implements DepotEvents {
     }
 
     private void takePiece(int source, ParcelFrame.Piece piece) {
+        context.took(source, piece.cost());
         Parcel.Id id = new Parcel.Id(source, piece.number());
         Position have = state.inbound.have(id);
         if (piece.from().before(have)) {
@@ -446,7 +448,7 @@ public final class DepotLeader implements DepotEvents {
         switch (screened) {
             case null -> {}
             case HostFrame.Beat beat -> admission.answer(session, uplink, beat);
-            case HostFrame.Ping(long nanos) -> admission.pulseOnceApplied(session, nanos);
+            case HostFrame.Ping(long nanos) -> admission.pinged(session, uplink, nanos);
             case HostFrame.Prefetched(long bundle) -> deploys.prefetched(session.host, bundle);
             case HostFrame.Trying trying -> canaries.trying(uplink, trying.canary());
             case HostFrame.Offer offer -> {
@@ -551,7 +553,7 @@ public final class DepotLeader implements DepotEvents {
             stopAnnounced(agent);
         }
         if (session.ready) {
-            admission.turnReceived(session, turn.weight());
+            admission.turnReceived(session, turn);
         }
     }
 
@@ -588,7 +590,7 @@ public final class DepotLeader implements DepotEvents {
     public void tick() {
         deviceRights.tick();
         router.tick();
-        earlyDelivery.tick(admission.holding());
+        earlyDelivery.tick();
         hosts.tick();
         outboxes.tick();
         recalls.tick();

@@ -8,6 +8,7 @@ import dev.hopmail.core.depot.leader.mail.LoneLetters;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Lookahead;
 import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.flow.Credits;
 import dev.hopmail.core.node.FrameBytes;
 import dev.hopmail.core.route.EnvelopeBytes;
 import dev.hopmail.core.uplink.ActionReader;
@@ -65,17 +66,30 @@ public final class Intake {
         } while (block.next());
     }
 
-    public void addEnvelopes(FrameBytes block) {
+    /** Gives the credit that they cost. */
+    public long addEnvelopes(FrameBytes block) {
+        long cost = 0;
         do {
             if (envelopeCount % SPARES_AHEAD == 1) {
                 sink += pool.peekSpares(SPARES_AHEAD);
             }
             pool.spare().copy(block);
-            envelopes[envelopeCount] = pool.take().slot;
+            PooledEnvelope envelope = pool.take();
+            cost += cost(envelope);
+            envelopes[envelopeCount] = envelope.slot;
             if (++envelopeCount + turnCount == Lookahead.WIDTH) {
                 drain();
             }
         } while (block.next());
+        return cost;
+    }
+
+    private static long cost(EnvelopeBytes envelope) {
+        return switch (envelope.kind()) {
+            case MAIL -> Credits.cost(envelope.payloadBytes());
+            case OTHER -> Credits.OVERHEAD_BYTES;
+            case SAVED, ASK_MARK, MARK -> 0;
+        };
     }
 
     public void drain() {

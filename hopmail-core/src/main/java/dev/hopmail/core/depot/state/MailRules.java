@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies envelopes: only where their agent is resident as the record is applied, so a frozen agent never changes. */
 final class MailRules {
+    /** What one record gives back is on disk twice for a while, and the leader can pace only whole records. */
+    private static final long RETURNED_BYTES = 1 << 20;
+
     private final Rules rules;
     private final ClientRules clients;
 
@@ -165,7 +168,10 @@ final class MailRules {
     /** The rest is sent again, and gets the same answer. */
     private long lastForRetired(ReceiverQueue queue, long seq) {
         int index = queue.indexOf(seq);
-        return index < 0 || rules.follows(OldRule.RETURNS_UNBOUNDED) ? Long.MAX_VALUE : queue.lastReturnedWith(index);
+        long mostBytes = rules.follows(OldRule.RETURNS_LARGE) ? ReceiverQueue.RETURNED_BYTES : RETURNED_BYTES;
+        return index < 0 || rules.follows(OldRule.RETURNS_UNBOUNDED)
+                ? Long.MAX_VALUE
+                : queue.lastReturnedWith(index, mostBytes);
     }
 
     /** The mail after {@code through} is for whoever has the name, or will.  */

@@ -8,12 +8,15 @@ import dev.hopmail.core.depot.leader.host.Uplinks;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.flow.Credits;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.core.uplink.Input;
 import dev.hopmail.core.uplink.Lease;
+import dev.hopmail.core.uplink.TurnBytes;
 import java.util.List;
 
 /**
@@ -22,6 +25,8 @@ import java.util.List;
  */
 public final class Admission {
     private static final int TURN_BYTES_IN_ALL = 64 << 20;
+    // About a second of work for a server whose code is cold.
+    private static final int BASE_TURN_BYTES = 256 << 10;
     // A host's pings pass its large turns, so they cannot bring the credit for those.
     private static final int MOST_UNPULSED_BYTES = 128 << 10;
     private static final long BEHIND_NANOS = 1_000_000_000;
@@ -31,7 +36,9 @@ public final class Admission {
     private final GroupContext<DepotRecord> context;
     private final DepotState state;
     private final Uplinks uplinks;
-    private int turnBytes;
+    private final PingQueue pings = new PingQueue(this::pulseOnceApplied);
+    private final Credits<String> credits;
+    private long tickedAt;
     private boolean closed;
     private boolean holding;
     private long keptUpAt;
@@ -42,13 +49,20 @@ public final class Admission {
         this.context = context;
         this.state = state;
         this.uplinks = uplinks;
+        tickedAt = context.env().nanos();
+        credits = new Credits<>(BASE_TURN_BYTES, tickedAt);
         tick();
     }
 
     public void tick() {
         long now = context.env().nanos();
+
         int hosts = Math.max(1, context.topology().district(context.group()).size());
-        turnBytes = Math.clamp(TURN_BYTES_IN_ALL / hosts, 512 << 10, 8 << 20);
+        // Hosts' frames wait unseen in their sockets, for as long as a burst takes.
+        long waitNanos = Math.max(now - tickedAt, context.env().inboxNanos());
+        tickedAt = now;
+        credits.review(now, new Credits.Load(hosts, waitNanos, 0, 0, TURN_BYTES_IN_ALL));
+        pings.tick(waitNanos);
         if (halfOfHostsHoldTimers()) {
             if (!holding) {
                 keptUpAt = now;
@@ -71,15 +85,32 @@ public final class Admission {
         return held > 0 && 2 * held >= open;
     }
 
-    public void turnReceived(HostSession session, long weight) {
+    public void turnReceived(HostSession session, TurnBytes turn) {
+        long weight = turn.weight();
         session.turnsReceived += weight;
-        if (session.turnsReceived - session.turnsPulsed >= MOST_UNPULSED_BYTES) {
+        session.timerWeight += turn.kind() == Input.Kind.TIMER ? weight : 0;
+        credits.took(session.host, weight);
+        pulseIfDue(session);
+    }
+
+    /** Before its host's window can fill with turns that it would hear nothing of. */
+    private void pulseIfDue(HostSession session) {
+        if (session.turnsReceived - session.turnsPulsed >= Math.min(MOST_UNPULSED_BYTES, session.turnWindow / 2)) {
             pulseOnceApplied(session, 0);
         }
     }
 
+    public void pinged(HostSession session, Uplinks.Uplink uplink, long nanos) {
+        pings.add(session, uplink, nanos);
+    }
+
+    /** The leader has begun on other groups' mail that cost that much credit. */
+    public void mailTaken(long bytes) {
+        pings.mailTaken(bytes);
+    }
+
     /** Returns the host's credit for all the turns that it has sent so far. */
-    public void pulseOnceApplied(HostSession session, long ping) {
+    private void pulseOnceApplied(HostSession session, long ping) {
         Uplinks.Uplink uplink = session.uplink;
         long turns = session.turnsReceived;
         session.turnsPulsed = turns;
@@ -87,6 +118,7 @@ public final class Admission {
             if (session.uplink == uplink) {
                 session.turnsApplied = turns;
                 session.send(pulse(session, ping));
+                pulseIfDue(session);
             }
         });
     }
@@ -99,6 +131,7 @@ public final class Admission {
     /** The time, followed by a pulse, renews the host's {@link Lease}. */
     public void answer(HostSession session, Uplinks.Uplink uplink, HostFrame.Beat beat) {
         uplink.link.send(pulse(session), Frame.PATIENCE_NANOS);
+        pulseIfDue(session);
         session.leases.asked(uplink.boot);
         if (uplink.mayRenewLease(beat)) {
             context.confirm(() -> {
@@ -118,8 +151,14 @@ public final class Admission {
         // Some of a moving host's agents may be on their way, and it must not stop before they have come.
         int agents = Math.max(
                 session.moving() ? 1 : 0, session.agents.size() - (session.drainKnown ? Parking.countAt(session) : 0));
+        session.turnWindow = credits.grantTo(session.host);
         return new DepotFrame.Pulse(
-                context.term(), session.turnsApplied, closed ? 0 : turnBytes, ping, context.gatherNanos(), agents);
+                context.term(),
+                session.turnsApplied,
+                closed ? 0 : session.turnWindow,
+                ping,
+                context.gatherNanos(),
+                agents);
     }
 
     /** Agents that are created here or rescued were not attracted, so they are no sign of swelling. */
@@ -129,12 +168,7 @@ public final class Admission {
         }
     }
 
-    /** Whether its hosts have lately held timers back. */
-    public boolean holding() {
-        return holding;
-    }
-
-    /** Whether they have done so for a while. */
+    /** Whether its hosts have held timers back for a while. */
     public boolean behind() {
         return holding && heldBackAt - keptUpAt > BEHIND_NANOS;
     }

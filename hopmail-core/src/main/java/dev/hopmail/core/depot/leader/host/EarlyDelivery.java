@@ -30,9 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class EarlyDelivery {
     private static final int WINDOW = 64;
     private static final int WINDOW_BYTES = 64 << 10;
-    private static final int PATIENCE_TICKS = 4;
-    // Then a turn is late because it waits in a queue, and saving its mail first would only lengthen that queue.
-    private static final int OVERLOADED_PATIENCE_TICKS = 30;
+    // Most late turns wait in a queue, and saving their mail first would double the work just when there is too much.
+    private static final int PATIENCE_TICKS = 25;
     private static final long NEVER = 0;
 
     private final GroupContext<DepotRecord> context;
@@ -43,10 +42,9 @@ public final class EarlyDelivery {
     private long[] dueAt = {};
 
     /** For each of the next ticks, in a ring, the slots that may be due then. */
-    private final IntArrayList[] byTick = new IntArrayList[OVERLOADED_PATIENCE_TICKS + 1];
+    private final IntArrayList[] byTick = new IntArrayList[PATIENCE_TICKS + 1];
 
     private long ticks;
-    private int patienceTicks = PATIENCE_TICKS;
 
     public EarlyDelivery(GroupContext<DepotRecord> context, DepotState state, EnvelopePool pool) {
         this.context = context;
@@ -110,8 +108,8 @@ public final class EarlyDelivery {
         if (mail.slot >= dueAt.length) {
             dueAt = Arrays.copyOf(dueAt, 2 * mail.slot);
         }
-        dueAt[mail.slot] = ticks + patienceTicks;
-        slotsDueAt(ticks + patienceTicks).addInt(mail.slot);
+        dueAt[mail.slot] = ticks + PATIENCE_TICKS;
+        slotsDueAt(ticks + PATIENCE_TICKS).addInt(mail.slot);
     }
 
     private @Nullable PooledEnvelope first(AgentSession stay) {
@@ -233,8 +231,7 @@ public final class EarlyDelivery {
         Invariant.check(listed == AgentSession.of(agent).handed, "a session counts its handed mail");
     }
 
-    public void tick(boolean overloaded) {
-        patienceTicks = overloaded ? OVERLOADED_PATIENCE_TICKS : PATIENCE_TICKS;
+    public void tick() {
         ticks++;
         IntArrayList due = slotsDueAt(ticks);
         for (int i = 0; i < due.size(); i++) {

@@ -73,8 +73,13 @@ public final class HostSession {
     private long releasingBytes;
     // This session's turns, by weight.
     public long turnsReceived;
+
     public long turnsPulsed;
     public long turnsApplied;
+    /** Of the timers' turns that it has sent since a ping of its was last answered. */
+    public long timerWeight;
+    /** What its last pulse granted. */
+    public int turnWindow = Integer.MAX_VALUE;
 
     HostSession(String host, FrameDraft delivery, GroupContext<?> context, Traits traits) {
         this.traits = traits;

@@ -1,21 +1,22 @@
 package dev.hopmail.core.depot.leader.mail;
 
+import dev.hopmail.core.flow.Credits;
 import dev.hopmail.core.flow.DelayWindow;
 import dev.hopmail.core.group.GroupContext;
 import java.util.HashSet;
 import java.util.Set;
 
 /**
- * This depot's mail to one other group: what is unanswered, and what waits for credit. Each answer returns its letter's
- * credit, wherever the letter was forwarded to, so the window also bounds every queue on the way.
+ * This depot's mail that one other group has, or should get: what is unanswered, and what waits for credit. That group's grant
+ * protects its leader from all its senders together, and the channel's own window protects the line between the two.
  */
 final class Channel {
     // Well above what admission allows a commit, so that the receiver holds back its own timers before our mail.
     private static final long TARGET_NANOS = 300_000_000;
     private static final int LEAST_BYTES = 16 << 10;
-    // After an outage every other depot has a full window waiting, which would swamp the leader that has just come
-    // back.
     private static final int RESTART_BYTES = 256 << 10;
+    // Mail that is handed to its host is answered up to this much later than mail that is saved at once.
+    private static final long REORDERING_NANOS = 400_000_000;
     private static final long MOST_LOOKUP_GAP_NANOS = 15_000_000_000L;
 
     final int number;
@@ -28,7 +29,12 @@ final class Channel {
     final DelayWindow window;
 
     private long unansweredBytes;
+    private long grantedBytes;
     private long usualDelayNanos;
+    /** When the newest mail or probe that has been answered was sent. */
+    private long newestAnswered;
+
+    private long probedBlindlyAt;
     private boolean connected;
     private long disconnectedAt;
     private long idleAt;
@@ -43,6 +49,8 @@ final class Channel {
         long now = context.env().nanos();
         window = new DelayWindow(TARGET_NANOS, RESTART_BYTES, now);
         disconnectedAt = now;
+        newestAnswered = now;
+        probedBlindlyAt = now;
         review(context, now);
     }
 
@@ -52,7 +60,8 @@ final class Channel {
         }
         connected = context.connected(group);
         if (connected) {
-            window.review(now, LEAST_BYTES, context.grantFrom(group).mailBytes());
+            grantedBytes = context.grantFrom(group).mailBytes();
+            window.review(now, LEAST_BYTES, Credits.MOST_BYTES);
         } else {
             window.restart();
         }
@@ -81,12 +90,35 @@ final class Channel {
 
     /** Whether to ask where that receiver is. The answer leaves a hint that serves all its senders. */
     boolean shouldLookUp(String receiver) {
-        return lookedUp.add(receiver);
+        return !lookedUp.contains(receiver);
     }
 
-    void answeredAfter(long delayNanos) {
+    void lookedUp(String receiver) {
+        lookedUp.add(receiver);
+    }
+
+    void answered(long sentAt, long now) {
+        long delayNanos = now - sentAt;
+        heardOf(sentAt);
         window.sample(delayNanos);
         usualDelayNanos += (delayNanos - usualDelayNanos) / 8;
+    }
+
+    /** Something that was sent at that time has been answered. */
+    void heardOf(long sentAt) {
+        newestAnswered = sentAt - newestAnswered > 0 ? sentAt : newestAnswered;
+    }
+
+    /** Whether later mail has been answered. Until then, silence shows a queue and not a loss. */
+    boolean overtaken(long sentAt) {
+        return newestAnswered - sentAt > REORDERING_NANOS;
+    }
+
+    /** One probe now and then finds out whether all that is under way has been lost. */
+    boolean mayProbeBlindly(long now, long patienceNanos) {
+        boolean may = now - probedBlindlyAt >= patienceNanos;
+        probedBlindlyAt = may ? now : probedBlindlyAt;
+        return may;
     }
 
     /** How long its answers have lately taken. */
@@ -95,7 +127,12 @@ final class Channel {
     }
 
     boolean hasCredit() {
-        return connected && unansweredBytes < window.size();
+        return connected && unansweredBytes < Math.min(window.size(), grantedBytes);
+    }
+
+    /** Whether a letter of that size may spend it. */
+    boolean fits(GroupContext<?> context, int payloadBytes) {
+        return !bulk || context.hasCreditFor(group, Credits.cost(payloadBytes), unansweredBytes);
     }
 
     void charge(long bytes) {

@@ -4,6 +4,8 @@ import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.group.GroupContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** A leader's channels: for each group, one for small letters and one for large. */
@@ -27,6 +29,13 @@ final class Channels {
             byNumber.add(channel);
         }
         return channel;
+    }
+
+    /** Those that it has to that group. */
+    List<Channel> of(int group) {
+        return Stream.of(byKey.get(2 * group), byKey.get(2 * group + 1))
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     Channel get(int number) {

@@ -5,6 +5,7 @@ import dev.hopmail.core.depot.state.CompactRecords;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.flow.Credits;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.ReceiverQueue;
@@ -15,6 +16,7 @@ import dev.hopmail.core.route.Place;
 import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.store.Name;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fast path, for a letter that is alone in its queue, as nearly all are. It is sent, and settled by its answer, with no
@@ -23,7 +25,6 @@ import java.util.Objects;
 public final class LoneLetters {
     // After that a lone letter becomes a transmission, in time for the backstop to ask after it.
     private static final long LONE_NANOS = 400_000_000;
-    private static final long ALERT_LONE_NANOS = 100_000_000;
 
     /** What this needs of {@link OutboxSender}. */
     interface Queues {
@@ -89,7 +90,9 @@ public final class LoneLetters {
         sent.incarnation = place.incarnation();
         sent.hintKey = router.hints().isRenewed(hintKey) ? 0 : hintKey;
         sent.channel = channel.number;
-        sent.charge = (int) Transmission.cost(letter.bytes());
+        sent.sentTo = group;
+        sent.legs = 1;
+        sent.charge = (int) Credits.cost(letter.bytes());
         channel.charge(sent.charge);
         router.sendMail(group, receiver, place, sender, letter, Lanes.NONE, Lanes.UNVOUCHED, sent.round);
         return true;
@@ -132,7 +135,7 @@ public final class LoneLetters {
         sent.saved = true;
         CompactRecords.writeSettle(context.proposeInPlace(false), sent.attachment, sent.seq);
         Channel channel = returnCredit(sent);
-        channel.answeredAfter(now - sent.sentAt);
+        channel.answered(sent.sentAt, now);
         queues.creditReturned(channel);
     }
 
@@ -161,12 +164,45 @@ public final class LoneLetters {
         }
     }
 
-    void handOverAll() {
-        lone.forEachUnanswered(this::track);
+    /** Gives a transmission to each unanswered letter that is charged to that group. */
+    void handOver(int group) {
+        lone.forEachUnanswered(sent -> {
+            if (channels.get(sent.channel).group == group) {
+                track(sent);
+            }
+        });
     }
 
-    /** {@code alert} shortens the wait, while losses are likely. */
-    void tick(long now, boolean alert) {
-        lone.expire(now - (alert ? ALERT_LONE_NANOS : LONE_NANOS), this::track);
+    /** Moves a letter's charge to where it has been forwarded. Gives the transmission that must see to that instead, if there is one. */
+    @Nullable
+    Transmission forwarded(RouteFrame.Forwarded.Leg leg, boolean lost) {
+        LoneRounds.Sent sent = lone.inRound(leg.round());
+        if (sent != null && sent.unanswered() && leg.number() > sent.legs) {
+            if (lost) {
+                track(sent);
+            } else {
+                moveCharge(sent, leg);
+            }
+        }
+        return lone.takenOver.get(leg.round());
+    }
+
+    private void moveCharge(LoneRounds.Sent sent, RouteFrame.Forwarded.Leg leg) {
+        Channel from = channels.get(sent.channel);
+        Channel to = channels.to(leg.group(), false);
+        from.charge(-sent.charge);
+        to.charge(sent.charge);
+        sent.channel = to.number;
+        sent.legs = leg.number();
+        if (leg.place().incarnation() > sent.incarnation) {
+            sent.depot = leg.place().depot();
+            sent.incarnation = leg.place().incarnation();
+        }
+        from.answered(sent.sentAt, context.env().nanos());
+        queues.creditReturned(from);
+    }
+
+    void tick(long now) {
+        lone.expire(now - LONE_NANOS, this::track);
     }
 }

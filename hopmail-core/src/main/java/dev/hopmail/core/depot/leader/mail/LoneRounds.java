@@ -21,6 +21,9 @@ final class LoneRounds {
         long earlier;
         /** Its channel's number. */
         int channel;
+        // As in a Transmission.
+        int sentTo;
+        int legs;
         /** What that channel is charged for it here. 0 once it is answered or a transmission has taken it over. */
         int charge;
         // Its receiver's place.

@@ -8,6 +8,7 @@ import dev.hopmail.core.depot.state.CompactRecords;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.flow.Credits;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.mail.StoredEntry;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends outboxes' mail as credit allows. Mail that cannot go rests in its outbox, on a list, at no cost. A letter is
@@ -39,6 +41,7 @@ public final class OutboxSender {
     private static final int ALERTS = 20;
 
     private final GroupContext<DepotRecord> context;
+    private final DepotState state;
     private final Router router;
     private final LoneLetters lone;
     private final Name receiverName = new Name();
@@ -47,6 +50,7 @@ public final class OutboxSender {
     private final SenderShares shares;
     private final TimerPasses timerPasses;
     private final Channels channels;
+    private final ReturnPace returns;
     private final TransmissionList recalled = new TransmissionList(true, () -> "it is being recalled");
     private final BiConsumer<Resident, ReceiverQueue> onNameMissing;
     private int rounds;
@@ -59,12 +63,14 @@ public final class OutboxSender {
             BiConsumer<Resident, ReceiverQueue> onNameMissing) {
         this.onNameMissing = onNameMissing;
         this.context = context;
+        this.state = state;
         this.router = router;
         this.waitlists = new Waitlists(context.env(), new Parked());
         this.shares = new SenderShares(context, state, memory, router);
         this.timerPasses = new TimerPasses(context.env(), waitlists);
         this.backstop = new Backstop(context, router);
         this.channels = new Channels(context);
+        this.returns = new ReturnPace(context);
         this.lone = new LoneLetters(context, state, router, channels, waitlists, new Queued());
     }
 
@@ -164,7 +170,9 @@ public final class OutboxSender {
         } else if (idle || !(transmission.creates && transmission.creation() >= 0)) {
             // A creation travels alone, or the mail around it would be told that the name is unknown.
             Channel channel = channelFor(transmission, next);
-            if (channel.hasCredit() && (served || channel.waiting.size() == 0)) {
+            if (channel.hasCredit()
+                    && (served || channel.waiting.size() == 0)
+                    && channel.fits(context, queue.bytes(next))) {
                 transmit(transmission, channel, next);
             } else if (idle) {
                 await(transmission, channel, served);
@@ -194,14 +202,19 @@ public final class OutboxSender {
             transmission.checkedAt = now;
             channel.unanswered.addLast(transmission);
         }
+        transmission.sentTo = channel.group;
+        transmission.legs = 1;
         long most = channel.waiting.size() == 0 ? Long.MAX_VALUE : transmission.unansweredBytes + TURN_BYTES;
         for (int index = from; index < queue.size() && transmission.unansweredLetters < WINDOW_LETTERS; index++) {
             boolean creates = queue.spawn(index) != null;
-            if (index > from && (creates || (queue.bytes(index) >= Channels.BULK_BYTES && !channel.bulk))) {
+            if (index > from
+                    && (creates
+                            || (queue.bytes(index) >= Channels.BULK_BYTES && !channel.bulk)
+                            || !channel.fits(context, queue.bytes(index)))) {
                 break;
             }
             transmission.sentSeq = queue.seq(index);
-            transmission.charge(1, Transmission.cost(queue.bytes(index)));
+            transmission.charge(1, Credits.cost(queue.bytes(index)));
             if (transmission.sentSeq <= transmission.highestSentSeq) {
                 context.count(Counter.MESSAGES_RESENT);
             }
@@ -245,7 +258,7 @@ public final class OutboxSender {
         if (transmission.list == channel.waiting) {
             return;
         }
-        boolean redirected = served && transmission.checks > 0;
+        boolean redirected = transmission.checks > 0;
         unlist(transmission);
         transmission.moveChargeTo(channel);
         long now = context.env().nanos();
@@ -298,6 +311,10 @@ public final class OutboxSender {
                 unlist(next);
                 proceed(next, true);
             }
+            if (channel.waiting.first() == next) {
+                // Its letter needs more credit than there is.
+                return;
+            }
         }
     }
 
@@ -309,6 +326,9 @@ public final class OutboxSender {
             return;
         }
         Channel channel = transmission.channel;
+        if (channel != null && transmission.checks > 0 && response.answersProbe()) {
+            channel.heardOf(transmission.checkedAt);
+        }
         switch (response.verdict()) {
             case SAVED -> saved(transmission, envelope, response.seq());
             case GAP, MOVED, FULL, NO_SUCH_AGENT -> {
@@ -373,7 +393,6 @@ public final class OutboxSender {
 
     /** The mail was not saved, and nobody has kept it. */
     private void goBack(Transmission transmission, Body.Response response) {
-        Channel used = transmission.channel;
         boolean wasSent = transmission.unansweredLetters > 0;
         transmission.rewind(++rounds);
         int next = transmission.queue.indexAfter(transmission.sentSeq);
@@ -383,8 +402,7 @@ public final class OutboxSender {
             case MOVED ->
                 wasSent
                         && next < transmission.queue.size()
-                        && used != null
-                        && channelFor(transmission, next).group == used.group;
+                        && channelFor(transmission, next).group == transmission.sentTo;
             default -> true;
         };
         if (refused && next < transmission.queue.size()) {
@@ -392,7 +410,8 @@ public final class OutboxSender {
         } else {
             // The home has just said where the receiver is, so it need not be asked at once.
             transmission.checks = Math.max(1, transmission.checks);
-            proceed(transmission, true);
+            // Mail that has only been to its home has not yet waited its turn.
+            proceed(transmission, !wasSent || !context.topology().homes().contains(transmission.sentTo));
         }
     }
 
@@ -404,7 +423,11 @@ public final class OutboxSender {
             transmission.rewind(++rounds);
             transmission.disputedSeq = seq;
             finish(transmission);
-            context.propose(new DepotRecord.Accept(envelope));
+            if (envelope.body() instanceof Body.Response response && response.verdict() == Body.Verdict.RETIRED) {
+                returns.add(envelope);
+            } else {
+                context.propose(new DepotRecord.Accept(envelope));
+            }
         }
     }
 
@@ -424,29 +447,62 @@ public final class OutboxSender {
         waitlists.room(room);
     }
 
+    /** Charges mail to the group that has it now, so that a slow depot fills no channel but its own. */
+    public void forwarded(RouteFrame.Forwarded.Leg leg) {
+        router.learn(leg.receiver(), leg.place());
+        // The end of that leader's channel has come and gone without it.
+        boolean lost = leg.term() < context.termOf(leg.group());
+        Transmission transmission =
+                LoneRounds.isRound(leg.round()) ? lone.forwarded(leg, lost) : find(leg.sender(), leg.receiver());
+        if (transmission == null
+                || !transmission.isIn(leg.round())
+                || transmission.unansweredLetters == 0
+                || leg.number() <= transmission.legs) {
+            return;
+        }
+        Channel from = Objects.requireNonNull(transmission.channel);
+        unlist(transmission);
+        if (leg.place().incarnation() > transmission.place.incarnation()) {
+            transmission.place = leg.place();
+        }
+        if (lost) {
+            transmission.rewind(++rounds);
+            proceed(transmission, true);
+        } else {
+            transmission.forwardedTo(
+                    channels.to(leg.group(), from.bulk),
+                    leg.number(),
+                    context.env().nanos());
+        }
+        serve(from);
+    }
+
+    private @Nullable Transmission find(String senderName, String receiver) {
+        Resident sender = state.agent(senderName);
+        ReceiverQueue queue = sender == null ? null : sender.outbox().queueFor(receiver);
+        return sender == null || queue == null ? null : tracked(sender, queue);
+    }
+
     /** That group has a new leader or a new link, so what was unanswered on its channels is lost. */
     public void channelEnded(int group) {
         long now = context.env().nanos();
-        backstop.leaderChanged(now);
-        lone.handOverAll();
-        for (Channel channel : List.copyOf(channels.all())) {
-            if (channel.group == group) {
-                channel.review(context, now);
-                List<Transmission> lost = new ArrayList<>();
-                for (Transmission next = channel.unanswered.first(); next != null; next = channel.unanswered.first()) {
-                    next.rewind(++rounds);
-                    unlist(next);
-                    lost.add(next);
-                }
-                lost.forEach(transmission -> proceed(transmission, true));
-                serve(channel);
+        lone.handOver(group);
+        for (Channel channel : channels.of(group)) {
+            channel.review(context, now);
+            List<Transmission> lost = new ArrayList<>();
+            for (Transmission next = channel.unanswered.first(); next != null; next = channel.unanswered.first()) {
+                next.rewind(++rounds);
+                unlist(next);
+                lost.add(next);
             }
+            lost.forEach(transmission -> proceed(transmission, true));
+            serve(channel);
         }
     }
 
     public void tick() {
         long now = context.env().nanos();
-        lone.tick(now, backstop.alert(now));
+        lone.tick(now);
         boolean wentAway = false;
         for (int i = 0; i < channels.all().size(); i++) {
             channels.get(i).review(context, now);
@@ -462,6 +518,7 @@ public final class OutboxSender {
         }
         backstop.tick(channels.all(), now, transmission -> proceed(transmission, false));
         waitlists.tick(now);
+        returns.tick();
         shares.tick();
         timerPasses.tick(now);
         backpressure().tick(now);
@@ -552,9 +609,14 @@ public final class OutboxSender {
         }
 
         @Override
-        public void requestRoom(String receiver, String sender) {
+        public void requestRoom(String receiver, String sender, boolean repeat) {
+            Body request = new Body.RoomRequest(context.group(), sender);
+            if (!repeat) {
+                router.send(receiver, request);
+            } else if (!router.offer(receiver, request)) {
+                return;
+            }
             context.count(Counter.ROOM_REQUESTS);
-            router.send(receiver, new Body.RoomRequest(context.group(), sender));
         }
 
         @Override

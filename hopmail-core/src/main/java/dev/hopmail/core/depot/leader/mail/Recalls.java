@@ -114,7 +114,7 @@ public final class Recalls implements Reviewer {
             return false;
         }
         long last = queue.seq(queue.indexAfter(order.through()) - 1);
-        long through = order.discard() ? last : Math.min(last, queue.lastReturnedWith(0));
+        long through = order.discard() ? last : Math.min(last, queue.lastReturnedWith(0, ReceiverQueue.RETURNED_BYTES));
         List<Long> creations = queue.creations().filter(seq -> seq <= through).toList();
         router.route(Envelope.of(
                 queue.receiver(), 0, new Body.Bar(sender.name, router.placeOf(sender), through, creations, first)));

@@ -6,6 +6,7 @@ import dev.hopmail.core.depot.state.DepotItem;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.flow.Credits;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.node.FrameDraft;
@@ -22,6 +23,7 @@ import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.store.Name;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds agents: by hint, then by at most two pointers, then by way of the home. */
@@ -51,10 +53,18 @@ public final class Router {
         this.state = state;
         this.deliver = deliver;
         this.own = own;
-        this.forwarding = new Forwarding(context, this::route);
+        this.forwarding = new Forwarding(context, this::forOwnSender);
         this.hints = hints;
         this.bulletins = new Bulletins(context);
         this.writer = new EnvelopeWriter(context.group());
+    }
+
+    private void forOwnSender(RouteFrame frame) {
+        if (frame instanceof Envelope answer) {
+            route(answer);
+        } else {
+            own.accept(context.group(), frame);
+        }
     }
 
     public Place placeOf(Resident agent) {
@@ -159,9 +169,28 @@ public final class Router {
 
     /** Starts an envelope that needs no credit. */
     public void send(String agent, Body body) {
+        send(agent, body, _ -> true);
+    }
+
+    /** Starts an envelope that will be repeated anyway, unless its first group has no credit for it. */
+    boolean offer(String agent, Body body) {
+        return send(agent, body, this::spendCredit);
+    }
+
+    /** For an envelope with no payload. */
+    boolean spendCredit(int group) {
+        return context.spendCredit(group, Credits.OVERHEAD_BYTES);
+    }
+
+    private boolean send(String agent, Body body, IntPredicate mayGoTo) {
         Name name = Name.of(agent);
         Place place = bestPlace(name, Place.UNKNOWN);
-        send(byHome(name, place, false) ? context.topology().homeOf(agent) : place.depot(), agent, place, body);
+        int group = byHome(name, place, false) ? context.topology().homeOf(agent) : place.depot();
+        boolean goes = mayGoTo.test(group);
+        if (goes) {
+            send(group, agent, place, body);
+        }
+        return goes;
     }
 
     /**
@@ -280,6 +309,7 @@ public final class Router {
 
     public void tick() {
         bulletins.tick();
+        forwarding.tick();
         long now = context.env().nanos();
         for (Envelope envelope : awaitingParcels.expire(now)) {
             // The agent may have retired here. If the home itself sent it, the parcel is slow, and the sender must

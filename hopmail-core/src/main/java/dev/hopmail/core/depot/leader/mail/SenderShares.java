@@ -6,6 +6,7 @@ import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.flow.Credits;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.Headroom;
 import dev.hopmail.core.mail.ReceiverQueue;
@@ -68,7 +69,7 @@ final class SenderShares {
         long bytes = transmission.countedBytes();
         boolean tooLong = letters >= ReceiverQueue.BACKLOG_MESSAGES || bytes >= ReceiverQueue.BACKLOG_BYTES;
         boolean waits = transmission.list != null && transmission.list.waiting;
-        long waitingBytes = waits ? bytes + (long) Transmission.LETTER_OVERHEAD * letters : 0;
+        long waitingBytes = waits ? bytes + (long) Credits.OVERHEAD_BYTES * letters : 0;
         if (transmission.waitlist != null && transmission.sender.type.equals(Courier.TYPE)) {
             // Mail that waits for its receiver is ahead of nobody's, so for this a courier has a whole share.
             waitingBytes /= COURIERS_PER_SHARE;

@@ -1,6 +1,7 @@
 package dev.hopmail.core.depot.leader.mail;
 
 import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.flow.Credits;
 import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.ReceiverQueue;
@@ -14,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * unanswered or waiting mail, a receiver's waitlist, or the mail that is being recalled.
  */
 public final class Transmission implements ReceiverQueue.Tracker {
-    /** What a letter costs besides its payload, in windows and shares. */
-    static final int LETTER_OVERHEAD = 256;
 
     final Resident sender;
     final ReceiverQueue queue;
@@ -29,6 +28,11 @@ public final class Transmission implements ReceiverQueue.Tracker {
 
     @Nullable
     Channel channel;
+
+    /** The group that its letters were last sent to. A forwarder may have passed them, and so their charge, to another. */
+    int sentTo;
+    /** How far they are known to have come, as {@code Envelope.legs}. */
+    int legs;
 
     /** Rises whenever it goes back, so that it does so once for each loss and not once for each letter. */
     long round;
@@ -119,6 +123,8 @@ public final class Transmission implements ReceiverQueue.Tracker {
             from.takenOver.put(loneRound, this);
             sentSeq = sent.seq;
             channel = used;
+            sentTo = sent.sentTo;
+            legs = sent.legs;
             unansweredLetters = 1;
             unansweredBytes = sent.charge;
             sent.charge = 0;
@@ -163,6 +169,17 @@ public final class Transmission implements ReceiverQueue.Tracker {
         }
     }
 
+    /** Its unanswered letters have gone on to that channel's group. It must be on no list. */
+    void forwardedTo(Channel next, int legsSoFar, long now) {
+        if (timedSeq != 0 && channel != null) {
+            channel.answered(timedAt, now);
+        }
+        moveChargeTo(next);
+        legs = legsSoFar;
+        checkedAt = now;
+        next.unanswered.addLast(this);
+    }
+
     /** Returns the credit of all that is saved, and says whether that was news. */
     boolean acknowledge(long seq, long now) {
         if (seq <= acknowledgedSeq) {
@@ -174,11 +191,11 @@ public final class Transmission implements ReceiverQueue.Tracker {
             charge(-unansweredLetters, -unansweredBytes);
         } else {
             for (int i = queue.indexAfter(acknowledgedSeq); i < queue.size() && queue.seq(i) <= through; i++) {
-                charge(-1, -cost(queue.bytes(i)));
+                charge(-1, -Credits.cost(queue.bytes(i)));
             }
         }
         if (timedSeq != 0 && timedSeq <= seq && channel != null) {
-            channel.answeredAfter(now - timedAt);
+            channel.answered(timedAt, now);
             timedSeq = 0;
         }
         acknowledgedSeq = seq;
@@ -202,10 +219,6 @@ public final class Transmission implements ReceiverQueue.Tracker {
 
     long countedBytes() {
         return Math.max(0, queue.bytes() - excusedBytes);
-    }
-
-    static long cost(int payloadBytes) {
-        return payloadBytes + (long) LETTER_OVERHEAD;
     }
 
     long prev(int index) {

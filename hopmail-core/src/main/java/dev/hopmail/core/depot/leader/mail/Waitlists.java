@@ -78,7 +78,8 @@ final class Waitlists {
         /** It still waits for a receiver that does not exist. */
         void nameMissing(Transmission transmission);
 
-        void requestRoom(String receiver, String sender);
+        /** A repeat goes only if there is credit for it. */
+        void requestRoom(String receiver, String sender, boolean repeat);
 
         void transmitCreation(Transmission transmission);
 
@@ -168,7 +169,7 @@ final class Waitlists {
             // It may hold letters whose answer was lost. Unsettled, they would go on holding its sender's timers.
             sender.probe(first);
         }
-        sender.requestRoom(list.key.receiver(), list.key.sender());
+        sender.requestRoom(list.key.receiver(), list.key.sender(), list.requests > 1);
     }
 
     /** Shares the room out, in the order of waiting. */
