@@ -9,6 +9,8 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Dual home and selective update](dual-home.md) |
 | | [Bounded lanes](bounded-lanes.md) |
 | | [The replicated log](replicated-log.md) |
+| | [A cluster is founded by a command](founding.md) |
+| | [A server that has lost time](lost-time.md) |
 | | [A restart of the process alone](restart-evidence.md) |
 | | [A server that is up but slow](slow-server.md) |
 | | [A slower path, or a queue?](slower-paths.md) |

@@ -14,10 +14,7 @@ Take members A, B and C, and two runs.
 A has the same memory and disk in both, and so has C. Their clocks agree, and they exchange the same frames. So they act
 alike in both. In the second run they are a healthy majority, which has to serve. In the first, that loses the entry.
 
-One could treat every long pause as a restart, and wait for all members. That needs a clock that the snapshot does not
-take back, which a guest does not have, and it would stall a group whenever one member is down and another pauses. A
-hypervisor's generation id could tell the runs apart, but Linux gives processes no portable way to read it. So this stays
-an assumption: restore such a machine without its memory, or count it as a bad disk and keep the other members up.
+That holds only if A's clock is the same in both runs. Its peers' clocks show a longer loss, so [such a server counts as rebooted](lost-time.md).
 
 A second reading found the argument sound, for groups of three and five and while no witness is heard. It shows only that the loss cannot be prevented.
 Noticing it afterwards is another matter, and is possible but for the next case.
@@ -73,9 +70,7 @@ Take two runs, with depot D silent at the end of both.
 Every running machine has the same bits in both, its founding marks included. In the first, creating that name makes a second agent.
 
 - If D was added to the map after the images, the second run is a plain power cut from which every group has returned. It must serve, and there is nobody to wait for. So no rule ends the case.
-- If D is in the imaged map, a home could wait for it. That [was the rule once](witnesses.md), and a district that never started then stopped all creations after every power cut.
-  `SilentDepotTest.oneThatHasNeverStartedHoldsUpOnlyItsOwnAgents` demands service there, and the two expected failures beside it are first runs. Waiting would cost only time, so this case is listed as a bug.
-- The same goes for waiting for a roster that had not formed in the images. It narrows the case only until that roster, which may have gone back too, answers.
+- If D is in the imaged map, [the home waits for it](founding.md#depots), which costs only time.
 
 ## What a witness can tell afterwards
 

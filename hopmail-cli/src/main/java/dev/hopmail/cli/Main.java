@@ -37,6 +37,7 @@ import dev.hopmail.cli.cluster.StartCommand;
 import dev.hopmail.cli.cluster.StatusCommand;
 import dev.hopmail.cli.cluster.TokenCommand;
 import dev.hopmail.cli.cluster.TrustDiskCommand;
+import dev.hopmail.cli.cluster.FoundCommand;
 import dev.hopmail.cli.cluster.UnlockCommand;
 import dev.hopmail.cli.cluster.UpCommand;
 import dev.hopmail.cli.cluster.UpgradeCommand;
@@ -98,6 +99,7 @@ public final class Main {
             DrainCommand.class,
             InitCommand.class,
             StartCommand.class,
+            FoundCommand.class,
             ServerCommand.class,
             HostCommand.class,
             ServersCommand.class,

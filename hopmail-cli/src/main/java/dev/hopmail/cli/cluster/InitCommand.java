@@ -170,10 +170,8 @@ public final class InitCommand implements Callable<Integer> {
         if (!dryRun) {
             output.line("Copy " + kits.resolve("NAME")
                     + " to each machine, and there run: hopmail start --dir THAT_FOLDER");
-            if (like != null) {
-                output.line("The servers serve nothing until you run: hopmail restore BACKUP --dir "
-                        + folder.folder().path());
-            }
+            output.line("The servers serve nothing until you run: hopmail " + (like == null ? "found" : "restore BACKUP")
+                    + " --dir " + folder.folder().path());
             output.line("Keep " + folder.folder().path() + " safe. Its authority can admit anyone.");
         }
     }

@@ -96,7 +96,7 @@ public final class ServerCommand implements Callable<Integer> {
                         tuning,
                         restartable ? exit : null,
                         DevicesFile.read(folder),
-                        folder.foundingMarks()));
+                        folder.founding().path()));
 
         if (!"off".equals(http)) {
             Gateway.start(network, http == null ? Names.httpAddressOf(address) : http, seed.seeds(), server::verdict);

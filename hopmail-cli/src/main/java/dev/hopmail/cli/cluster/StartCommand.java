@@ -80,7 +80,7 @@ public final class StartCommand implements Callable<Integer> {
                     + cluster.hosts().size() + " hosts on " + share + ", with logs in "
                     + here.path().resolve("logs"));
             supervisor.startWithoutWaiting();
-            out.println("All started. \"hopmail status\" shows when the cluster is whole.");
+            out.println("All started. \"hopmail status\" shows when the cluster is whole, or what it waits for.");
             supervisor.run();
         }
         return 0;

@@ -1,5 +1,6 @@
 package dev.hopmail.cli.cluster;
 
+import java.nio.file.Files;
 import dev.hopmail.cli.FolderOption;
 import dev.hopmail.cli.Table;
 import dev.hopmail.connectors.Connectors;
@@ -99,6 +100,10 @@ public final class UpCommand implements Callable<Integer> {
             ClusterFolder.create(here.path(), map, connectors);
         } else {
             reuse(here);
+            if (!Files.exists(here.founding().path())) {
+                // Its owner has deleted that folder to start afresh.
+                here.founding().permit();
+            }
         }
         // Ctrl-C reaches the hosts too, and a drain of them all would have nowhere to go.
         ProcessGroup<ChildProcess> cluster =

@@ -149,6 +149,8 @@ class OperationsTest {
         for (String machine : List.of("edge", "a", "b", "c")) {
             supervise(operator.resolve("machines").resolve(machine), "All started", "start");
         }
+        Run.in(operator, "found").succeeded();
+        assertThat(Run.in(operator, "found").failed()).contains("founded already");
         awaitStatus(operator, "healthy: 3 of 3 servers and 2 of 2 hosts");
 
         assertThat(Run.in(operator, "hosts", "add", "risky", "--region", "north", "--machine", "a")

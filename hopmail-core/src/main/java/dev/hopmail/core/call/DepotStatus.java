@@ -3,7 +3,6 @@ package dev.hopmail.core.call;
 import dev.hopmail.core.codec.Since;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * What a depot's leader adds to its status. Distributions and flows count from its member's start.
@@ -55,23 +54,4 @@ public record DepotStatus(
      * @param subject an agent or a host
      */
     public record Alert(String kind, String subject, String detail) {}
-
-    public DepotStatus with(List<Alert> more) {
-        List<Alert> all = Stream.concat(more.stream(), alerts.stream()).toList();
-        return new DepotStatus(
-                hosts,
-                mailbox,
-                outbox,
-                backlog,
-                effects,
-                lanes,
-                pointers,
-                parcels,
-                returnsDue,
-                legs,
-                latency,
-                flows,
-                all,
-                heldCommands);
-    }
 }

@@ -52,9 +52,10 @@ public sealed interface ServerRequest extends Request {
     record GetStatus() implements ServerRequest {}
 
     /**
-     * Of any member: the operator's override of the restart rule.
+     * Of any member: the operator's override of the restart rule. Of a supervisor: the operator's word that the cluster is new,
+     * so that its disks are rightly empty. A request of a later level could not say that, since a new cluster has no level yet.
      *
-     * @param boot from the member's status. A later boot refuses, since it may have another disk
+     * @param boot from the member's status, or the supervisor's. A later boot refuses, since it may have another disk
      * @param acceptLoss even if the member knows that it has lost part of its log
      */
     @Tag(4)

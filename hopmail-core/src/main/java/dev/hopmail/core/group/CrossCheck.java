@@ -15,9 +15,10 @@ import java.util.stream.Stream;
  * such a number again, and the depot would drop that agent as a repeat. The roll keeps who has answered, so an ordinary
  * failover asks nobody.
  *
- * <p>A home may also have forgotten names, so it creates nothing until the depots that it has ever heard from have answered.
- * One that has never started, as in a new cluster or district, holds up only the agents that are meant for it. The roster keeps
- * that list too, and is asked as well, since a home may go back to before it heard from a depot.
+ * <p>A home may also have forgotten names, so it creates nothing until the roster and every depot in its map have answered.
+ * That includes a depot that it has never heard from, since the home may have gone back to before it did. A home that has
+ * just been founded has forgotten nothing. It lists itself among the groups that have passed, and until its next cold election a
+ * depot that has never started holds up only the agents that are meant for it.
  */
 final class CrossCheck {
     private static final int LEVEL_OF_MEETINGS = 7;
@@ -44,6 +45,9 @@ final class CrossCheck {
     }
 
     void lead() {
+        if (isHome() && log.foundedThisTerm()) {
+            log.record(log.checks().withProgress(true, List.of(context.group())));
+        }
         passed.clear();
         passed.addAll(log.checks().passed());
         askAt.clear();
@@ -64,8 +68,10 @@ final class CrossCheck {
         if (unchecked.isEmpty()) {
             return List.of();
         }
-        List<Integer> depots =
-                unchecked.stream().filter(log.checks().met()::contains).toList();
+        boolean fresh = passed.contains(context.group());
+        List<Integer> depots = unchecked.stream()
+                .filter(group -> fresh ? hasMet(group) : group != ClusterMap.ROSTER)
+                .toList();
         return depots.isEmpty() && unchecked.contains(ClusterMap.ROSTER) ? List.of(ClusterMap.ROSTER) : depots;
     }
 

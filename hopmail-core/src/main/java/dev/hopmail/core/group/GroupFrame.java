@@ -23,8 +23,8 @@ public sealed interface GroupFrame extends Frame {
      * @param yourDownStamp that of the list which it has from the group that this goes to
      * @param hearsYou whether it has lately heard from the leader of the group that this goes to
      * @param boot as in its {@code Landmark}
-     * @param strangers how many hosts show it a landmark of another log
-     * @param admitted how many other hosts it hears
+     * @param strangers always 0. Only 0.6.0 counts hosts here
+     * @param admitted likewise
      */
     @Tag(40)
     record Leading(

@@ -61,9 +61,6 @@ final class Leaders {
 
         long askAt;
 
-        int strangers;
-        int admitted;
-
         Leader(Peers.Peer peer, long now) {
             this.peer = peer;
             this.announceAt = now;
@@ -84,10 +81,6 @@ final class Leaders {
     private long ledSince;
     private long changeAt;
     private int hostsReportedDown;
-    private int ownStrangers;
-    private int othersStrangers;
-    private int ownAdmitted;
-    private int othersAdmitted;
 
     Leaders(GroupContext<?> context, Service<?> service, Seen seen, Peers peers, CutNumber cut) {
         this.cut = cut;
@@ -119,11 +112,7 @@ final class Leaders {
         ledSince = context.env().nanos();
         changeAt = ledSince;
         credits = new Credits<>(BASE_CREDIT_BYTES, ledSince);
-        // They may be from before a fresh start, and would have it refuse callers until every depot is heard.
-        ownStrangers = 0;
-        othersStrangers = 0;
         for (Leader leader : leaders.values()) {
-            leader.strangers = 0;
             leader.confirmed = false;
             leader.ticksApart = 0;
             leader.linkLost = false;
@@ -240,26 +229,6 @@ final class Leaders {
         return leader == null ? ownGrant : leader.grant;
     }
 
-    void hearsStrangers(int hosts, int admitted) {
-        ownStrangers = hosts;
-        ownAdmitted = admitted;
-    }
-
-    /** How many {@link Strangers} all depots hear. */
-    int strangers() {
-        return ownStrangers + othersStrangers;
-    }
-
-    /** How many other hosts they hear. */
-    int admitted() {
-        return ownAdmitted + othersAdmitted;
-    }
-
-    /** Whether it has led for so short a time that some depots' counts may be missing. */
-    boolean stillCounting() {
-        return context.env().nanos() - ledSince < STALE_NANOS;
-    }
-
     int reportedDown() {
         return hostsReportedDown;
     }
@@ -296,10 +265,6 @@ final class Leaders {
             leader.downStamp = leading.downStamp();
             hostsReportedDown += leader.hostsDown.size();
         }
-        othersStrangers += leading.strangers() - leader.strangers;
-        leader.strangers = leading.strangers();
-        othersAdmitted += leading.admitted() - leader.admitted;
-        leader.admitted = leading.admitted();
         leader.grant = leading.grant();
         leader.spentBytes = 0;
         leader.gatherNanos = leading.gatherNanos();
@@ -383,8 +348,8 @@ final class Leaders {
                 context.landmark().boot(),
                 seen.of(to),
                 service.takenFrom(to),
-                ownStrangers,
-                ownAdmitted);
+                0,
+                0);
     }
 
     GroupFrame.Scouting scouting(int to) {

@@ -75,6 +75,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final Seen seen;
     private final Witnesses witnesses;
     private final Strangers strangers;
+    private final ClockGreetings greetings;
     private final SourceWaits sourceWaits;
     private final CrossCheck crossCheck;
     private final HostTraffic hostTraffic = new HostTraffic(this::afterIntakeCommits);
@@ -121,7 +122,8 @@ public final class Member<R> implements Node, GroupContext<R> {
         this.freeze = new Freeze(env, log, this::closed);
         this.backups = new BackupDesk(this, log, state, cut, freeze);
         this.witnesses = new Witnesses(this, service, log);
-        this.strangers = new Strangers(env, log);
+        this.greetings = new ClockGreetings(env, log::clockFor);
+        this.strangers = new Strangers(this, log);
         sourceWaits = new SourceWaits(env);
         this.crossCheck = new CrossCheck(this, leaders, log);
         this.longSteps = new LongSteps(env::nanos, this::beatNow);
@@ -191,14 +193,17 @@ public final class Member<R> implements Node, GroupContext<R> {
         longSteps.tick();
         freeze.tick();
         peers.tick(this::closed);
+        if (greetings.renew()) {
+            topology.members(group).stream()
+                    .filter(member -> !member.equals(server))
+                    .forEach(member -> greetings.greet(member, peers.linkTo(peers.peer(member, group))));
+        }
         batches.tick();
         cut.tick();
         headroom.tick((member, frame) -> peers.send(peers.peer(member, group), frame));
         service.tick();
         leaderTransfer.tick();
         if (leading) {
-            leaders.hearsStrangers(strangers.count(topology, group), strangers.admitted());
-            strangers.weigh(leaders.strangers(), leaders.admitted());
             leaders.tick(service.hostsDown(), service.grant(Grant.USUAL), load());
             crossCheck.tick();
         } else if (!haltNoted && !log.halted().isEmpty()) {
@@ -257,7 +262,7 @@ public final class Member<R> implements Node, GroupContext<R> {
 
     private void dispatch(Link link, Frame frame) {
         Identity.Role role = link.peer().role();
-        if (frame instanceof Testimony testimony && strangers.turnsAway(link, testimony, topology, group)) {
+        if (frame instanceof Testimony testimony && strangers.turnsAway(link, testimony)) {
             return;
         }
         if (frame instanceof Testimony testimony && !witnesses.hear(link, testimony)) {
@@ -411,12 +416,6 @@ public final class Member<R> implements Node, GroupContext<R> {
         if (caller.role() != Identity.Role.SERVER && topology.map().revoked().size() < needed) {
             // Its map lacks a revocation, which may be this caller's. The caller goes on asking.
             link.send(new CallFrame.NotLeader(id, "", log.term()));
-        } else if ((request instanceof AgentRequest || request instanceof ServerRequest.ListResidents)
-                && strangers.prevail()) {
-            Frame refusal = leaders.stillCounting()
-                    ? new CallFrame.NotLeader(id, "", log.term())
-                    : CallFrame.Return.of(id, Strangers.REFUSAL);
-            batches.afterCommit(() -> link.send(refusal));
         } else if (request instanceof ServerRequest.CommitRevocations) {
             batches.afterCommit(() -> link.send(CallFrame.Return.of(id, new ServerAnswer.Done())));
         } else {
@@ -491,10 +490,7 @@ public final class Member<R> implements Node, GroupContext<R> {
                 log.status(),
                 counters(),
                 service.agents(),
-                depot == null
-                        ? null
-                        : depot.with(strangers.alerts(
-                                leaders.strangers() == 0 && topology.depots().indexOf(group) == 0)),
+                depot,
                 service.rosterStatus(),
                 leaderTransfer.passedOver(),
                 leading ? crossCheck.overdue() : List.of(),
@@ -802,15 +798,16 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final class Fellows implements ReplicatedLog.Network {
         @Override
         public void send(String member, LogFrame frame) {
+            Peers.Peer peer = peers.peer(member, group);
+            Link link = peers.linkTo(peer);
+            greetings.greet(member, link);
             GroupFrame.AskTime question = steadyClock.question(member, log.term());
             if (question != null) {
                 peers.send(peers.peer(member, group), question);
             }
-            Peers.Peer peer = peers.peer(member, group);
             // A large depot's leader takes long to leave office, and its heir need not wait for that.
-            Link heir = frame instanceof LogFrame.TakeOver ? peers.linkTo(peer) : null;
-            if (heir != null) {
-                heir.sendNow(frame);
+            if (link != null && frame instanceof LogFrame.TakeOver) {
+                link.sendNow(frame);
             } else {
                 peers.send(peer, frame);
             }

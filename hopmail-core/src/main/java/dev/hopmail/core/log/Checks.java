@@ -9,7 +9,7 @@ import java.util.List;
  * @param due whether any group remains to be asked
  * @param passed while so, those that have answered
  * @param met the depots that a home has ever heard from. It has sent no agent to any other
- * @param strangers how many hosts remembered another log when they outnumbered the rest, or 0 once as many others have been heard
+ * @param strangers a count of hosts that 0.6.0 stored, and that nothing reads
  */
 public record Checks(
         boolean due,
@@ -28,9 +28,5 @@ public record Checks(
 
     public Checks withMet(List<Integer> depots) {
         return new Checks(due, passed, depots, strangers);
-    }
-
-    public Checks withStrangers(int hosts) {
-        return new Checks(due, passed, met, hosts);
     }
 }

@@ -2,16 +2,19 @@ package dev.hopmail.core.log;
 
 import dev.hopmail.core.log.LogFrame.FirstRoll;
 import dev.hopmail.core.log.LogFrame.PollAnswer;
+import java.util.function.BooleanSupplier;
 
 /**
  * Finishes a founding whose leader was lost when only some founders had its first roll. They pass it on, which to the others is
- * the same as that leader's own frame arriving late. It also keeps a group from being founded twice.
+ * the same as that leader's own frame arriving late. It also keeps a group from being founded without a {@link FoundingPermit}, or twice.
  */
 final class Founding {
     private final Replica replica;
     private final FoundingMark mark;
+    private final BooleanSupplier permitted;
 
-    Founding(Replica replica, FoundingMark mark) {
+    Founding(Replica replica, FoundingMark mark, BooleanSupplier permitted) {
+        this.permitted = permitted;
         this.replica = replica;
         this.mark = mark;
     }
@@ -24,11 +27,16 @@ final class Founding {
     }
 
     /**
-     * Whether this member refuses a candidate whose log ends there. A founding needs every vote, so one mark stops it, until an
-     * operator trusts that disk.
+     * Whether this member refuses a candidate whose log ends there. A founding needs every vote, so one mark or one
+     * missing permit stops it, until an operator trusts that disk.
      */
     boolean bars(long lastIndex) {
-        return lastIndex == 0 && !replica.verified && mark.exists();
+        return lastIndex == 0 && !replica.verified && (mark.exists() || !permitted.getAsBoolean());
+    }
+
+    /** For an operator: why it bars a group whose disks are all empty. */
+    String reason() {
+        return mark.exists() ? LogStatus.emptied(replica.self) : LogStatus.UNFOUNDED;
     }
 
     void heard(String member, PollAnswer answer) {

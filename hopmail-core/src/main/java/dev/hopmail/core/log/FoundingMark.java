@@ -5,8 +5,8 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 
 /**
- * A server's note that one of its groups has committed, which it keeps apart from its data. Empty disks look like a first start,
- * so without it emptied servers would found that group again.
+ * A server's note that one of its groups has committed, which it keeps apart from its data. It outranks a {@link
+ * FoundingPermit}, so that emptied servers do not found that group again.
  */
 public interface FoundingMark {
     /** For a member that has nowhere to keep one. */

@@ -90,7 +90,7 @@ final class Lineage {
         return trusted || predecessors.contains(named);
     }
 
-    private void supersede() {
+    void supersede() {
         trusted = false;
         predecessors.clear();
         replica.bootAnew();

@@ -186,6 +186,17 @@ public sealed interface LogFrame extends Frame {
     @Since(AskRoom.LEVEL)
     record Room(long term, int attempt, long index) implements LogFrame, Control {}
 
+    /**
+     * The sender's monotonic clock, for {@link LostTime}. One goes ahead of all other frames on each link.
+     *
+     * @param clock as in {@link ClockNotes}
+     * @param yourClock the receiver's, as the sender last heard it, or 0
+     * @param yourNanos the least that this should read by now
+     */
+    @Tag(19)
+    @Since(8)
+    record Clock(long term, long clock, long nanos, long yourClock, long yourNanos) implements LogFrame, Control {}
+
     /** Tells a deposed leader of a later term. */
     @Tag(11)
     record LaterTerm(long term) implements LogFrame, Control {}

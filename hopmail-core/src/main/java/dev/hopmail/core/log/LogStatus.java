@@ -34,6 +34,9 @@ public record LogStatus(
         String halt,
         long boot) {
     static final String HALTED = "halted until a restore, since ";
+    static final String UNFOUNDED =
+            "an operator, since its disks are all empty. If the cluster is new, run: hopmail found."
+                    + " If it has lost its data, see hopmail restore --help";
     static final String ELECTION = "an election";
     private static final String BAD_DISKS = "too few of its disks are sound: ";
     static final String DISK_FAILS = " has stopped until its disk works again: ";
@@ -55,7 +58,12 @@ public record LogStatus(
 
     /** Whether a group that says so waits for a restore or for an operator's word, whoever else answers. */
     public static boolean needsOperator(String waitingFor) {
-        return waitingFor.startsWith(BAD_DISKS) || waitingFor.startsWith(HALTED);
+        return waitingFor.startsWith(BAD_DISKS) || waitingFor.startsWith(HALTED) || waitingFor.equals(UNFOUNDED);
+    }
+
+    /** Whether its group lacks nothing but a {@link FoundingPermit}. */
+    public boolean awaitsFounding() {
+        return waitingFor.equals(UNFOUNDED);
     }
 
     public boolean diskFails() {

@@ -19,6 +19,9 @@ public final class MemoryStorage implements Storage {
     private static final class Machine {
         @Nullable
         RestartEvidence evidence;
+
+        @Nullable
+        ClockNotes clockNotes;
     }
 
     private record Pin(long index, List<byte[]> chunks, long through, Map<Long, Stored> entries) {}
@@ -118,6 +121,12 @@ public final class MemoryStorage implements Storage {
         return copy;
     }
 
+    /** Gives its machine what that disk's has in memory, as a snapshot of a running machine does. */
+    public void takeMemoryOf(MemoryStorage other) {
+        machine.evidence = other.machine.evidence;
+        machine.clockNotes = other.machine.clockNotes;
+    }
+
     /** Replaces its snapshot at once, as in a folder that no member has run on. */
     public void install(Snapshot description, List<byte[]> contents) {
         snapshot = description;
@@ -170,6 +179,7 @@ public final class MemoryStorage implements Storage {
     public void cutPower() {
         crash();
         machine.evidence = null;
+        machine.clockNotes = null;
     }
 
     /** Destroys the snapshot, or the synced log from a random entry on. A running member finds out at once. */
@@ -434,6 +444,21 @@ public final class MemoryStorage implements Storage {
     @Override
     public @Nullable RestartEvidence evidence() {
         return machine.evidence;
+    }
+
+    @Override
+    public void dropEvidence() {
+        machine.evidence = null;
+    }
+
+    @Override
+    public void leaveClockNotes(ClockNotes notes) {
+        machine.clockNotes = notes;
+    }
+
+    @Override
+    public @Nullable ClockNotes clockNotes() {
+        return machine.clockNotes;
     }
 
     @Override

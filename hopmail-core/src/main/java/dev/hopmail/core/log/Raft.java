@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,8 @@ public final class Raft implements ReplicatedLog {
             String self,
             List<String> founders,
             LogTuning tuning,
-            FoundingMark mark) {}
+            FoundingMark mark,
+            BooleanSupplier permitted) {}
 
     private static final long TRIM_NANOS = 2_000_000_000;
 
@@ -49,13 +51,19 @@ public final class Raft implements ReplicatedLog {
     }
 
     public static Factory factory(Storage storage, String self, List<String> founders, LogTuning tuning) {
-        return factory(storage, self, founders, tuning, FoundingMark.NONE);
+        return factory(storage, self, founders, tuning, FoundingMark.NONE, () -> true);
     }
 
+    /** The same, for a member that founds its group only while it is {@code permitted} to, and has no mark. */
     public static Factory factory(
-            Storage storage, String self, List<String> founders, LogTuning tuning, FoundingMark mark) {
-        return (env, network, machine) ->
-                new Raft(new Setup(env, network, machine, storage, self, List.copyOf(founders), tuning, mark));
+            Storage storage,
+            String self,
+            List<String> founders,
+            LogTuning tuning,
+            FoundingMark mark,
+            BooleanSupplier permitted) {
+        return (env, network, machine) -> new Raft(
+                new Setup(env, network, machine, storage, self, List.copyOf(founders), tuning, mark, permitted));
     }
 
     @Override
@@ -87,6 +95,11 @@ public final class Raft implements ReplicatedLog {
     @Override
     public void receive(String member, LogFrame frame) {
         replica().receive(member, frame);
+    }
+
+    @Override
+    public LogFrame.Clock clockFor(String member) {
+        return replica().lostTime.shownTo(member);
     }
 
     @Override
@@ -241,6 +254,11 @@ public final class Raft implements ReplicatedLog {
     @Override
     public boolean elected() {
         return replica != null && replica.role() instanceof Leader;
+    }
+
+    @Override
+    public boolean foundedThisTerm() {
+        return asLeader().founder;
     }
 
     @Override

@@ -32,6 +32,7 @@ final class Replica {
     final Patience patience;
     final Lineage lineage = new Lineage(this);
     final Founding founding;
+    final LostTime lostTime;
     long boot;
 
     MembershipGoal aim;
@@ -59,7 +60,7 @@ final class Replica {
         patience = new Patience(tuning);
         self = setup.self();
         founders = setup.founders();
-        founding = new Founding(this, setup.mark());
+        founding = new Founding(this, setup.mark(), setup.permitted());
         this.aim = aim;
         boot = newBoot();
         damage = disk.damage();
@@ -72,6 +73,7 @@ final class Replica {
         copied = storage.copied() || log.roll().held();
         resumption = new Resumption(this);
         standing = new DiskStanding(this);
+        lostTime = new LostTime(this);
         resumption.leaveEvidence();
         role = Candidate.after(this, rank(self) == 0 ? 0 : tuning.heartbeatMillis());
     }
@@ -180,6 +182,7 @@ final class Replica {
     }
 
     void tick() {
+        lostTime.tick();
         long passed = TimeUnit.NANOSECONDS.toMillis(env.nanos() - lastTickNanos);
         lastTickNanos += TimeUnit.MILLISECONDS.toNanos(passed);
         now += Math.min(passed, tuning.heartbeatMillis());
@@ -204,6 +207,11 @@ final class Replica {
     }
 
     void receive(String member, LogFrame frame) {
+        if (frame instanceof LogFrame.Clock clock) {
+            // Even while its disk fails, since the frames behind this one may come once it works again.
+            lostTime.heard(member, clock);
+            return;
+        }
         if (!storage.fault().isEmpty() || member.equals(self)) {
             return;
         }

@@ -26,6 +26,9 @@ public interface ReplicatedLog {
 
     void receive(String member, LogFrame frame);
 
+    /** What must reach that member ahead of any other frame on a new link, from level 8. */
+    LogFrame.Clock clockFor(String member);
+
     /** Part of a large frame has come from that member. */
     void arriving(String member);
 
@@ -119,6 +122,9 @@ public interface ReplicatedLog {
 
     /** Whether it has won the current term, even if it is still applying earlier terms' entries. */
     boolean elected();
+
+    /** Whether this leader was elected with an empty log. */
+    boolean foundedThisTerm();
 
     long term();
 

@@ -140,6 +140,12 @@ final class Resumption {
         resumedFrom = List.of();
     }
 
+    /** Its machine's memory may have gone back with its disk. */
+    void dropEvidence() {
+        left = null;
+        replica.storage.dropEvidence();
+    }
+
     void voted(Ballot durable) {
         durableBallot = durable;
         leaveEvidence();

@@ -148,6 +148,14 @@ public interface Storage {
     @Nullable
     RestartEvidence evidence();
 
+    void dropEvidence();
+
+    /** Keeps them where it keeps evidence. */
+    void leaveClockNotes(ClockNotes notes);
+
+    @Nullable
+    ClockNotes clockNotes();
+
     /** Where the log ended that this server deleted when it last left the group, or the start if it never has. */
     LogPosition leftAt();
 

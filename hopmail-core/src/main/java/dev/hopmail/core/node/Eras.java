@@ -2,9 +2,7 @@ package dev.hopmail.core.node;
 
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -41,8 +39,6 @@ public final class Eras {
     // Null unless it has promised.
     private volatile @Nullable Set<String> promisedWith;
     private long highestShown;
-    private final Map<String, Long> laterHosts = new TreeMap<>();
-    private volatile long laterDials;
     private Predicate<String> fellows = _ -> true;
 
     public Eras(Identity.Role role) {
@@ -71,19 +67,6 @@ public final class Eras {
     /** The highest that any peer has shown, on whatever authority. A restore must go above it to win all hosts. */
     public synchronized long highestShown() {
         return Math.max(highestShown, highest.number());
-    }
-
-    /** How often it has refused a host for having been in a later era. */
-    public long laterDials() {
-        return laterDials;
-    }
-
-    /** The hosts that it has so refused since {@link #laterDials} was that, and not admitted afterwards. */
-    public synchronized List<String> laterHostsSince(long dials) {
-        return laterHosts.entrySet().stream()
-                .filter(host -> host.getValue() > dials)
-                .map(Map.Entry::getKey)
-                .toList();
     }
 
     /** Makes an admin's links reach servers of every era, and keeps it out of all of them. Before it dials. */
@@ -139,7 +122,6 @@ public final class Eras {
         Invariant.check(era.number() >= own.number(), "a process never enters a lower era");
         if (era.number() > own.number()) {
             own = era;
-            laterHosts.clear();
             highest = era.number() > highest.number() ? era : highest;
             entered.forEach(listener -> listener.accept(era));
         }
@@ -204,14 +186,10 @@ public final class Eras {
             // A host's record of its commands must name their era.
             return "the cluster has just been upgraded, and takes hosts once its roster has a leader";
         } else if (theirs.number() == own.number() || (theirs.none() && role != Identity.Role.SERVER)) {
-            laterHosts.remove(peer.name());
             return "";
         } else if (theirs.number() < own.number()) {
             return peer.name() + " is in era " + theirs.number() + ", and the cluster has gone on to era "
                     + own.number();
-        } else if (role == Identity.Role.HOST) {
-            laterDials = laterDials + 1;
-            laterHosts.put(peer.name(), laterDials);
         }
         return "the server is in era " + own.number() + ", and " + peer.name() + " has been in the later era "
                 + theirs.number() + ". If that cluster is gone, run \"hopmail restore\" here again";

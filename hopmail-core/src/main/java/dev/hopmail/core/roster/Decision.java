@@ -56,13 +56,15 @@ public final class Decision {
     void repair(RosterRecord.Edited edit, Set<String> lostRegions) {
         check(edit, lostRegions);
         for (ClusterMap.Group group : state.map().groups()) {
-            boolean moves = edit.groups().stream().anyMatch(changed -> changed.id() == group.id());
+            boolean moves = edit.groups().stream()
+                    .anyMatch(changed ->
+                            changed.id() == group.id() && changed.founders().equals(group.founders()));
             if (moves && !canMove(group, formed)) {
                 throw new HopmailException(
                         Problem.CONFLICT,
                         "no running server has the log of " + group.label()
-                                + ", so it cannot move. A new group forms once " + String.join(", ", group.members())
-                                + " have all run together, on any machines at their addresses");
+                                + ", so it cannot move. Start " + String.join(", ", group.members())
+                                + ", on any machines at their addresses");
             }
         }
         records.add(edit);
@@ -79,6 +81,18 @@ public final class Decision {
         Topology next = state.topology().edited(state.changesOf(edit));
         Consistency.check(next, edit.hosts());
         Placement.check(next.map(), edit.groups(), state.map().groups(), lostRegions);
+    }
+
+    /**
+     * Whether no running server has that depot's log, and no home has ever heard from it. A restore forgets whom the homes have
+     * heard from, so after one a member must be running too.
+     */
+    boolean neverFormed(ClusterMap.Group group, Set<String> up) {
+        return group.kind() == ClusterMap.Kind.DEPOT
+                && !canMove(group)
+                && group.members().equals(group.founders())
+                && !state.met.contains(group.id())
+                && (state.map().restores().isEmpty() || group.members().stream().anyMatch(up::contains));
     }
 
     public boolean canMove(ClusterMap.Group group) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Decides the adding, replacing and removing of servers. */
 public final class ServerChanges {
@@ -70,8 +71,11 @@ public final class ServerChanges {
         Server old = server(name);
         List<Server> named = heirs.stream().map(heir -> heir(heir, old, up)).toList();
         List<Server> running = possibleHeirs(old, up);
-        List<Group> moved = movesOff(old, group -> group.members().containsAll(heirs) ? running : named);
-        boolean idle = map.groups().stream().noneMatch(group -> group.runsOn(name));
+        List<Group> moved = movesOff(old, group -> group.members().containsAll(heirs) ? running : named).stream()
+                .map(next -> refoundedIfUnformed(next, up))
+                .toList();
+        boolean idle = Stream.concat(moved.stream(), map.groups().stream().filter(Group::moving))
+                .noneMatch(group -> group.runsOn(name));
         List<String> revoked = idle ? List.of(RosterState.revocationOfServer(name)) : List.of();
         decision.repair(
                 new RosterRecord.Edited(List.of(), moved, List.of(), List.of(name), revoked), lostWith(old, up));
@@ -79,6 +83,13 @@ public final class ServerChanges {
                 "remove server",
                 name,
                 moved.size() + " groups move" + (heirs.isEmpty() ? "" : " to " + heirs.getFirst()));
+    }
+
+    /** A depot that has never formed has no log to move, so its new members found it. */
+    private Group refoundedIfUnformed(Group next, Set<String> up) {
+        return map.groups().stream().anyMatch(group -> group.id() == next.id() && decision.neverFormed(group, up))
+                ? new Group(next.id(), next.kind(), next.members()).withUnused(next.unused())
+                : next;
     }
 
     /** A server that is leaving has no place left to give, so only a repeat of its order can succeed. */

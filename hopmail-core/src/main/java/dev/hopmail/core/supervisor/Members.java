@@ -4,6 +4,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.group.LineQuality;
 import dev.hopmail.core.group.Member;
+import dev.hopmail.core.log.FoundingPermit;
 import dev.hopmail.core.log.LogStatus;
 import java.util.function.Consumer;
 
@@ -11,6 +12,9 @@ import java.util.function.Consumer;
 public interface Members {
     /** Starts this server's member of a group. */
     void start(ClusterMap.Group group, Topology topology);
+
+    /** What its members ask before they found a group. */
+    FoundingPermit permit();
 
     /** Gives every running member a newer map. */
     void update(Topology topology);

@@ -240,6 +240,9 @@ public final class ServerSupervisor implements Node {
                 adopt();
             }
             roster.heard(link, pulse, topology);
+            if (pulse.leading()) {
+                members.permit().rosterHeard();
+            }
             if (!tidied && pulse.leading() && roster.confirms(topology)) {
                 Identity self = new Identity(Identity.Role.SERVER, server);
                 relays.pass(self, new SupervisorRequest.ReadVersion(), this::tidyIfConfirmed);
@@ -307,12 +310,23 @@ public final class ServerSupervisor implements Node {
             when link.peer().role() == Identity.Role.ADMIN -> staging.call(step, topology.map(), reply);
             case SupervisorRequest.GetBoot _ when !isHost -> reply.accept(new RosterAnswer.Boot(boot));
             case SupervisorRequest.Restart asked when caller.may(Identity.Role.ADMIN) -> reply.accept(restart(asked));
+            case ServerRequest.TrustDisk word
+            when link.peer().role() == Identity.Role.ADMIN -> reply.accept(found(word));
             default ->
                 reply.accept(new ServerAnswer.Refused(
                         Problem.DENIED,
                         caller.name() + " may not ask a steward for "
                                 + call.request().getClass().getSimpleName()));
         }
+    }
+
+    /** The word names this boot, so that a late copy cannot reach a server that has been emptied since. */
+    private Answer found(ServerRequest.TrustDisk word) {
+        if (word.boot() != boot) {
+            return new ServerAnswer.Refused(Problem.CONFLICT, server + " has restarted meanwhile");
+        }
+        members.permit().grant();
+        return new ServerAnswer.Done();
     }
 
     private Answer restart(SupervisorRequest.Restart asked) {

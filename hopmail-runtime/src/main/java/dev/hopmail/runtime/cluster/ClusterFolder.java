@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  * authority/         the key that signs credentials; only where the cluster was made
  * credentials/NAME/  one identity's certificate and key
  * data/NAME/         a server's logs and last map, or the servers that a host has learned of
- * founded/           which groups have run here, which outlasts a loss of the data
+ * founded/           whether the cluster was founded from here, and which groups have run here
  * logs/NAME.log      what a supervised process printed
  * </pre>
  */
@@ -52,9 +52,10 @@ public final class ClusterFolder {
         return create(path, map, Map.of());
     }
 
-    /** Makes a new cluster's authority, and credentials for {@link #ADMIN} and for every server and host. */
+    /** Makes a new cluster's authority, and credentials for {@link #ADMIN} and for every server and host. Its servers found it as they start on this folder. */
     public static ClusterFolder create(Path path, ClusterMap map, Map<String, String> connectors) throws IOException {
         ClusterFolder folder = begin(path, map, List.of());
+        folder.founding().permit();
         folder.write(new ClusterFile(map, connectors));
         return folder;
     }
@@ -200,8 +201,8 @@ public final class ClusterFolder {
         return path.resolve("data").resolve(Names.check("process", name));
     }
 
-    public Path foundingMarks() {
-        return path.resolve("founded");
+    public FoundingFolder founding() {
+        return new FoundingFolder(path.resolve("founded"));
     }
 
     public Path knownServers(String host) {

@@ -1,5 +1,9 @@
 package dev.hopmail.runtime.disk;
 
+import java.nio.file.StandardCopyOption;
+import dev.hopmail.core.codec.MalformedException;
+import dev.hopmail.core.codec.Codec;
+import dev.hopmail.core.log.ClockNotes;
 import dev.hopmail.core.log.Ballot;
 import dev.hopmail.core.log.RestartEvidence;
 import dev.hopmail.runtime.files.PrivateFiles;
@@ -37,6 +41,7 @@ final class EvidenceFiles {
     private static final Path MEMORY = Path.of("/dev/shm");
     private static final String LINK = "data";
     private static final String OWNER = "owner-";
+    private static final Codec<ClockNotes> CLOCKS = Codec.of(ClockNotes.class);
     private static final int BYTES = 5 * Long.BYTES;
     private static final long INDEX_AT = 3 * Long.BYTES;
     private static final VarHandle NUMBER =
@@ -183,6 +188,32 @@ final class EvidenceFiles {
             // Older evidence would vouch for an old disk.
             delete(group);
         }
+    }
+
+    /** By a rename, so that a kill leaves the last notes whole. */
+    void writeClocks(int group, ClockNotes notes) {
+        if (folder == null) {
+            return;
+        }
+        try {
+            Path draft = Files.write(folder.resolve(group + "-draft"), CLOCKS.encode(notes));
+            Files.move(draft, clocksIn(folder, group), StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            LOG.debug("Cannot keep the clocks of group {}, so its next process knows only older ones", group, e);
+        }
+    }
+
+    @Nullable
+    ClockNotes readClocks(int group) {
+        try {
+            return folder == null ? null : CLOCKS.decode(Files.readAllBytes(clocksIn(folder, group)));
+        } catch (IOException | MalformedException none) {
+            return null;
+        }
+    }
+
+    private static Path clocksIn(Path folder, int group) {
+        return folder.resolve(group + "-clocks");
     }
 
     void delete(int group) {

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.disk;
 
+import dev.hopmail.core.log.ClockNotes;
 import dev.hopmail.core.log.Ballot;
 import dev.hopmail.core.log.DiskMark;
 import dev.hopmail.core.log.LogEntry;
@@ -409,6 +410,21 @@ final class MemberStorage implements Storage {
     @Override
     public @Nullable RestartEvidence evidence() {
         return files.evidence.read(group);
+    }
+
+    @Override
+    public void dropEvidence() {
+        files.evidence.delete(group);
+    }
+
+    @Override
+    public void leaveClockNotes(ClockNotes notes) {
+        files.evidence.writeClocks(group, notes);
+    }
+
+    @Override
+    public @Nullable ClockNotes clockNotes() {
+        return files.evidence.readClocks(group);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.server;
 
+import dev.hopmail.core.log.FoundingPermit;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.depot.Depot;
@@ -46,6 +47,7 @@ final class RunningMembers implements Members {
     private final MemoryBudget memory = MemoryBudget.ofHeap(Runtime.getRuntime().maxMemory());
     private final SpillFolder spill;
     private final Map<Integer, Running> running = new HashMap<>();
+    private final FoundingPermit permit = new FoundingPermit();
     private Map<String, List<String>> firstDevices = Map.of();
     private @Nullable FoundingMarkFiles marks;
     private List<ClusterMap.Group> groups = List.of();
@@ -93,7 +95,7 @@ final class RunningMembers implements Members {
         SpillFolder.Share spilled = spill.share(group.id(), group.kind() == ClusterMap.Kind.DEPOT);
         loop.spillTo(spilled);
         FoundingMark mark = marks == null ? FoundingMark.NONE : marks.of(group.id(), network.eras());
-        ReplicatedLog.Factory log = Raft.factory(disk, server, group.founders(), LogTuning.DEFAULT, mark);
+        ReplicatedLog.Factory log = Raft.factory(disk, server, group.founders(), LogTuning.DEFAULT, mark, () -> permit.covers(group.kind()));
         Member<?> member = switch (group.kind()) {
             case ROSTER ->
                 new Member<RosterRecord>(
@@ -114,6 +116,11 @@ final class RunningMembers implements Members {
         };
         running.put(group.id(), new Running(loop, member, spilled));
         loop.start(new Fuse(member, onDamage));
+    }
+
+    @Override
+    public FoundingPermit permit() {
+        return permit;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.server;
 
+import dev.hopmail.runtime.cluster.FoundingFolder;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Era;
@@ -61,7 +62,7 @@ public final class ServerProcess implements AutoCloseable {
      * @param listen the address to listen on
      * @param exit ends the process when an operator asks for a restart; null if nothing would start it again
      * @param firstDevices by host, for the register if it founds the roster
-     * @param marks a folder outside {@code data} for its founding marks, or null to keep none
+     * @param marks a folder outside {@code data} for its founding marks and permit, or null to keep none and need none
      */
     public record Settings(
             ClusterMap seed,
@@ -127,6 +128,9 @@ public final class ServerProcess implements AutoCloseable {
         if (settings.marks() != null) {
             members.markIn(new FoundingMarkFiles(
                     settings.marks(), network.credentials().owner()));
+        }
+        if (settings.marks() == null || new FoundingFolder(settings.marks()).permits()) {
+            members.permit().grant();
         }
         members.onDamage(damage -> apart("rebuild", () -> rebuild(files, damage)));
         NodeLoop loop = network.loop("steward", Link.SUPERVISOR);

@@ -1,5 +1,6 @@
 package dev.hopmail.sim.cluster;
 
+import java.util.Objects;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.MapHistory;
 import dev.hopmail.core.log.LogPosition;
@@ -51,6 +52,13 @@ public final class Folder implements MapStore {
     @Override
     public void save(MapHistory maps) {
         map = maps.topology().map();
+    }
+
+    /** A snapshot of its running machine, whose restart evidence lasts unless its power is cut. */
+    public Folder copyWithMemory() {
+        Folder image = copyToAnotherMachine();
+        disks.forEach((group, disk) -> Objects.requireNonNull(image.disks.get(group)).takeMemoryOf(disk));
+        return image;
     }
 
     /** By group, the landmarks that its server has saved. */

@@ -1,5 +1,6 @@
 package dev.hopmail.sim.cluster;
 
+import dev.hopmail.core.log.FoundingPermit;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
@@ -243,6 +244,7 @@ public final class SimServer {
         private final SimProcess process;
         private final Seen seen;
 
+        private final FoundingPermit permit = new FoundingPermit();
         private final MemoryBudget memory = new MemoryBudget(memoryBytes);
         private final Map<Integer, MemorySpill.Disk> spilled = new TreeMap<>();
 
@@ -282,7 +284,8 @@ public final class SimServer {
                             machine.name(),
                             group.founders(),
                             cluster.shape().logTuning(),
-                            FoundingMark.of(group.id(), process.eras(), foundingMarks, (_, _) -> {})),
+                            FoundingMark.of(group.id(), process.eras(), foundingMarks, (id, _) -> cluster.formed(id)),
+ () -> cluster.beingFounded(group.id()) || permit.covers(group.kind())),
                     context -> {
                         made.add(services.apply(context));
                         return made.getFirst();
@@ -307,6 +310,11 @@ public final class SimServer {
             cluster.world().reach("a damaged spill file rebuilds a server");
             machine.kill();
             SimServer.this.start();
+        }
+
+        @Override
+        public FoundingPermit permit() {
+            return permit;
         }
 
         @Override

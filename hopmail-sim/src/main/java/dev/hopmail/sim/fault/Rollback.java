@@ -16,7 +16,9 @@ import java.util.Objects;
 public final class Rollback {
     private final SimCluster cluster;
     private final Dice dice;
-    private final List<Map<SimServer, Folder>> moments = new ArrayList<>();
+    private final List<Map<SimServer, Image>> moments = new ArrayList<>();
+
+    private record Image(Folder folder, long nanos) {}
 
     public Rollback(SimCluster cluster) {
         this.cluster = cluster;
@@ -24,21 +26,9 @@ public final class Rollback {
     }
 
     public void takeImages() {
-        Map<SimServer, Folder> images = new LinkedHashMap<>();
-        cluster.servers().forEach(server -> images.put(server, withMemory(server.folder())));
+        Map<SimServer, Image> images = new LinkedHashMap<>();
+        cluster.servers().forEach(server -> images.put(server, new Image(server.folder().copyWithMemory(), server.machine().nanos())));
         moments.add(images);
-    }
-
-    /** A snapshot of a machine has its restart evidence too, which lasts unless its power is cut. */
-    private static Folder withMemory(Folder folder) {
-        Folder image = folder.copyToAnotherMachine();
-        folder.disks().forEach((group, disk) -> {
-            RestartEvidence evidence = disk.evidence();
-            if (evidence != null) {
-                Objects.requireNonNull(image.disks().get(group)).leaveEvidence(evidence);
-            }
-        });
-        return image;
     }
 
     /** Leaves the servers that it has struck down. */
@@ -49,17 +39,19 @@ public final class Rollback {
         boolean even = dice.chance(0.5);
         boolean oneGroup = dice.chance(0.5);
         int group = dice.pick(cluster.founding().map().groups()).id();
-        Map<SimServer, Folder> common = dice.pick(moments);
+        Map<SimServer, Image> common = dice.pick(moments);
         for (SimServer server : cluster.servers()) {
-            Folder image = (even ? common : dice.pick(moments)).get(server);
-            if (image == null || !dice.chance(share)) {
+            Image taken = (even ? common : dice.pick(moments)).get(server);
+            if (taken == null || !dice.chance(share)) {
                 continue;
             }
             if (dice.chance(resumed)) {
                 server.machine().kill();
+                server.machine().resumeClockAt(taken.nanos());
             } else {
                 server.machine().cutPower();
             }
+            Folder image = taken.folder();
             Folder back = !dice.chance(known) ? image : dice.chance(0.5) ? image.copyFiles() : image.empty();
             if (!oneGroup) {
                 server.swapFolder(back);

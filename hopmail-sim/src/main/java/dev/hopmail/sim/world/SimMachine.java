@@ -72,13 +72,30 @@ public final class SimMachine {
     /** Starts a process in the era that its folder names. */
     public SimProcess boot(Network network, Identity identity, Era era) {
         Invariant.check(!up(), "a machine runs one process at a time");
+        boolean keepsClock = powered && process != null && identity.role() == Identity.Role.SERVER;
+        long reading = keepsClock ? nanos() : 0;
         powered = true;
         if (world.now() > 0) {
             restartedNanos = world.now();
         }
         world.trace(() -> name + " starts");
         process = new SimProcess(world, network, this, identity, driftPerThousand, era);
+        if (keepsClock) {
+            process.setNanos(reading);
+        }
         return process;
+    }
+
+    /** Its monotonic clock, which on a server runs on from one process to the next until the power is cut. */
+    public long nanos() {
+        return process == null ? 0 : process.nanos();
+    }
+
+    /** Puts that clock back while no process runs, as a snapshot of the machine does. */
+    public void resumeClockAt(long reading) {
+        if (process != null) {
+            process.setNanos(reading);
+        }
     }
 
     /** Whether a process has started here since that moment of the world's time, other than as the world began. */

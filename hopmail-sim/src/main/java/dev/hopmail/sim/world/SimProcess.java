@@ -17,7 +17,7 @@ public final class SimProcess {
     private final Network network;
     private final SimMachine machine;
     private final Identity identity;
-    private final long nanosOrigin;
+    private long nanosOrigin;
     private final int driftPerThousand;
     private final Map<Integer, SimNode> nodes = new TreeMap<>();
     private final Exchange exchange;
@@ -181,6 +181,10 @@ public final class SimProcess {
 
     long pausedUntil() {
         return pausedUntil;
+    }
+
+    void setNanos(long reading) {
+        nanosOrigin += reading - nanos();
     }
 
     long nanos() {

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Every server loses its data while no host runs, but some keep their founding marks. */
+/** Every server loses its data while no host runs, and an operator founds the cluster again. But some keep their founding marks. */
 class FoundingMarkTest {
     private final Rig rig = new Rig(2, 1, Tuning.DEFAULT);
     private final List<SimServer> servers = rig.cluster.servers();
@@ -42,6 +42,7 @@ class FoundingMarkTest {
             }
             rig.cluster.restart(server.machine());
         }
+        rig.cluster.found();
         rig.runSeconds(10);
     }
 

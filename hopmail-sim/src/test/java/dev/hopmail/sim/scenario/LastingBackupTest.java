@@ -90,6 +90,7 @@ final class LastingBackupTest implements BackupJob.Listener {
         rig.cluster
                 .servers()
                 .forEach(server -> server.swapFolder(server.folder().empty()));
+        rig.cluster.found();
         rig.cluster.servers().forEach(server -> rig.cluster.restart(server.machine()));
     }
 

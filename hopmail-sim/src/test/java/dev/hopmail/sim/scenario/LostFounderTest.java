@@ -217,14 +217,47 @@ class LostFounderTest {
         assertThat(rig.await(rig.newClient().find(AgentFilter.all()))).containsExactly("a");
     }
 
-    @KnownIssue
+    @Test
     void oneOfTwoLostFoundersCanBeRemoved() {
         loseTwoFounders();
         rig.runSeconds(120);
 
-        Throwable refusal = catchThrowable(() -> order(new RosterRequest.RemoveServer(ADDED, "")));
-        ExpectedFailure.rightBehaviour(() -> assertThat(refusal).isNull());
+        order(new RosterRequest.RemoveServer(ADDED, ""));
         rig.until(() -> rig.cluster.topology().server(ADDED) == null);
+
+        rig.cluster.machines().forEach(rig.cluster::restart);
+        assertItServesHosts();
+    }
+
+    @Test
+    void aLostFounderOfADepotThatHasBeenGivenAHostCanBeRemoved() {
+        added.machine().cutPower();
+        order(new RosterRequest.MoveHosts(List.of("host-2"), depot));
+        rig.runSeconds(20);
+
+        order(new RosterRequest.RemoveServer(ADDED, ""));
+        assertItServesHosts();
+    }
+
+    @Test
+    void aDepotThatHasFormedIsNotFoundedAgainWhileItsServersAreSilent() {
+        assertItServesHosts();
+        List<String> founders = group().founders();
+        rig.network.forge((_, frame) -> frame instanceof RosterFrame.Watch watch ? withoutTheDepot(watch) : frame);
+        List<String> roster = rig.cluster.topology().members(ClusterMap.ROSTER);
+        rig.cluster.machines().stream().filter(machine -> roster.contains(machine.name())).forEach(machine -> {
+            machine.kill();
+            rig.cluster.restart(machine);
+        });
+        rig.runSeconds(10);
+
+        assertThat(catchThrowable(() -> order(new RosterRequest.RemoveServer(ADDED, "")))).hasMessageContaining("no running server has the log of depot " + depot);
+        assertThat(group().founders()).isEqualTo(founders);
+    }
+
+    private RosterFrame.Watch withoutTheDepot(RosterFrame.Watch watch) {
+        List<Integer> formed = watch.formed().stream().filter(id -> id != depot).toList();
+        return new RosterFrame.Watch(watch.have(), watch.settled(), formed, watch.seen(), watch.diskFails());
     }
 
     @Test

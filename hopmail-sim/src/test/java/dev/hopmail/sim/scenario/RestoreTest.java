@@ -311,6 +311,7 @@ class RestoreTest {
     private void emptyEveryServer() {
         rig.cluster.machines().forEach(SimMachine::kill);
         servers.forEach(server -> startOn(server, server.folder().empty()));
+        rig.cluster.found();
         rig.runSeconds(5);
     }
 

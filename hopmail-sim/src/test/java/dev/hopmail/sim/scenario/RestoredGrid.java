@@ -107,6 +107,7 @@ abstract class RestoredGrid {
         List<SimServer> servers = grid.cluster.servers();
         servers.forEach(server -> server.machine().kill());
         servers.forEach(server -> server.swapFolder(server.folder().empty()));
+        grid.cluster.found();
         servers.forEach(server -> grid.cluster.restart(server.machine()));
         grid.runSeconds(10);
     }

@@ -267,6 +267,7 @@ class SalvageTest {
         Backup later = new Backup(rig.cluster);
         rig.cluster.machines().forEach(SimMachine::kill);
         servers.forEach(server -> server.swapFolder(server.folder().empty()));
+        rig.cluster.found();
         servers.forEach(server -> rig.cluster.restart(server.machine()));
         rig.runSeconds(5);
 
@@ -278,6 +279,7 @@ class SalvageTest {
         Backup backup = new Backup(rig.cluster);
         rig.cluster.machines().forEach(SimMachine::kill);
         servers.forEach(server -> server.swapFolder(server.folder().empty()));
+        rig.cluster.found();
         servers.forEach(server -> rig.cluster.restart(server.machine()));
         ClientNode client = rig.newClient();
         for (int entries = 0; entries < 100; entries++) {

@@ -31,31 +31,17 @@ class SilentDepotTest {
             new Shape(18, 3, 1, Shape.numberedHosts(2), 1, World.MILLI, 256 << 10, Tuning.DEFAULT, LogTuning.DEFAULT),
             new Software(Map.of("Idle", _ -> (_, _) -> {}), _ -> Map.of()));
     private final int home = cluster.founding().homes().getFirst();
-
+    private final int silent = cluster.founding().host("host-2").depot();
     private final List<SimMachine> servers =
             cluster.servers().stream().map(SimServer::machine).toList();
-    private String silentHost;
-    private String otherHost;
-    private int silent;
-    private List<SimMachine> others;
+    private final List<String> roster = cluster.founding().members(ClusterMap.ROSTER);
+    /** The roster shares a server with the silent depot, which has no majority with that alone. */
+    private final List<SimMachine> others = cluster.machines().stream()
+            .filter(machine -> roster.contains(machine.name()) || !isOfSilentDepot(machine))
+            .toList();
 
-    SilentDepotTest() {
-        silence("host-2", "host-1");
-    }
-
-    /** One of the roster's founders is in the depot of host-2, so the roster does not form without that depot. */
-    private void silence(String host, String other) {
-        silentHost = host;
-        otherHost = other;
-        silent = cluster.founding().host(host).depot();
-        others = cluster.machines().stream()
-                .filter(machine -> !cluster.founding().members(silent).contains(machine.name()))
-                .toList();
-    }
-
-    private void startOthersAndFormTheRoster() {
-        silence("host-1", "host-2");
-        start(others);
+    private boolean isOfSilentDepot(SimMachine machine) {
+        return cluster.founding().members(silent).contains(machine.name());
     }
 
     private void start(List<SimMachine> machines) {
@@ -86,30 +72,42 @@ class SilentDepotTest {
     }
 
     @Test
-    void oneThatHasNeverStartedHoldsUpOnlyItsOwnAgents() {
-        startOthersAndFormTheRoster();
-        create("first", otherHost);
-        cutPower();
-        create("second", otherHost);
+    void inANewClusterOneThatHasNeverStartedHoldsUpOnlyItsOwnAgents() {
+        start(others);
+        create("first", "host-1");
+        cluster.leadingServer(home).orElseThrow().machine().kill();
+        start(others);
+        create("second", "host-1");
         create("anywhere", "");
         assertThat(awaited()).isEmpty();
-        assertThatThrownBy(() -> create("there", silentHost))
+        assertThatThrownBy(() -> create("there", "host-2"))
                 .hasMessageContaining("depot " + silent + " has not answered");
 
         start(servers);
-        create("there", silentHost);
+        create("there", "host-2");
+    }
+
+    @Test
+    void afterAPowerCutItHoldsUpAllUntilItStartsAndStatusNamesIt() {
+        start(others);
+        cutPower();
+        assertThatThrownBy(() -> create("first", "host-1")).hasMessageContaining("depot " + silent + " has not answered");
+        assertThat(awaited()).containsExactly(silent);
+
+        start(servers);
+        create("first", "host-1");
     }
 
     @Test
     void oneThatHasRunHoldsUpAllUntilItIsBackAndStatusNamesIt() {
         start(cluster.machines());
         cutPower();
-        assertThatThrownBy(() -> create("first", otherHost))
+        assertThatThrownBy(() -> create("first", "host-1"))
                 .hasMessageContaining("depot " + silent + " has not answered");
         assertThat(awaited()).containsExactly(silent);
 
         start(servers);
-        create("first", otherHost);
+        create("first", "host-1");
         assertThat(awaited()).isEmpty();
     }
 
@@ -118,17 +116,17 @@ class SilentDepotTest {
         start(cluster.machines());
         servers.forEach(SimMachine::kill);
         start(others);
-        create("first", otherHost);
+        create("first", "host-1");
     }
 
     private void createInALateDepotThatFallsSilent() {
         List<String> witnesses =
-                cluster.founding().members(cluster.founding().host(otherHost).depot());
+                cluster.founding().members(cluster.founding().host("host-1").depot());
         servers.stream().filter(server -> witnesses.contains(server.name())).forEach(SimMachine::cutPower);
         List<SimMachine> late =
                 servers.stream().filter(server -> !others.contains(server)).toList();
         start(late);
-        create("twice", silentHost);
+        create("twice", "host-2");
         late.forEach(SimMachine::cutPower);
     }
 
@@ -140,41 +138,38 @@ class SilentDepotTest {
         images.putBack();
         start(others);
 
-        assertThatThrownBy(() -> create("twice", otherHost))
+        assertThatThrownBy(() -> create("twice", "host-1"))
                 .hasMessageContaining("depot " + silent + " has not answered");
     }
 
-    @KnownIssue
+    @Test
     void norDoesOneWhoseRosterWentBackAsFar() {
-        startOthersAndFormTheRoster();
         Throwable refusal = createAgainAfterAllGoBackBut(List.of());
-        ExpectedFailure.rightBehaviour(() -> assertThat(refusal).isNotNull());
+        assertThat(refusal).hasMessageContaining("depot " + silent + " has not answered");
     }
 
-    /** The images are from before the roster first formed, since one of its founders is in that depot. */
     @Test
     void norOneWhoseRosterIsSilentWhileNoRunningServerKnowsOfTheDepot() {
-        start(others);
-        assertThat(createAgainAfterAllGoBackBut(cluster.founding().members(ClusterMap.ROSTER)))
-                .hasMessageContaining("has not answered");
+        Throwable refusal = createAgainAfterAllGoBackBut(roster);
+        assertThat(refusal).hasMessageContaining("depot " + silent + " has not answered");
     }
 
     @Test
     void aRosterThatHasRunHoldsUpAllUntilItIsBack() {
         start(cluster.machines());
         servers.forEach(SimMachine::cutPower);
-        List<String> roster = cluster.founding().members(ClusterMap.ROSTER);
         start(servers.stream()
-                .filter(server -> !others.contains(server) || !roster.contains(server.name()))
+                .filter(server -> isOfSilentDepot(server) || !roster.contains(server.name()))
                 .toList());
         assertThat(awaited()).containsExactly(ClusterMap.ROSTER);
-        assertThat(catchThrowable(() -> create("first", otherHost))).isNotNull();
+        assertThat(catchThrowable(() -> create("first", "host-1"))).isNotNull();
 
         start(servers);
-        create("second", otherHost);
+        create("second", "host-1");
     }
 
     private Throwable createAgainAfterAllGoBackBut(List<String> off) {
+        start(others);
         Map<SimServer, Folder> images = new LinkedHashMap<>();
         cluster.servers().stream()
                 .filter(server ->
@@ -182,10 +177,10 @@ class SilentDepotTest {
                 .forEach(server -> images.put(server, server.folder().copy()));
         createInALateDepotThatFallsSilent();
         servers.stream().filter(SimMachine::up).forEach(SimMachine::cutPower);
-        cluster.host(otherHost).machine().kill();
+        cluster.host("host-1").machine().kill();
         images.forEach(SimServer::swapFolder);
         start(images.keySet().stream().map(SimServer::machine).toList());
 
-        return catchThrowable(() -> create("twice", otherHost));
+        return catchThrowable(() -> create("twice", "host-1"));
     }
 }

@@ -1,5 +1,6 @@
 package dev.hopmail.sim.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.core.cluster.ClusterMap;
@@ -9,30 +10,55 @@ import dev.hopmail.sim.cluster.SimServer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
+/** A new district whose depot never forms, since one of its founders is lost. */
 class UnformedGroupTest {
     private final Rig rig = new Rig();
+    private final SimServer last = rig.cluster.servers().getLast();
 
-    @Test
-    void aGroupThatHasNeverFormedIsNotMoved() {
-        SimServer last = rig.cluster.servers().getLast();
-        String spare = rig.cluster.administrator().addSpare(last.machine()).name();
+    private ClusterMap.Group depot() {
+        return rig.cluster.topology().map().groups().getLast();
+    }
+
+    /** Gives what lets its founders hear each other. */
+    private Runnable addDistrict() {
+        rig.cluster.administrator().addSpare(last.machine());
         rig.until(rig.cluster.administrator()::idle);
-        Runnable mend = rig.drop(frame -> frame instanceof LogFrame.Poll);
+        Runnable mend = rig.drop(frame -> frame instanceof LogFrame.Poll poll && poll.lastIndex() == 0);
         ClusterMap.Host host = new ClusterMap.Host("host-7", last.machine().region(), "host-7", 0, false);
         rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.AddHosts(List.of(host), true)));
         rig.runSeconds(1);
-        int depot = last.map().groups().getLast().id();
-        String founder = last.map().groups().getLast().members().stream()
-                .filter(member -> !member.equals(spare))
-                .findFirst()
-                .orElseThrow();
+        return mend;
+    }
 
-        assertThatThrownBy(() ->
-                        rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.RemoveServer(founder, ""))))
-                .hasMessageContaining("no running server has the log of depot " + depot);
+    @Test
+    void itIsNotMovedButGivenOtherFounders() {
+        Runnable mend = addDistrict();
+        String founder = depot().members().getFirst();
+
+        rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.RemoveServer(founder, "")));
+        rig.until(() -> !depot().runsOn(founder));
+        assertThat(depot().moving()).isFalse();
+        assertThat(depot().founders()).isEqualTo(depot().members());
 
         mend.run();
-        rig.leaderOf(depot);
-        rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.RemoveServer(founder, "")));
+        rig.leaderOf(depot().id());
+    }
+
+    @Test
+    void afterAPowerCutCreationsWaitForItUntilItsLostFounderIsRemoved() {
+        Runnable mend = addDistrict();
+        String lost = depot().members().getFirst();
+        rig.cluster.servers().forEach(server -> server.machine().cutPower());
+        rig.cluster.servers().forEach(server -> rig.cluster.restart(server.machine()));
+        rig.runSeconds(10);
+        rig.cluster.machines().stream().filter(machine -> machine.name().equals(lost)).forEach(machine -> machine.cutPower());
+        mend.run();
+        rig.runSeconds(5);
+        assertThatThrownBy(() -> rig.await(rig.newClient().create("a", Rig.TYPE, "host-1", null)))
+                .hasMessageContaining("depot " + depot().id() + " has not answered");
+
+        rig.await(rig.newClient().call(ClusterMap.ROSTER, new RosterRequest.RemoveServer(lost, "")));
+        rig.runSeconds(10);
+        rig.create("b", "host-1");
     }
 }

@@ -107,7 +107,7 @@ class WitnessTest {
         startServers();
     }
 
-    /** The snapshot is taken between two of the server's processes, so its memory is the evidence that one left. */
+    /** The snapshot is taken between two of the server's processes, so its memory is the evidence that one left. It is only seconds old. */
     private void resumeFromASnapshot() {
         saveFirstMail();
         SimServer resumed = servers.get(0);
@@ -115,16 +115,15 @@ class WitnessTest {
         SimServer absent = servers.get(2);
         absent.machine().kill();
         resumed.machine().kill();
-        Folder snapshot = resumed.folder().copyToAnotherMachine();
-        snapshot.disks()
-                .forEach((group, disk) -> disk.leaveEvidence(Objects.requireNonNull(
-                        resumed.folder().disks().get(group).evidence())));
+        Folder snapshot = resumed.folder().copyWithMemory();
+        long clock = resumed.machine().nanos();
         rig.cluster.restart(resumed.machine());
         saveSecondMail();
 
         witness.machine().kill();
         resumed.machine().kill();
         resumed.swapFolder(snapshot);
+        resumed.machine().resumeClockAt(clock);
         rig.cluster.restart(resumed.machine());
         rig.cluster.restart(absent.machine());
     }
@@ -263,11 +262,12 @@ class WitnessTest {
     }
 
     @Test
-    void hostsOfAClusterWhoseServersWereAllEmptiedKeepTheirLandmarksAndRunNothing() {
+    void hostsOfAClusterThatIsFoundedAgainKeepTheirLandmarksAndRunNothing() {
         saveFirstMail();
         rig.runSeconds(2);
         Seen.Kept kept = rig.cluster.host("host-1").seen().get(depot);
         rebootOn(servers.stream().map(server -> server.folder().empty()).toList());
+        rig.cluster.found();
 
         for (int round = 0; round < 2; round++) {
             rig.runSeconds(15);
@@ -275,43 +275,9 @@ class WitnessTest {
                     .callMember(rig.leaderOf(depot).machine().name(), depot, new ServerRequest.GetStatus()));
             assertThat(rig.cluster.host("host-1").seen().get(depot)).isEqualTo(kept);
             assertThat(status.depot().hosts()).noneMatch(DepotStatus.HostStatus::up);
-            assertThat(status.depot().alerts()).anyMatch(alert -> alert.kind().equals("begun-anew"));
+            assertThat(rig.await(rig.newClient().events())).anyMatch(event -> event.kind().equals("host-turned-away"));
             restartHosts();
         }
-    }
-
-    @Test
-    void emptiedServersAreNoticedByHostsOfARestoredEraToo() {
-        saveFirstMail();
-        new Backup(rig.cluster).restore();
-        rig.runSeconds(5);
-        rebootOn(servers.stream().map(server -> server.folder().empty()).toList());
-        rig.runSeconds(30);
-
-        var client = rig.newClient();
-        var status = (ServerAnswer.MemberStatus) rig.await(
-                client.callMember(rig.leaderOf(depot).machine().name(), depot, new ServerRequest.GetStatus()));
-        assertThat(status.depot().alerts()).anyMatch(alert -> alert.kind().equals("begun-anew"));
-        assertThat(rig.await(client.sender("ops/new").send("a", "refused").exceptionally(Receipt::of))
-                        .problem())
-                .isEqualTo(Problem.HALTED);
-    }
-
-    @Test
-    void serversThatWereAllEmptiedRefuseClientsUntilTheHostsAreEmptiedToo() {
-        saveFirstMail();
-        rig.runSeconds(2);
-        rebootOn(servers.stream().map(server -> server.folder().empty()).toList());
-        rig.runSeconds(10);
-
-        assertThatThrownBy(() -> rig.await(rig.newClient().create("a", Rig.TYPE, "host-1", null)))
-                .hasFieldOrPropertyWithValue("problem", Problem.HALTED);
-        assertThat(rig.await(rig.newClient()
-                                .sender("ops/new")
-                                .send("a", "refused")
-                                .exceptionally(Receipt::of))
-                        .problem())
-                .isEqualTo(Problem.HALTED);
 
         rig.cluster.hosts().forEach(host -> host.seen().clear());
         restartHosts();
@@ -319,31 +285,8 @@ class WitnessTest {
         rig.create("afresh", "host-1");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void theyGoOnRefusingWhenThoseHostsFallSilent(boolean powerCut) {
-        saveFirstMail();
-        rig.runSeconds(2);
-        rebootOn(servers.stream().map(server -> server.folder().empty()).toList());
-        rig.runSeconds(10);
-        assertThat(Calling.problem(rig, rig.newClient().inspect("a"))).isEqualTo(Problem.HALTED);
-
-        rig.cluster.hosts().forEach(host -> host.machine().kill());
-        if (powerCut) {
-            cutPower();
-        }
-        for (int seconds = 0; seconds < 30; seconds += 5) {
-            assertThat(Calling.problem(rig, rig.newClient().inspect("a"))).isEqualTo(Problem.HALTED);
-            rig.runSeconds(5);
-        }
-        int first = rig.cluster.topology().depots().getFirst();
-        var status = (ServerAnswer.MemberStatus) rig.await(
-                rig.newClient().callMember(rig.leaderOf(first).machine().name(), first, new ServerRequest.GetStatus()));
-        assertThat(status.depot().alerts()).anyMatch(alert -> alert.kind().equals("begun-anew"));
-    }
-
     @Test
-    void aHostThatLiesWhileItIsAloneRefusesNobodyOnceAnotherHasBeenHeard() {
+    void aHostThatLiesWhileItIsAloneRefusesNobody() {
         rig.create("a", "host-1");
         rig.runSeconds(2);
         rig.cluster.hosts().forEach(host -> host.machine().kill());
@@ -352,33 +295,6 @@ class WitnessTest {
         liar.seen().put(rig.depotOf("host-2"), new Seen.Kept(liar.era().number(), never));
         rig.cluster.restart(liar.machine());
         rig.runSeconds(20);
-        assertThat(Calling.problem(rig, rig.newClient().inspect("nobody"))).isEqualTo(Problem.HALTED);
-
-        liar.machine().kill();
-        rig.cluster.restart(rig.machine("host-1"));
-        rig.runSeconds(15);
-        rig.machine("host-1").kill();
-        rig.runSeconds(15);
-
-        assertThat(Calling.problem(rig, rig.newClient().inspect("nobody"))).isEqualTo(Problem.UNKNOWN_AGENT);
-    }
-
-    @Test
-    void aLeaderFromBeforeThatFreshStartRefusesNobodyWhenItLeadsAgain() {
-        saveFirstMail();
-        rig.runSeconds(2);
-        rebootOn(servers.stream().map(server -> server.folder().empty()).toList());
-        rig.runSeconds(10);
-        SimServer former = rig.leaderOf(rig.home());
-        Runnable rejoin = rig.isolate(former.machine());
-        rig.cluster.hosts().forEach(host -> host.seen().clear());
-        restartHosts();
-        rig.runSeconds(15);
-        assertThat(Calling.problem(rig, rig.newClient().inspect("nobody"))).isEqualTo(Problem.UNKNOWN_AGENT);
-
-        rig.drop(frame -> frame instanceof GroupFrame.Leading);
-        rejoin.run();
-        rig.until(() -> rig.leaderOf(rig.home()).equals(former));
 
         assertThat(Calling.problem(rig, rig.newClient().inspect("nobody"))).isEqualTo(Problem.UNKNOWN_AGENT);
     }
@@ -512,7 +428,7 @@ class WitnessTest {
     }
 
     @KnownIssue
-    void aResumedServerAndALaggardDoNotServeWithoutWhatWasAcknowledged() {
+    void aServerThatGoesBackBySecondsAndALaggardDoNotServeWithoutWhatWasAcknowledged() {
         resumeFromASnapshot();
         rig.cluster.hosts().forEach(host -> host.machine().kill());
         rig.runSeconds(10);
@@ -532,28 +448,5 @@ class WitnessTest {
         rig.runSeconds(10);
 
         assertThat(halt(depot)).isNotEmpty();
-    }
-
-    @Test
-    void serversThatWereAllEmptiedCreateNoNameAgainBeforeMostHostsAreHeard() {
-        saveFirstMail();
-        rig.runSeconds(2);
-        rig.machine("host-2").kill();
-        rebootOn(servers.stream().map(server -> server.folder().empty()).toList());
-        rig.runSeconds(10);
-
-        Throwable refusal = catchThrowable(() -> rig.await(rig.newClient().create("a", Rig.TYPE, "host-1", null)));
-        assertThat(refusal).hasFieldOrPropertyWithValue("problem", Problem.HALTED);
-    }
-
-    @KnownIssue
-    void norBeforeAnyIs() {
-        saveFirstMail();
-        rig.cluster.hosts().forEach(host -> host.machine().kill());
-        rebootOn(servers.stream().map(server -> server.folder().empty()).toList());
-        rig.runSeconds(10);
-
-        Problem problem = Calling.problem(rig, rig.newClient().inspect("a"));
-        ExpectedFailure.rightBehaviour(() -> assertThat(problem).isNotEqualTo(Problem.UNKNOWN_AGENT));
     }
 }

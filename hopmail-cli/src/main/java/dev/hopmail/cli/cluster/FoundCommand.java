@@ -1,0 +1,56 @@
+package dev.hopmail.cli.cluster;
+
+import dev.hopmail.cli.FolderOption;
+import dev.hopmail.cli.Output;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.runtime.Hopmail;
+import dev.hopmail.runtime.cluster.ClusterFolder;
+import dev.hopmail.runtime.operate.Founder;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "found",
+        description = "Tell a new cluster's servers to begin. Run it once, with the folder that \"hopmail init\" made.")
+public final class FoundCommand implements Callable<Integer> {
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+
+    @Mixin
+    private final FolderOption folder = new FolderOption();
+
+    @Mixin
+    private final Output output = new Output();
+
+    @Option(names = "--timeout", paramLabel = "TIME", description = "How long to wait for the servers. Default: 2m.")
+    private Duration timeout = Duration.ofMinutes(2);
+
+    @Override
+    public Integer call() throws IOException {
+        ClusterFolder here = folder.folder();
+        ClusterMap map = here.map();
+        // Any other folder would lack the note that the cluster has been founded.
+        if (!here.hasAuthority()) {
+            throw new IllegalArgumentException(here.path() + " is not the folder that \"hopmail init\" made; name that with --dir");
+        }
+        Set<String> said = new HashSet<>();
+        try (ClientNode client = Hopmail.connect(map.seeds(), here.credentials(ClusterFolder.ADMIN), CALL_TIMEOUT)) {
+            new Founder(client, map, here.founding()).found(timeout, news -> {
+                if (said.add(news)) {
+                    output.progress(news);
+                }
+            });
+        }
+        output.print(
+                Map.of("founded", map.cluster()),
+                "The cluster " + map.cluster() + " is founded. \"hopmail status\" shows when it is whole.");
+        return 0;
+    }
+}

@@ -1,0 +1,33 @@
+# A cluster is founded by a command
+
+Machines that are installed again from their first files are a first start in every bit. 0.6.0 let them begin a cluster, and then counted the hosts that remembered another log.
+Until most had been heard, old agents were unknown and their names could be created again. A group with no leader in that time never got the count. `WitnessTest.norBeforeAnyIs` showed it.
+
+Only something outside those machines can know that the cluster has run. The operator's folder is such a place, and must be kept anyway.
+
+| Option | Verdict |
+|---|---|
+| `init` puts a permit in each machine's files, as a `format` step would | A reinstallation copies the permit again |
+| A permit that expires | It guesses how long a setup takes |
+| A flag on `hopmail server` | It stays in the unit file |
+| Any admin command founds a cluster that waits | `status`, from an old copy of the folder, would found it again |
+| **`hopmail found` tells the running processes, and marks the operator's folder** | Chosen. No disk image or kit holds the permit |
+
+A new cluster has no level, so its servers would refuse a request of level 8. The command therefore sends `TrustDisk` to each supervisor, and no format changes.
+
+Clusters in one folder get the file `founded/permit`, which lies beside the marks that outrank it. The fault scripts' rigs write that file too, since they start servers in any order and with older releases.
+`cluster-is-founded-once` and `OperationsTest` use the real command.
+
+## Depots
+
+Depots are added while a cluster runs, so the roster's leader is their permit. A depot whose servers were all reinstalled, while the roster lives, is thus founded again and halted by its witnesses, as before.
+
+A home used to wait after a power cut only for the depots that it or the roster had heard from. Images from before a depot's start [hid it from both](undetectable-rollbacks.md#a-depot-that-started-after-the-images).
+Now it waits for every depot in its map. A home that has just been founded does not, or one district that is installed late would stop all creations.
+
+That wait needs a way out, so removing a server from a depot that never formed gives the depot other founders. The roster's list of depots that homes have heard from says which have formed.
+Two lost founders may still have committed a first roll that nobody heard of. If both return before their removal has revoked them, their landmarks can halt the new log. That was reasoned, and has no test.
+
+## What is left
+
+An operator can still found a cluster twice: with a copy of the folder from before `found`, on machines that have all lost `founded/`. The folder of a cluster from before 0.7.0 is such a copy, until `hopmail found` has once seen that cluster running.
