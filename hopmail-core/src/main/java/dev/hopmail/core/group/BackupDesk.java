@@ -1,15 +1,19 @@
 package dev.hopmail.core.group;
 
+import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.BackupAnswer;
 import dev.hopmail.core.call.BackupRequest;
 import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.log.DigestTrail;
 import dev.hopmail.core.log.LogEntry;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.ReplicatedLog;
 import dev.hopmail.core.log.Storage;
+import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.node.Release;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +46,17 @@ final class BackupDesk {
 
     void answer(Link link, long id, BackupRequest request) {
         Consumer<Answer> reply = answer -> link.send(CallFrame.Return.of(id, answer));
+        int level = context.env().levels().current();
+        if (link.peerRelease().newest() < level) {
+            // Other clients may be a level behind, but a backup reads the log's own entries.
+            String why = Levels.tooOld(
+                    "this backup",
+                    link.peerRelease(),
+                    level,
+                    Release.firstOf(level).name());
+            reply.accept(new ServerAnswer.Refused(Problem.CONFLICT, why));
+            return;
+        }
         switch (request) {
             case BackupRequest.RaiseCut(long atLeast) -> {
                 cut.raise(atLeast);
