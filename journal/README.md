@@ -84,6 +84,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Links that a server's groups share](shared-links.md) |
 | | [Why a slow machine fell behind](backlog.md) |
 | | [Flow control](flow-control.md) |
+| | [Credit from the receiver](receiver-credit.md) |
 | | [Sharing an overload](sharing-overload.md) |
 | | [The transport](transport.md) |
 | | [Large frames on narrow lines](fragments.md) |
