@@ -25,7 +25,12 @@ Actions cannot gain components, so a new action, `Within`, follows the command. 
 
 A first version used the host's `latestMicros` for the servers. That follows one server which agrees with the host, so two wrong clocks of four would have ended a command. It now uses the majority's time.
 
-What is left: a command whose turn waited to be proposed can be late by that wait, if it then hops to a host whose clock disagrees with the first one's.
+That left a slow handler to the wall clocks. A command with 5 s, whose handler ran for 10 s, was sent after a hop between hosts that were 120 s apart, and also when every clock was set back.
+Going by the servers alone after a hop would expire commands whenever the servers jump, and would still miss clocks that are set back. So the host now measures the handler by its monotonic clock, and the action `Ran` adds that to the age.
+Time on the network and a suspension of every machine still rest on wall clocks, and are a known issue.
+
+Seed 273 once reported a command as tried after its deadline, under the rules of 0.6.0. The trace shows an attempt 14 ms after its turn had committed, with 264 ms allowed.
+Its host had just restarted, and took the time from the two servers that had answered, which were 17 s behind it. The checker went by the host's own clock, since the third server was ahead. That rule of the checker went with the guess about a deadline's kind.
 
 An instant ends by whichever clock is first. [A fast host and slow servers look alike](undecidable-clocks.md), so the two expected failures of 0.6.0 became one test of each side in `DeclaredCommandsTest`.
 

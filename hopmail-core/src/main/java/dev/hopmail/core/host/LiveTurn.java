@@ -53,6 +53,7 @@ final class LiveTurn implements Turn {
     private final HostContext context;
     private final Memory memory;
     private final long micros;
+    private final long beganNanos;
     private final Step step;
     // Borrowed until the turn is sent.
     final Actions.Draft actions;
@@ -70,6 +71,7 @@ final class LiveTurn implements Turn {
     private long roomBytes;
     private long refusedBytes;
     private int effects;
+    private boolean gaveDuration;
     private boolean sawHost;
     private boolean retire;
     private boolean rejected;
@@ -85,6 +87,7 @@ final class LiveTurn implements Turn {
         this.actions = actions;
         this.context = context;
         this.memory = guest.memory;
+        this.beganNanos = context.env().nanos();
         long now = context.clock().micros();
         // The clock may have gone back since it showed that the timer was due.
         this.micros = step.timer == null ? now : Math.max(now, step.timer.dueMicros());
@@ -147,6 +150,9 @@ final class LiveTurn implements Turn {
     }
 
     private void finish() {
+        if (gaveDuration) {
+            actions.add(new Action.Ran(effects, (context.env().nanos() - beganNanos) / 1_000));
+        }
         if (retire) {
             actions.add(new Action.Retire());
             guest.retiring = true;
@@ -607,6 +613,7 @@ final class LiveTurn implements Turn {
         record(act);
         if (limit != null && Feature.DECLARED_DEADLINES.existsAt(context.level().getAsInt())) {
             record(new Action.Within(-context.clock().correctionMicros()));
+            gaveDuration |= !read;
         }
         return act.id(guest.name, guest.effects + ++effects);
     }

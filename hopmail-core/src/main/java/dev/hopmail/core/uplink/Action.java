@@ -173,6 +173,16 @@ public sealed interface Action {
     record Within(long hostSkewMicros) implements Action {}
 
     /**
+     * Follows the effects of a turn that gave a command a duration, which counts from the start of the turn.
+     *
+     * @param effects how many the turn recorded
+     * @param micros how long its handler ran, by its host's monotonic clock
+     */
+    @Tag(33)
+    @Since(8)
+    record Ran(int effects, long micros) implements Action {}
+
+    /**
      * Puts the turn's message on the record as rejected.
      *
      * @param message its first {@link Limits#EMIT_BYTES}, since mail that was delivered early is in no log of this depot

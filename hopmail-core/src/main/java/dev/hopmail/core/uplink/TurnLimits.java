@@ -24,8 +24,8 @@ public final class TurnLimits {
     // More than any action's tag, lengths and numbers encode to.
     private static final int ACTION_BYTES = 32;
 
-    // A retirement and a hop are added after the handler has returned, when it is too late to refuse them.
-    private static final int CLOSING_BYTES = 2 * ACTION_BYTES + 3 * (Limits.NAME_CHARS + Causes.MOST_CHARS);
+    // A retirement, a hop and the handler's time are added after the handler has returned, when it is too late to refuse them.
+    private static final int CLOSING_BYTES = 3 * ACTION_BYTES + 3 * (Limits.NAME_CHARS + Causes.MOST_CHARS);
 
     private TurnLimits() {}
 
@@ -53,7 +53,7 @@ public final class TurnLimits {
                         + cause(act.input())
                         + payload(act.command());
             case Action.Note note -> measureNote(note.note());
-            case Action.Retire _, Action.Stay _, Action.BlameCanary _, Action.Within _ -> ACTION_BYTES;
+            case Action.Retire _, Action.Stay _, Action.BlameCanary _, Action.Within _, Action.Ran _ -> ACTION_BYTES;
         };
     }
 

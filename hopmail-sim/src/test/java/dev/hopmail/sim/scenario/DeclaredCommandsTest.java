@@ -194,4 +194,31 @@ class DeclaredCommandsTest {
 
         assertThat(grid.statuses()).containsExactly(EXPIRED, CONFIRMED);
     }
+
+    @ParameterizedTest
+    @CsvSource({"host-1, 120", "host-5, -120"})
+    void aSlowHandlerStretchesNoDurationAcrossAHopBetweenClocksThatDisagree(String host, int skew) {
+        grid.cluster.host(host).machine().skewClock(skew * 1_000_000L);
+        grid.runSeconds(15);
+
+        grid.runSlowly(10, turn -> {
+            turn.hop("host-5");
+            turn.effect(Effect.at("host-5", GATEWAY, "breaker", "close").within(Duration.ofSeconds(5)));
+            turn.effect(Effect.at("host-5", GATEWAY, "pump", "start").within(Duration.ofSeconds(15)));
+        });
+        grid.runSeconds(20);
+
+        assertThat(grid.operated).containsExactly("start@host-5");
+        assertThat(grid.statuses()).containsExactly(EXPIRED, CONFIRMED);
+    }
+
+    @Test
+    void norDoesOneWhileEveryClockIsSetBack() {
+        grid.runSlowly(20, turn -> turn.effect(CLOSE.within(Duration.ofSeconds(5))));
+        grid.runSeconds(1);
+        grid.cluster.machines().forEach(machine -> machine.skewClock(-120_000_000));
+        grid.runSeconds(30);
+
+        assertThat(grid.statuses()).containsExactly(EXPIRED);
+    }
 }

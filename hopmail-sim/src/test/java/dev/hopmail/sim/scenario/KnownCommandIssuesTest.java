@@ -13,6 +13,7 @@ import dev.hopmail.api.Connector;
 import dev.hopmail.api.Effect;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.world.World;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
@@ -62,5 +63,26 @@ class KnownCommandIssuesTest {
         grid.runSeconds(30);
 
         rightBehaviour(() -> assertThat(grid.statuses()).containsExactly(CONFIRMED));
+    }
+
+    @KnownIssue
+    void aSuspensionOfEveryMachineStretchesNoDurationAtAHostWhoseClockIsSlow() {
+        grid.cluster.host("host-5").machine().skewClock(-120_000_000);
+        grid.failure = AttemptException.notSent("no connection");
+        grid.run(turn -> {
+            turn.hop("host-5");
+            turn.effect(Effect.at("host-5", GATEWAY, "breaker", "close").within(Duration.ofSeconds(30)));
+        });
+        grid.runSeconds(5);
+        assertThat(grid.attempts).isNotEmpty();
+        grid.cluster
+                .machines()
+                .forEach(machine -> Objects.requireNonNull(machine.process()).suspend(60 * World.SECOND));
+        grid.runSeconds(59);
+        grid.failure = null;
+        grid.runSeconds(40);
+
+        assertThat(grid.statuses()).hasSize(1);
+        rightBehaviour(() -> assertThat(grid.operated).isEmpty());
     }
 }

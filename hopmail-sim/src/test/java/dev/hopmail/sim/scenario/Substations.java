@@ -17,6 +17,7 @@ import dev.hopmail.core.node.Tuning;
 import dev.hopmail.sim.cluster.Shape;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.Software;
+import dev.hopmail.sim.world.Fiber;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -113,6 +114,15 @@ final class Substations {
         await(client.read(CREW));
         run(turn -> {});
         runSeconds(1);
+    }
+
+    /** As {@link #run}, with a handler that then works for that long. */
+    void runSlowly(int seconds, Consumer<Turn> handler) {
+        cluster.hosts().forEach(host -> host.allowBlocking(true));
+        run(turn -> {
+            handler.accept(turn);
+            Fiber.sleep(seconds * World.SECOND);
+        });
     }
 
     /** Sends the agent a message, on which it does that. */

@@ -99,7 +99,7 @@ public final class Effects {
      * @param unknown it may or may not have acted, and holds its device until an operator says which
      * @param behindBound if it is bound to no host, it waits for its device's older commands at every host. Older
      *     formats' effects do not, so that their logs replay as they did
-     * @param recorded when its turn was proposed, by its present depot's steady clock
+     * @param recorded when its turn was proposed, by its present depot's steady clock, less any time from {@link Action.Ran}
      * @param within null if its deadline is an instant
      */
     public record Pending(
@@ -120,6 +120,11 @@ public final class Effects {
         private Pending retimed(SteadyTime sent, SteadyTime landed) {
             SteadyTime here = recorded == null ? null : recorded.converted(sent, landed);
             return new Pending(number, act, released, unknown, attempts, behindBound, here, within);
+        }
+
+        private Pending olderBy(long micros) {
+            SteadyTime earlier = recorded == null ? null : new SteadyTime(recorded.run(), recorded.micros() - micros);
+            return new Pending(number, act, released, unknown, attempts, behindBound, earlier, within);
         }
 
         /** When its age reaches its time limit. */
@@ -173,6 +178,9 @@ public final class Effects {
                     pending.act().read());
         }
     }
+
+    // Far more than any handler runs, and too little for a host's false figure to overflow an age.
+    private static final long MOST_ADDED_AGE_MICROS = 1L << 50;
 
     private static final Comparator<Pending> BY_DEADLINE = Comparator.<Pending>comparingLong(
                     effect -> effect.act().deadlineMicros())
@@ -232,6 +240,16 @@ public final class Effects {
                     last.behindBound(),
                     last.recorded(),
                     within));
+        }
+    }
+
+    /** Adds that to the age of each command with a duration, among as many effects as were recorded last. */
+    void ageLatest(int count, long micros) {
+        for (long number = recorded - Math.clamp(count, 0, size) + 1; number <= recorded; number++) {
+            Pending effect = get(number);
+            if (effect != null && effect.within() != null && !effect.act().read()) {
+                replace(effect.olderBy(Math.clamp(micros, 0, MOST_ADDED_AGE_MICROS)));
+            }
         }
     }
 

@@ -71,7 +71,8 @@ public final class HostFrameGuard {
         try {
             TurnLimits.check(turn.actions().encoded());
             if (!Feature.DECLARED_DEADLINES.existsAt(level)
-                    && turn.actions().list().stream().anyMatch(Action.Within.class::isInstance)) {
+                    && turn.actions().list().stream()
+                            .anyMatch(action -> action instanceof Action.Within || action instanceof Action.Ran)) {
                 throw new IllegalArgumentException(
                         Levels.notYet("a time limit", Feature.DECLARED_DEADLINES.level(), level));
             }
