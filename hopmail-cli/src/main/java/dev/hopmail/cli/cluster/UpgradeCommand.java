@@ -1,6 +1,7 @@
 package dev.hopmail.cli.cluster;
 
 import dev.hopmail.cli.Table;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.RosterRequest;
@@ -35,6 +36,10 @@ public final class UpgradeCommand extends OperatorCommand {
                             each.who()));
             table.print(output.out());
             output.out().println("\n" + advice(upgrade));
+            if (!Feature.DECLARED_DEADLINES.existsAt(upgrade.level())) {
+                UpgradeWarnings.of(operator)
+                        .forEach(warning -> output.line("\nBefore you upgrade hosts: " + warning + "."));
+            }
         });
         return 0;
     }
@@ -111,6 +116,8 @@ public final class UpgradeCommand extends OperatorCommand {
         private static final String DEVICE_EVENTS =
                 "\nDevices' own events now come from @device:NAME. They wait unless the device is assigned to their host,"
                         + " or that is a standby with: hopmail allow HOST --source device:NAME";
+        private static final String OLD_CALLS =
+                "\nStored bundles keep running, but deploy now refuses Effect.of and DeviceRead.of. Write Effect.at(host, ...).";
 
         @Option(
                 names = "--without",
@@ -130,7 +137,7 @@ public final class UpgradeCommand extends OperatorCommand {
                         "The cluster is at level " + before.level() + ", and no server runs a release of a later one.");
             } else {
                 RosterAnswer.Upgrade after = upgrades.finalise(before.offered(), without);
-                output.print(after, "The cluster is now at level " + after.level() + "." + DEVICE_EVENTS);
+                output.print(after, "The cluster is now at level " + after.level() + "." + DEVICE_EVENTS + OLD_CALLS);
             }
             return 0;
         }

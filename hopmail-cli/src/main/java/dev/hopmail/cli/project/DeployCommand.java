@@ -92,6 +92,7 @@ public final class DeployCommand extends ClientCommand {
                 output.progress("Checking and uploading " + (Files.size(jar) >> 20) + " MiB...");
             }
             stored = bundles.deploy(jar, String.valueOf(jar.getFileName()), dropTypes);
+            warnOf(jar);
         } else {
             stored = version == null ? bundles.rollBack() : bundles.activate(version);
         }
@@ -105,9 +106,14 @@ public final class DeployCommand extends ClientCommand {
                         .orElse("No version is active."));
     }
 
+    private void warnOf(Path file) throws IOException {
+        Bundles.warningsOf(file).forEach(warning -> output.progress("hopmail: " + warning + "."));
+    }
+
     private void tryOut(Canaries canaries, Path file, CanaryOptions options) throws IOException {
         CanaryStatus status =
                 canaries.start(file, String.valueOf(file.getFileName()), options.plan(), options.unchecked);
+        warnOf(file);
         if (!options.noWait) {
             output.progress("The canary has begun, and goes on by itself if this command is stopped.");
             Set<Integer> told = new HashSet<>();

@@ -85,6 +85,17 @@ public final class Bundles {
         return new RosterRequest.Deploy(sha256, bytes, name, types, dropTypes, newest.level(), newest.name());
     }
 
+    /** The classes in a jar that was accepted, whose declared formats hosts may refuse, each with what to change. */
+    public static List<String> warningsOf(Path jar) throws IOException {
+        return RefusedFormats.in(jar);
+    }
+
+    /** The same for the active bundle. */
+    public static List<String> warningsOfActive(Operator operator) {
+        long active = ((RosterAnswer.Bundles) operator.ask(new RosterRequest.ListBundles())).active();
+        return active == 0 ? List.of() : Download.examine(operator, active, RefusedFormats::in);
+    }
+
     public RosterAnswer.Bundles activate(long version) {
         return change(new RosterRequest.Activate(version), bundle -> bundle.version() == version);
     }

@@ -8,11 +8,8 @@ import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.RosterRequest;
-import dev.hopmail.core.roster.protocol.SupervisorRequest;
 import dev.hopmail.runtime.operate.Operator;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
@@ -77,22 +74,7 @@ public final class Canaries {
     }
 
     private List<String> changedSince(long active, Path jar) {
-        try {
-            Path old = Files.createTempFile("hopmail-active", ".jar");
-            try {
-                Download.fetch(
-                        (version, index) ->
-                                (RosterAnswer.Piece) operator.ask(new SupervisorRequest.FetchPiece(version, index)),
-                        active,
-                        old,
-                        () -> true);
-                return Shapes.changed(old, jar);
-            } finally {
-                Files.delete(old);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return Download.examine(operator, active, old -> Shapes.changed(old, jar));
     }
 
     /** The latest canary, which may have ended. Throws if there has been none. */

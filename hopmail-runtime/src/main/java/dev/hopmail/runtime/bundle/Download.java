@@ -2,8 +2,11 @@ package dev.hopmail.runtime.bundle;
 
 import dev.hopmail.core.roster.protocol.Bundle;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
+import dev.hopmail.core.roster.protocol.SupervisorRequest;
+import dev.hopmail.runtime.operate.Operator;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -33,7 +36,31 @@ final class Download {
         RosterAnswer.Piece fetch(long version, int index);
     }
 
+    interface Examiner<T> {
+        T examine(Path jar) throws IOException;
+    }
+
     private Download() {}
+
+    /** Looks at a temporary copy of a stored version. */
+    static <T> T examine(Operator operator, long version, Examiner<T> examiner) {
+        try {
+            Path copy = Files.createTempFile("hopmail-bundle", ".jar");
+            try {
+                fetch(
+                        (wanted, index) ->
+                                (RosterAnswer.Piece) operator.ask(new SupervisorRequest.FetchPiece(wanted, index)),
+                        version,
+                        copy,
+                        () -> true);
+                return examiner.examine(copy);
+            } finally {
+                Files.delete(copy);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
     /** Fills that file. */
     static Bundle fetch(Source source, long version, Path file, BooleanSupplier stillWanted) throws IOException {
