@@ -42,8 +42,6 @@ One check before every command now refuses empty values, keys with two values, a
 
 These stay as they were, and the help or the manual says so:
 
-- `--tuning` takes the same keys on servers and hosts, and each reads only its own.
-- `hopmail host --seeds` does not use the cluster file's connectors.
 - The profile's JVM flags win over `JAVA_TOOL_OPTIONS`, as any command line does.
 - A malformed `traceparent` header is ignored, as its standard asks.
 

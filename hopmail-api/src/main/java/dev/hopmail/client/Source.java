@@ -14,8 +14,9 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface Source {
     /**
-     * Sends a record. The future never fails. If its receipt does not settle it, later records for that agent are refused
-     * as {@link Problem#OUT_OF_ORDER} until it has been sent again.
+     * Sends a record. Unless it is acknowledged, the future fails with a {@link SendException}, which has the receipt. If
+     * that does not settle it, later records for that agent are refused as {@link Problem#OUT_OF_ORDER} until it has been sent
+     * again. A connector's future fails only if the record is not settled, since its host keeps the dead letters.
      */
     CompletableFuture<Receipt> send(SourceRecord record);
 

@@ -327,6 +327,7 @@ public final class Bridge implements Executor, AutoCloseable {
                 sent.place().declareTo(client.source(sent.source(), era)).retrying(this::keepsTrying);
         var _ = (settings.createAs() == null ? source : source.creating(settings.createAs()))
                 .send(sent.record())
+                .exceptionally(Receipt::of)
                 .thenAccept(receipt -> execute(() -> ended(sent, receipt)));
     }
 

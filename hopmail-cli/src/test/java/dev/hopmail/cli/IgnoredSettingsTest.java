@@ -96,4 +96,22 @@ class IgnoredSettingsTest {
 
         assertThatThrownBy(() -> ClusterFile.read(file)).hasMessageContaining("drill must be");
     }
+
+    @Test
+    void aHostTakesNoTuningThatOnlyServersRead() {
+        assertThat(refusal("host", "host-0", "--seeds=127.0.0.1:1", "--tuning", "hostSilenceMillis=3000"))
+                .contains("give hostSilenceMillis to the servers");
+    }
+
+    @Test
+    void aHostWithSeedsStillReadsItsClusterFilesConnectors() throws IOException {
+        Path toml = Files.writeString(
+                folder.resolve("machines.toml"),
+                "[connectors.rtu]\ntype = 'smoke-signals'\n[[machine]]\nname = 'core'\nregion = 'north'\nservers = 3\nhosts = 1\n");
+        Files.writeString(
+                Files.createDirectory(folder.resolve("cluster")).resolve("cluster.toml"),
+                MachinesFile.plan(toml, List.of()).toToml());
+
+        assertThat(refusal("host", "host-0", "--seeds=127.0.0.1:1")).contains("rtu");
+    }
 }

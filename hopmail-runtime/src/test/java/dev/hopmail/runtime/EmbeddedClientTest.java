@@ -83,7 +83,8 @@ final class EmbeddedClientTest {
         var _ = source.send("a", 1, "m");
         CompletableFuture<Receipt> second = new CompletableFuture<>();
         Thread reader = Thread.ofPlatform()
-                .start(() -> second.complete(source.send("a", 2, "m").join()));
+                .start(() -> second.complete(
+                        source.send("a", 2, "m").exceptionally(Receipt::of).join()));
         while (reader.isAlive() && reader.getState() != Thread.State.TIMED_WAITING) {
             Thread.onSpinWait();
         }

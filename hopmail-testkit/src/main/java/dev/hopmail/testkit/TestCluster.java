@@ -168,7 +168,7 @@ public final class TestCluster {
                 fake.firstHosts().forEach(this::assignIfNew);
             }
         }
-        Receipt receipt = await(sent);
+        Receipt receipt = await(sent.exceptionally(Receipt::of));
         settle();
         return receipt;
     }

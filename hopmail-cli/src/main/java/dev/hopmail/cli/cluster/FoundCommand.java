@@ -38,7 +38,8 @@ public final class FoundCommand implements Callable<Integer> {
         ClusterMap map = here.map();
         // Any other folder would lack the note that the cluster has been founded.
         if (!here.hasAuthority()) {
-            throw new IllegalArgumentException(here.path() + " is not the folder that \"hopmail init\" made; name that with --dir");
+            throw new IllegalArgumentException(
+                    here.path() + " is not the folder that \"hopmail init\" made; name that with --dir");
         }
         Set<String> said = new HashSet<>();
         try (ClientNode client = Hopmail.connect(map.seeds(), here.credentials(ClusterFolder.ADMIN), CALL_TIMEOUT)) {

@@ -76,7 +76,9 @@ public final class InitCommand implements Callable<Integer> {
             checkDrill(file, old.read());
         }
         ClusterMap map = file.map();
-        // A restore brings its own register.
+        if (old != null) {
+            MachinesFile.requireNoDevices(machines);
+        }
         Map<String, List<String>> devices = old == null ? MachinesFile.devices(machines, map) : Map.of();
         Set<String> serverMachines =
                 map.servers().stream().map(ClusterMap.Server::machine).collect(Collectors.toSet());
@@ -170,8 +172,9 @@ public final class InitCommand implements Callable<Integer> {
         if (!dryRun) {
             output.line("Copy " + kits.resolve("NAME")
                     + " to each machine, and there run: hopmail start --dir THAT_FOLDER");
-            output.line("The servers serve nothing until you run: hopmail " + (like == null ? "found" : "restore BACKUP")
-                    + " --dir " + folder.folder().path());
+            output.line(
+                    "The servers serve nothing until you run: hopmail " + (like == null ? "found" : "restore BACKUP")
+                            + " --dir " + folder.folder().path());
             output.line("Keep " + folder.folder().path() + " safe. Its authority can admit anyone.");
         }
     }

@@ -45,7 +45,7 @@ final class ProcessOptions {
             names = "--tuning",
             paramLabel = "KEY=VALUE",
             description =
-                    "Changes a timeout or a size, such as hostSilenceMillis=3000. Give servers and hosts the same, since each reads only its own keys.")
+                    "Changes a timeout or a size, such as hostSilenceMillis=3000. A host takes only handlerMillis, and its servers need the same.")
     private Map<String, Integer> tuning = Map.of();
 
     @Option(names = "--supervised", hidden = true, description = "Reports to the parent process, and ends with it.")
@@ -79,6 +79,17 @@ final class ProcessOptions {
             return new Network(own, TestTools.openFaults());
         }
         return new Network(own, supervised ? ParentProcess.supervised() : ProcessHooks.none());
+    }
+
+    Tuning hostTuning() {
+        Tuning checked = tuning();
+        for (String key : tuning.keySet()) {
+            if (!Tuning.hostsRead(key)) {
+                throw new IllegalArgumentException(
+                        "a host's --tuning takes only handlerMillis; give " + key + " to the servers");
+            }
+        }
+        return checked;
     }
 
     Tuning tuning() {

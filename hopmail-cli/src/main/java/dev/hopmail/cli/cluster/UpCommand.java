@@ -1,6 +1,5 @@
 package dev.hopmail.cli.cluster;
 
-import java.nio.file.Files;
 import dev.hopmail.cli.FolderOption;
 import dev.hopmail.cli.Table;
 import dev.hopmail.connectors.Connectors;
@@ -19,6 +18,7 @@ import dev.hopmail.runtime.cluster.Supervisor;
 import dev.hopmail.runtime.operate.Operator;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

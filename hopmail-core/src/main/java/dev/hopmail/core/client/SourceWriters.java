@@ -184,10 +184,19 @@ public final class SourceWriters {
 
         @Override
         public CompletableFuture<Receipt> send(SourceRecord record) {
-            return sendAfter(SourceMark.NONE, record);
+            CompletableFuture<Receipt> sent = new CompletableFuture<>();
+            var _ = sendAfter(SourceMark.NONE, record).thenAccept(receipt -> {
+                // A host keeps its connectors' dead letters, and a connector must acknowledge those to its device.
+                if (room instanceof SourceRoom.OfHost && Source.settles(receipt)) {
+                    sent.complete(receipt);
+                } else {
+                    Futures.settle(sent, receipt);
+                }
+            });
+            return sent;
         }
 
-        /** Sends a record that may be saved only once that position has been. */
+        /** Sends a record that may be saved only once that position has been. The future gives any receipt, and never fails. */
         public CompletableFuture<Receipt> sendAfter(long after, SourceRecord record) {
             return prepare(after, record, patience != null, one -> enqueue(List.of(one)));
         }

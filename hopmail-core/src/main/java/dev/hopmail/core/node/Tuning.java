@@ -26,4 +26,9 @@ public record Tuning(
         int returnAgents) {
     public static final Tuning DEFAULT =
             new Tuning(120_000, 20_000, 1_000, 2, 1_500, 30_000, 128 << 10, 1_000, 10_000, 32);
+
+    /** Whether a host reads the component of that name. Servers read them all. */
+    public static boolean hostsRead(String key) {
+        return key.equals("handlerMillis");
+    }
 }

@@ -9,6 +9,8 @@ import dev.hopmail.gateway.http.HttpProblem;
 import dev.hopmail.gateway.status.StatusFeed;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import io.javalin.http.Header;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -64,6 +66,10 @@ public final class Api {
                     share.discardBody();
                     throw HttpProblem.of(Problem.DENIED, caller.lacks(route.role()));
                 }
+                if (ignoresTag(route, context)) {
+                    share.discardBody();
+                    throw HttpProblem.invalid("this route takes no If-Match header, so leave it out");
+                }
                 route.handler().accept(new Call(context, door, caller, door.clientFor(caller), share));
             }
         } catch (RuntimeException failure) {
@@ -71,6 +77,13 @@ public final class Api {
             (route.sends() ? Verdict.explain(problem) : problem).respond(context);
         }
         meter.served(route.method() + " " + route.path(), context.statusCode(), System.nanoTime() - start);
+    }
+
+    /** Its caller would think that the request cannot act late. */
+    private static boolean ignoresTag(Route route, Context context) {
+        return !route.takesTag()
+                && !route.method().equals(HandlerType.GET)
+                && EntityTags.opaque(context.header(Header.IF_MATCH)) != null;
     }
 
     private static void checkQuery(Route route, Context context) {

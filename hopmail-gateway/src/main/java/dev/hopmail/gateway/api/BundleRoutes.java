@@ -79,7 +79,15 @@ final class BundleRoutes {
     }
 
     private static Route upload(String path, Consumer<Call> handler, String... query) {
-        return new Route(HandlerType.POST, path, List.of(query), Identity.Role.ADMIN, Bundle.MAX_BYTES, false, handler)
+        return new Route(
+                        HandlerType.POST,
+                        path,
+                        List.of(query),
+                        Identity.Role.ADMIN,
+                        Bundle.MAX_BYTES,
+                        false,
+                        true,
+                        handler)
                 .needingTag();
     }
 

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
  * @param query the query parameters that it takes; any other is refused
  * @param role what is asked of a caller before its body is read; the cluster may ask for more
  * @param sends whether each of its problems must say what became of the mail
+ * @param takesTag whether it obeys {@code If-Match}; any other that is no GET refuses the header
  */
 public record Route(
         HandlerType method,
@@ -19,27 +20,29 @@ public record Route(
         Identity.Role role,
         int bodyBytes,
         boolean sends,
+        boolean takesTag,
         Consumer<Call> handler) {
     private static final int JSON_BYTES = 8 << 20;
 
     static Route get(String path, Consumer<Call> handler, String... query) {
-        return new Route(HandlerType.GET, path, List.of(query), Identity.Role.READ, 0, false, handler);
+        return new Route(HandlerType.GET, path, List.of(query), Identity.Role.READ, 0, false, false, handler);
     }
 
     static Route post(String path, Consumer<Call> handler, String... query) {
-        return new Route(HandlerType.POST, path, List.of(query), Identity.Role.ADMIN, JSON_BYTES, false, handler);
+        return new Route(
+                HandlerType.POST, path, List.of(query), Identity.Role.ADMIN, JSON_BYTES, false, false, handler);
     }
 
     static Route put(String path, Consumer<Call> handler) {
-        return new Route(HandlerType.PUT, path, List.of(), Identity.Role.ADMIN, JSON_BYTES, false, handler);
+        return new Route(HandlerType.PUT, path, List.of(), Identity.Role.ADMIN, JSON_BYTES, false, false, handler);
     }
 
     static Route delete(String path, Consumer<Call> handler, String... query) {
-        return new Route(HandlerType.DELETE, path, List.of(query), Identity.Role.ADMIN, 0, false, handler);
+        return new Route(HandlerType.DELETE, path, List.of(query), Identity.Role.ADMIN, 0, false, false, handler);
     }
 
     static Route send(HandlerType method, String path, Consumer<Call> handler) {
-        return new Route(method, path, List.of(), Identity.Role.SEND, JSON_BYTES, true, handler);
+        return new Route(method, path, List.of(), Identity.Role.SEND, JSON_BYTES, true, false, handler);
     }
 
     /** An order is refused without a tag, before its body is judged. */
@@ -48,7 +51,7 @@ public record Route(
     }
 
     Route needingTag() {
-        return new Route(method, path, query, role, bodyBytes, sends, call -> {
+        return new Route(method, path, query, role, bodyBytes, sends, true, call -> {
             call.requireTag();
             handler.accept(call);
         });
@@ -56,7 +59,7 @@ public record Route(
 
     /** Refuses a body with any field, which its caller would think obeyed. */
     private Route withoutFields() {
-        return new Route(method, path, query, role, bodyBytes, sends, call -> {
+        return new Route(method, path, query, role, bodyBytes, sends, takesTag, call -> {
             call.requireNoFields();
             handler.accept(call);
         });
@@ -71,10 +74,14 @@ public record Route(
     Route withInBody(String parameter, Consumer<Call> other) {
         List<String> rest =
                 query.stream().filter(name -> !name.equals(parameter)).toList();
-        return new Route(HandlerType.POST, path, rest, role, JSON_BYTES, sends, other);
+        return new Route(HandlerType.POST, path, rest, role, JSON_BYTES, sends, takesTag, other);
     }
 
     Route forSenders() {
-        return new Route(method, path, query, Identity.Role.SEND, bodyBytes, sends, handler);
+        return new Route(method, path, query, Identity.Role.SEND, bodyBytes, sends, takesTag, handler);
+    }
+
+    Route takingTag() {
+        return new Route(method, path, query, role, bodyBytes, sends, true, handler);
     }
 }

@@ -1,10 +1,9 @@
 package dev.hopmail.runtime.disk;
 
-import java.nio.file.StandardCopyOption;
-import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.codec.Codec;
-import dev.hopmail.core.log.ClockNotes;
+import dev.hopmail.core.codec.MalformedException;
 import dev.hopmail.core.log.Ballot;
+import dev.hopmail.core.log.ClockNotes;
 import dev.hopmail.core.log.RestartEvidence;
 import dev.hopmail.runtime.files.PrivateFiles;
 import java.io.IOException;
@@ -20,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.UserPrincipal;

@@ -1,7 +1,7 @@
 package dev.hopmail.runtime.disk;
 
-import dev.hopmail.core.log.ClockNotes;
 import dev.hopmail.core.log.Ballot;
+import dev.hopmail.core.log.ClockNotes;
 import dev.hopmail.core.log.DiskMark;
 import dev.hopmail.core.log.LogEntry;
 import dev.hopmail.core.log.LogPosition;

@@ -4,6 +4,7 @@ import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.Receipt;
+import dev.hopmail.client.SendException;
 import dev.hopmail.client.Source;
 import dev.hopmail.client.SourceRecord;
 import dev.hopmail.core.source.DeviceNames;
@@ -131,7 +132,16 @@ final class ConnectorThread implements Connector, AutoCloseable {
                     new Payload(given.payload().kind(), given.payload().bytes().clone());
             SourceRecord record =
                     new SourceRecord(given.agent(), given.position(), given.time(), payload, given.traceparent());
-            return source.send(record).thenApplyAsync(receipt -> review.apply(epoch, record, receipt), receipts);
+            return source.send(record)
+                    .exceptionally(Receipt::of)
+                    .thenApplyAsync(receipt -> requireSettled(review.apply(epoch, record, receipt)), receipts);
+        }
+
+        private static Receipt requireSettled(Receipt receipt) {
+            if (!Source.settles(receipt)) {
+                throw new SendException(receipt);
+            }
+            return receipt;
         }
 
         @Override

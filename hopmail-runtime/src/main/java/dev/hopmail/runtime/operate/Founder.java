@@ -34,7 +34,9 @@ public final class Founder {
         this.client = client;
         this.map = map;
         this.folder = folder;
-        groups = map.groups().stream().filter(group -> group.kind() != ClusterMap.Kind.DEPOT).toList();
+        groups = map.groups().stream()
+                .filter(group -> group.kind() != ClusterMap.Kind.DEPOT)
+                .toList();
         servers = map.servers().stream()
                 .filter(server -> groups.stream().anyMatch(group -> group.runsOn(server.name())))
                 .toList();
@@ -54,10 +56,15 @@ public final class Founder {
             String awaited = silent.isEmpty() ? "the first elections" : Names.summary(silent) + " to answer";
             if (System.nanoTime() - deadline > 0) {
                 throw new HopmailException(
-                        Problem.TIMEOUT, "the cluster is not founded yet: it waits for " + awaited + ". Run this again");
+                        Problem.TIMEOUT,
+                        "the cluster is not founded yet: it waits for " + awaited + ". Run this again");
             }
             progress.accept("Waiting for " + awaited);
-            if (silent.isEmpty() && (folder.begun() || members.stream().filter(this::isNeeded).allMatch(member -> member.log().awaitsFounding()))) {
+            if (silent.isEmpty()
+                    && (folder.begun()
+                            || members.stream()
+                                    .filter(this::isNeeded)
+                                    .allMatch(member -> member.log().awaitsFounding()))) {
                 folder.begin();
                 servers.stream().map(this::permit).toList().forEach(CompletableFuture::join);
             }
@@ -86,7 +93,8 @@ public final class Founder {
     private List<String> silent(List<MemberStatus> members) {
         return servers.stream()
                 .map(ClusterMap.Server::name)
-                .filter(name -> members.stream().noneMatch(member -> member.server().equals(name)))
+                .filter(name ->
+                        members.stream().noneMatch(member -> member.server().equals(name)))
                 .toList();
     }
 
@@ -94,8 +102,10 @@ public final class Founder {
     private void requireNew(List<MemberStatus> members) {
         for (MemberStatus member : members) {
             LogStatus log = member.log();
-            if ((log.lastIndex() > 0 && !folder.begun()) || (LogStatus.needsOperator(log.waitingFor()) && !log.awaitsFounding())) {
-                throw refusal("this cluster is not new, since " + member.server() + " has run in it before. " + RESTORE);
+            if ((log.lastIndex() > 0 && !folder.begun())
+                    || (LogStatus.needsOperator(log.waitingFor()) && !log.awaitsFounding())) {
+                throw refusal(
+                        "this cluster is not new, since " + member.server() + " has run in it before. " + RESTORE);
             }
         }
     }

@@ -1,6 +1,5 @@
 package dev.hopmail.runtime.server;
 
-import dev.hopmail.core.log.FoundingPermit;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.depot.Depot;
@@ -8,6 +7,7 @@ import dev.hopmail.core.group.LineQuality;
 import dev.hopmail.core.group.Member;
 import dev.hopmail.core.home.Home;
 import dev.hopmail.core.log.FoundingMark;
+import dev.hopmail.core.log.FoundingPermit;
 import dev.hopmail.core.log.LogTuning;
 import dev.hopmail.core.log.Raft;
 import dev.hopmail.core.log.ReplicatedLog;
@@ -95,7 +95,8 @@ final class RunningMembers implements Members {
         SpillFolder.Share spilled = spill.share(group.id(), group.kind() == ClusterMap.Kind.DEPOT);
         loop.spillTo(spilled);
         FoundingMark mark = marks == null ? FoundingMark.NONE : marks.of(group.id(), network.eras());
-        ReplicatedLog.Factory log = Raft.factory(disk, server, group.founders(), LogTuning.DEFAULT, mark, () -> permit.covers(group.kind()));
+        ReplicatedLog.Factory log = Raft.factory(
+                disk, server, group.founders(), LogTuning.DEFAULT, mark, () -> permit.covers(group.kind()));
         Member<?> member = switch (group.kind()) {
             case ROSTER ->
                 new Member<RosterRecord>(

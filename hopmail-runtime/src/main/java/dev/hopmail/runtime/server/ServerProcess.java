@@ -1,6 +1,5 @@
 package dev.hopmail.runtime.server;
 
-import dev.hopmail.runtime.cluster.FoundingFolder;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Era;
@@ -11,6 +10,7 @@ import dev.hopmail.core.node.SpillDamage;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.supervisor.ServerSupervisor;
 import dev.hopmail.core.supervisor.Watchdog;
+import dev.hopmail.runtime.cluster.FoundingFolder;
 import dev.hopmail.runtime.disk.EraFolders;
 import dev.hopmail.runtime.disk.FileStorage;
 import dev.hopmail.runtime.disk.FoundingMarkFiles;

@@ -1,6 +1,5 @@
 package dev.hopmail.sim.cluster;
 
-import java.util.Objects;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.MapHistory;
 import dev.hopmail.core.log.LogPosition;
@@ -12,6 +11,7 @@ import dev.hopmail.sim.world.World;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -57,7 +57,8 @@ public final class Folder implements MapStore {
     /** A snapshot of its running machine, whose restart evidence lasts unless its power is cut. */
     public Folder copyWithMemory() {
         Folder image = copyToAnotherMachine();
-        disks.forEach((group, disk) -> Objects.requireNonNull(image.disks.get(group)).takeMemoryOf(disk));
+        disks.forEach(
+                (group, disk) -> Objects.requireNonNull(image.disks.get(group)).takeMemoryOf(disk));
         return image;
     }
 

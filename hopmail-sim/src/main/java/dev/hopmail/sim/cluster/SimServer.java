@@ -1,6 +1,5 @@
 package dev.hopmail.sim.cluster;
 
-import dev.hopmail.core.log.FoundingPermit;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
@@ -12,6 +11,7 @@ import dev.hopmail.core.group.Member;
 import dev.hopmail.core.group.Service;
 import dev.hopmail.core.home.Home;
 import dev.hopmail.core.log.FoundingMark;
+import dev.hopmail.core.log.FoundingPermit;
 import dev.hopmail.core.log.MemoryStorage;
 import dev.hopmail.core.log.Raft;
 import dev.hopmail.core.log.Seen;
@@ -285,7 +285,7 @@ public final class SimServer {
                             group.founders(),
                             cluster.shape().logTuning(),
                             FoundingMark.of(group.id(), process.eras(), foundingMarks, (id, _) -> cluster.formed(id)),
- () -> cluster.beingFounded(group.id()) || permit.covers(group.kind())),
+                            () -> cluster.beingFounded(group.id()) || permit.covers(group.kind())),
                     context -> {
                         made.add(services.apply(context));
                         return made.getFirst();

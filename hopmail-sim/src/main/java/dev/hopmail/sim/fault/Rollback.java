@@ -1,7 +1,6 @@
 package dev.hopmail.sim.fault;
 
 import dev.hopmail.core.log.MemoryStorage;
-import dev.hopmail.core.log.RestartEvidence;
 import dev.hopmail.sim.cluster.Folder;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimServer;
@@ -10,7 +9,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /** Puts any set of disks back to any moments, which is past what the promises assume. */
 public final class Rollback {
@@ -27,7 +25,12 @@ public final class Rollback {
 
     public void takeImages() {
         Map<SimServer, Image> images = new LinkedHashMap<>();
-        cluster.servers().forEach(server -> images.put(server, new Image(server.folder().copyWithMemory(), server.machine().nanos())));
+        cluster.servers()
+                .forEach(server -> images.put(
+                        server,
+                        new Image(
+                                server.folder().copyWithMemory(),
+                                server.machine().nanos())));
         moments.add(images);
     }
 

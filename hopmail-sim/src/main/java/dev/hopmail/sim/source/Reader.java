@@ -83,15 +83,17 @@ final class Reader {
                 .mapToLong(earlier -> topic.place(earlier).position())
                 .max()
                 .orElse(SourceMark.NONE);
-        var _ = post.send(topic.place(offset).epoch(), after, record).thenAccept(receipt -> {
-            if (Source.settles(receipt)) {
-                topic.settled(offset, era, receipt);
-                unsettled.remove(offset);
-            } else {
-                world.reach("source told " + receipt.problem());
-                wentBack |= receipt.problem() == Problem.WENT_BACK;
-                world.after(world.dice().between(1, 40 * World.MILLI), () -> send(offset));
-            }
-        });
+        var _ = post.send(topic.place(offset).epoch(), after, record)
+                .exceptionally(Receipt::of)
+                .thenAccept(receipt -> {
+                    if (Source.settles(receipt)) {
+                        topic.settled(offset, era, receipt);
+                        unsettled.remove(offset);
+                    } else {
+                        world.reach("source told " + receipt.problem());
+                        wentBack |= receipt.problem() == Problem.WENT_BACK;
+                        world.after(world.dice().between(1, 40 * World.MILLI), () -> send(offset));
+                    }
+                });
     }
 }

@@ -245,7 +245,9 @@ public final class SourceSimulation {
         world.runFor(10 * World.SECOND);
         Source source = client.source(topic.source, era).retrying((_, _) -> true);
         List<CompletableFuture<Receipt>> replay = IntStream.range(0, topic.entries.size())
-                .mapToObj(offset -> source.epoch(topic.place(offset).epoch()).send(topic.record(offset)))
+                .mapToObj(offset -> source.epoch(topic.place(offset).epoch())
+                        .send(topic.record(offset))
+                        .exceptionally(Receipt::of))
                 .toList();
         for (int offset = 0; offset < replay.size(); offset++) {
             topic.settled(offset, era, await(replay.get(offset)));

@@ -51,20 +51,24 @@ class FoundingTest {
     }
 
     private long bootOf(SimServer server) {
-        var answer = rig.newClient().callMember(server.machine().name(), Link.SUPERVISOR, new SupervisorRequest.GetBoot());
+        var answer =
+                rig.newClient().callMember(server.machine().name(), Link.SUPERVISOR, new SupervisorRequest.GetBoot());
         return ((RosterAnswer.Boot) rig.await(answer)).boot();
     }
 
     private void permit(SimServer server, long boot) {
         ClientNode client = rig.newClient();
-        rig.await(client.callMember(server.machine().name(), Link.SUPERVISOR, new ServerRequest.TrustDisk(boot, false)));
+        rig.await(
+                client.callMember(server.machine().name(), Link.SUPERVISOR, new ServerRequest.TrustDisk(boot, false)));
     }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
     void reinstalledServersServeNobodyHoweverFewHostsRun(int stopped) {
         saveMail();
-        rig.cluster.hosts().stream().limit(stopped).forEach(host -> host.machine().kill());
+        rig.cluster.hosts().stream()
+                .limit(stopped)
+                .forEach(host -> host.machine().kill());
         reinstallServers();
         expectToWait();
 
@@ -94,7 +98,8 @@ class FoundingTest {
         reinstallServers();
         servers.stream()
                 .filter(server -> groups.stream()
-                        .anyMatch(group -> group.kind() != ClusterMap.Kind.DEPOT && group.runsOn(server.machine().name())))
+                        .anyMatch(group -> group.kind() != ClusterMap.Kind.DEPOT
+                                && group.runsOn(server.machine().name())))
                 .forEach(server -> permit(server, bootOf(server)));
         rig.runSeconds(5);
 
@@ -126,6 +131,7 @@ class FoundingTest {
         assertThat(rig.cluster.leader(ClusterMap.ROSTER)).isPresent();
         assertThat(servers.stream().filter(server -> server.members().containsKey(rig.home())))
                 .isNotEmpty()
-                .allMatch(server -> server.members().get(rig.home()).member().logStatus().awaitsFounding());
+                .allMatch(server ->
+                        server.members().get(rig.home()).member().logStatus().awaitsFounding());
     }
 }

@@ -245,13 +245,16 @@ class LostFounderTest {
         List<String> founders = group().founders();
         rig.network.forge((_, frame) -> frame instanceof RosterFrame.Watch watch ? withoutTheDepot(watch) : frame);
         List<String> roster = rig.cluster.topology().members(ClusterMap.ROSTER);
-        rig.cluster.machines().stream().filter(machine -> roster.contains(machine.name())).forEach(machine -> {
-            machine.kill();
-            rig.cluster.restart(machine);
-        });
+        rig.cluster.machines().stream()
+                .filter(machine -> roster.contains(machine.name()))
+                .forEach(machine -> {
+                    machine.kill();
+                    rig.cluster.restart(machine);
+                });
         rig.runSeconds(10);
 
-        assertThat(catchThrowable(() -> order(new RosterRequest.RemoveServer(ADDED, "")))).hasMessageContaining("no running server has the log of depot " + depot);
+        assertThat(catchThrowable(() -> order(new RosterRequest.RemoveServer(ADDED, ""))))
+                .hasMessageContaining("no running server has the log of depot " + depot);
         assertThat(group().founders()).isEqualTo(founders);
     }
 

@@ -62,7 +62,8 @@ class LostTimeTest {
         rig.runSeconds(10);
         rig.await(rig.newClient().sender("ops/last").send("a", diary[diary.length - 1]));
         assertThat(rig.awaitDiary("a", diary.length)).containsExactly(diary);
-        assertThat(members).allMatch(server -> !server.machine().up() || status(server).verified());
+        assertThat(members)
+                .allMatch(server -> !server.machine().up() || status(server).verified());
     }
 
     /** Leaves the only member with the acknowledged mail down, and the other two about to start. */
@@ -84,17 +85,23 @@ class LostTimeTest {
     }
 
     private void expectToWaitFor(SimServer witness) {
-        members.stream().filter(server -> !server.equals(witness)).forEach(server -> rig.cluster.restart(server.machine()));
+        members.stream()
+                .filter(server -> !server.equals(witness))
+                .forEach(server -> rig.cluster.restart(server.machine()));
         rig.runSeconds(20);
         assertThat(rig.cluster.leader(depot)).isEmpty();
-        assertThat(status(other(witness)).waitingFor()).contains("no answer from " + witness.machine().name());
+        assertThat(status(other(witness)).waitingFor())
+                .contains("no answer from " + witness.machine().name());
 
         rig.cluster.machines().forEach(rig.cluster::restart);
         expectService("first", "acknowledged", "last");
     }
 
     private SimServer other(SimServer witness) {
-        return members.stream().filter(server -> !server.equals(witness)).findFirst().orElseThrow();
+        return members.stream()
+                .filter(server -> !server.equals(witness))
+                .findFirst()
+                .orElseThrow();
     }
 
     @ParameterizedTest
@@ -109,7 +116,8 @@ class LostTimeTest {
     void itIsEnoughThatEitherOfThemHasNotedTheOthersClock(int forgetful) {
         resume(members.get(1), members.get(2), members.get(0));
         MemoryStorage disk = members.get(forgetful).folder().disks().get(depot);
-        disk.leaveClockNotes(new ClockNotes(Objects.requireNonNull(disk.clockNotes()).clock(), List.of()));
+        disk.leaveClockNotes(
+                new ClockNotes(Objects.requireNonNull(disk.clockNotes()).clock(), List.of()));
         expectToWaitFor(members.get(0));
     }
 

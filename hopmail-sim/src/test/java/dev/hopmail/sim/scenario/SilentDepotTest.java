@@ -91,7 +91,8 @@ class SilentDepotTest {
     void afterAPowerCutItHoldsUpAllUntilItStartsAndStatusNamesIt() {
         start(others);
         cutPower();
-        assertThatThrownBy(() -> create("first", "host-1")).hasMessageContaining("depot " + silent + " has not answered");
+        assertThatThrownBy(() -> create("first", "host-1"))
+                .hasMessageContaining("depot " + silent + " has not answered");
         assertThat(awaited()).containsExactly(silent);
 
         start(servers);

@@ -143,12 +143,13 @@ class SourceEpochsTest {
         ClientNode renamed = rig.cluster.connect(
                 rig.cluster.addClientMachine(), Duration.ofSeconds(30), new Identity(Identity.Role.SEND, "ops-2"));
         long era = rig.await(renamed.era());
-        Source same = renamed.source("ops/log", era).neverRestarts();
+        Source same = new ReceiptSource(renamed.source("ops/log", era)).neverRestarts();
         assertThat(rig.await(same.send("a", 0, "x")).detail()).contains("hopmail allow ops-2 --source ops");
         CreationGrant grant = CreationGrant.ofSource("ops-2", "ops");
         records.order(new RosterRequest.Allow(grant, true));
         assertThat(records.send(same, 0, 101)).containsExactly("0 DUPLICATE", "100 SAVED");
-        assertThat(records.send(renamed.source("ops-3/log", era), 0, 1)).containsExactly("0 DENIED");
+        assertThat(records.send(new ReceiptSource(renamed.source("ops-3/log", era)), 0, 1))
+                .containsExactly("0 DENIED");
         records.order(new RosterRequest.Allow(grant, false));
         assertThat(records.send(same, 101, 102)).containsExactly("101 DENIED");
     }

@@ -29,10 +29,10 @@ class SourceReceiptsTest {
 
     private final Rig rig = Rig.brisk();
     private Source source =
-            rig.client.source("ops/log", rig.await(rig.client.era())).neverRestarts();
+            new ReceiptSource(rig.client.source("ops/log", rig.await(rig.client.era()))).neverRestarts();
 
     private void declareNothing() {
-        source = rig.client.source("ops/log", rig.await(rig.client.era()));
+        source = new ReceiptSource(rig.client.source("ops/log", rig.await(rig.client.era())));
     }
 
     private CompletableFuture<Receipt> send(int position) {
@@ -92,7 +92,7 @@ class SourceReceiptsTest {
         new SimRestore(rig.cluster).run(Remains.of(Backup.open(store)));
         rig.runSeconds(5);
         ClientNode later = rig.newClient();
-        source = later.source("ops/log", rig.await(later.era())).neverRestarts();
+        source = new ReceiptSource(later.source("ops/log", rig.await(later.era()))).neverRestarts();
         sendAll(30, 60, this::send);
 
         assertThat(sendAll(0, 60, this::send))
@@ -188,7 +188,7 @@ class SourceReceiptsTest {
         sendAll(0, 50, this::send);
         refuseForLackOfRoom(50);
         source.giveUp("a");
-        source = rig.newClient().source("ops/log", rig.await(rig.client.era())).neverRestarts();
+        source = new ReceiptSource(rig.newClient().source("ops/log", rig.await(rig.client.era()))).neverRestarts();
         sendAll(51, 900, this::send);
         rig.move("a", "host-5");
         assertThat(sendAll(0, 900, this::send)).allMatch(receipt -> receipt.acknowledged() == (receipt.number() != 50));

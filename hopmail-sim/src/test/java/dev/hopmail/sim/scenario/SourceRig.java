@@ -21,7 +21,7 @@ record SourceRig(Rig rig) {
     private static final Instant NOON = Instant.parse("2020-01-01T12:00:00Z");
 
     Source source(String name) {
-        return rig.client.source(name, rig.await(rig.client.era()));
+        return new ReceiptSource(rig.client.source(name, rig.await(rig.client.era())));
     }
 
     /** Their content is the same, and they have no time. */
@@ -56,7 +56,7 @@ record SourceRig(Rig rig) {
     /** It fails at the first refusal, where a connector's would wait. */
     Source device(String host, String name) {
         Connector.Inlet inlet = Objects.requireNonNull(rig.inlets.get(host));
-        return inlet.source(name).retrying((_, failure) -> failure.problem() != Problem.DENIED);
+        return new ReceiptSource(inlet.source(name)).retrying((_, failure) -> failure.problem() != Problem.DENIED);
     }
 
     void assertActed(int times) {

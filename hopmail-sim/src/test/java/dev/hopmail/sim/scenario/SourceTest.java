@@ -41,7 +41,7 @@ class SourceTest {
     private final Rig rig = Rig.brisk();
 
     private Source source(Client client) {
-        return client.source("ops/log", rig.await(client.era())).neverRestarts();
+        return new ReceiptSource(client.source("ops/log", rig.await(client.era()))).neverRestarts();
     }
 
     private List<Receipt> send(Source source, String prefix, int count) {
@@ -80,8 +80,7 @@ class SourceTest {
     void theSameContentAtALaterTimeIsNewAtAnyPosition() {
         rig.create("a", "host-1");
         for (int position : List.of(0, 50, 99)) {
-            Source source = rig.client
-                    .source("ops/" + position, rig.await(rig.client.era()))
+            Source source = new ReceiptSource(rig.client.source("ops/" + position, rig.await(rig.client.era())))
                     .neverRestarts();
             IntStream.range(0, 100).forEach(i -> rig.await(source.send("a", i, NOON.plusSeconds(i), "open")));
             assertThat(rig.await(source.send("a", position, NOON.plusSeconds(position), "open"))
@@ -124,7 +123,7 @@ class SourceTest {
         ClientNode scada = rig.cluster.connect(
                 rig.cluster.addClientMachine(), Duration.ofSeconds(30), new Identity(Identity.Role.SEND, "scada"));
         long era = rig.await(scada.era());
-        Source source = scada.source("scada/alarms", era).creating(Rig.TYPE);
+        Source source = new ReceiptSource(scada.source("scada/alarms", era)).creating(Rig.TYPE);
         assertThat(rig.await(source.send("f-1", 1, "trip")).problem()).isEqualTo(Problem.DENIED);
         CreationGrant grant = new CreationGrant("scada", Rig.TYPE, "f-");
         rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.Allow(grant, true)));
@@ -133,7 +132,7 @@ class SourceTest {
         assertThat(rig.await(source.send("g-1", 1, "trip")).problem()).isEqualTo(Problem.DENIED);
         assertThat(rig.await(source.creating("Other").send("f-2", 1, "trip")).problem())
                 .isEqualTo(Problem.DENIED);
-        assertThat(rig.await(scada.source("ops/log", era).send("f-1", 1, "trip"))
+        assertThat(rig.await(new ReceiptSource(scada.source("ops/log", era)).send("f-1", 1, "trip"))
                         .problem())
                 .isEqualTo(Problem.DENIED);
         rig.await(rig.client.call(ClusterMap.ROSTER, new RosterRequest.Allow(grant, false)));
@@ -149,8 +148,7 @@ class SourceTest {
         Runnable unblock = slow.block("a");
         slow.on("x", (turn, _) -> Rig.forgetLastLine(turn));
         List<Problem> heard = new ArrayList<>();
-        Source source = slow.client
-                .source("ops/log", slow.await(slow.client.era()))
+        Source source = new ReceiptSource(slow.client.source("ops/log", slow.await(slow.client.era())))
                 .retrying((_, failure) -> heard.add(failure.problem()));
         int count = Limits.MAILBOX_MESSAGES + 1_000;
         List<CompletableFuture<Receipt>> sent = IntStream.range(0, count)
@@ -171,7 +169,7 @@ class SourceTest {
         rig.create("a", "host-1");
         long era = rig.await(rig.client.era());
         IntFunction<CompletableFuture<Receipt>> send =
-                i -> rig.client.source("ops/" + "s".repeat(150) + i, era).send("a", 7, "x");
+                i -> new ReceiptSource(rig.client.source("ops/" + "s".repeat(150) + i, era)).send("a", 7, "x");
         assertThat(IntStream.range(0, Limits.SOURCES).mapToObj(send).toList().stream()
                         .map(rig::await))
                 .allMatch(Receipt::acknowledged);
@@ -186,7 +184,7 @@ class SourceTest {
     @Test
     void aLaneOfTheSameNameIsApart() {
         rig.create("a", "host-1");
-        Source source = rig.client.source("ops/test", rig.await(rig.client.era()));
+        Source source = new ReceiptSource(rig.client.source("ops/test", rig.await(rig.client.era())));
         for (int i = 0; i < 20; i++) {
             CompletableFuture<Receipt> record = source.send("a", i, "record" + i);
             rig.world.runFor(100L * i * World.MICRO);
@@ -258,5 +256,16 @@ class SourceTest {
         mend.run();
         assertThat(rig.await(sent).acknowledged()).isTrue();
         ExpectedFailure.rightBehaviour(() -> assertThat(alerts).contains("source-waits a"));
+    }
+
+    @Test
+    void aRecordThatIsNotSavedFailsItsFuture() {
+        Source raw = rig.client.source("ops/raw", rig.await(rig.client.era()));
+        CompletableFuture<Receipt> unsettled = raw.send("nobody", 1, "trip");
+        CompletableFuture<Receipt> dead = raw.send("", 1, "trip");
+        rig.runSeconds(5);
+
+        assertThat(Receipt.of(unsettled.exceptionNow()).problem()).isEqualTo(Problem.UNKNOWN_AGENT);
+        assertThat(Receipt.of(dead.exceptionNow()).problem()).isEqualTo(Problem.INVALID);
     }
 }

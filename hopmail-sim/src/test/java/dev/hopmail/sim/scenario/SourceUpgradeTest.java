@@ -74,7 +74,7 @@ class SourceUpgradeTest {
         mend.run();
         rig.runSeconds(10);
         ClientNode later = rig.newClient();
-        assertThat(rig.await(later.source("ops/log", rig.await(later.era())).send("b", 1, "trip"))
+        assertThat(rig.await(new ReceiptSource(later.source("ops/log", rig.await(later.era()))).send("b", 1, "trip"))
                         .status())
                 .isEqualTo(Receipt.Status.DUPLICATE);
     }
@@ -91,7 +91,7 @@ class SourceUpgradeTest {
 
     @Test
     void aLogsOldOffsetsAreDuplicatesInAnyEpochUntilItIsCut() {
-        Source first = rig.newClient().source("ops/log", rig.await(rig.client.era()));
+        Source first = new ReceiptSource(rig.newClient().source("ops/log", rig.await(rig.client.era())));
         assertThat(records.sendTimed(first.epoch(3), 0, 100, 0)).containsExactly("0 SAVED");
         finalise();
         assertThat(records.sendTimed(source.epoch(3), 90, 110, 0)).containsExactly("90 DUPLICATE", "100 SAVED");

@@ -51,7 +51,9 @@ class UnformedGroupTest {
         rig.cluster.servers().forEach(server -> server.machine().cutPower());
         rig.cluster.servers().forEach(server -> rig.cluster.restart(server.machine()));
         rig.runSeconds(10);
-        rig.cluster.machines().stream().filter(machine -> machine.name().equals(lost)).forEach(machine -> machine.cutPower());
+        rig.cluster.machines().stream()
+                .filter(machine -> machine.name().equals(lost))
+                .forEach(machine -> machine.cutPower());
         mend.run();
         rig.runSeconds(5);
         assertThatThrownBy(() -> rig.await(rig.newClient().create("a", Rig.TYPE, "host-1", null)))

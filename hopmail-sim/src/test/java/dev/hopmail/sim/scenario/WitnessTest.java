@@ -2,7 +2,6 @@ package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
@@ -275,7 +274,8 @@ class WitnessTest {
                     .callMember(rig.leaderOf(depot).machine().name(), depot, new ServerRequest.GetStatus()));
             assertThat(rig.cluster.host("host-1").seen().get(depot)).isEqualTo(kept);
             assertThat(status.depot().hosts()).noneMatch(DepotStatus.HostStatus::up);
-            assertThat(rig.await(rig.newClient().events())).anyMatch(event -> event.kind().equals("host-turned-away"));
+            assertThat(rig.await(rig.newClient().events()))
+                    .anyMatch(event -> event.kind().equals("host-turned-away"));
             restartHosts();
         }
 
