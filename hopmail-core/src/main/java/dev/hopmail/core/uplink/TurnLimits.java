@@ -24,7 +24,8 @@ public final class TurnLimits {
     // More than any action's tag, lengths and numbers encode to.
     private static final int ACTION_BYTES = 32;
 
-    // A retirement, a hop and the handler's time are added after the handler has returned, when it is too late to refuse them.
+    // A retirement, a hop and the handler's time are added after the handler has returned, when it is too late to
+    // refuse them.
     private static final int CLOSING_BYTES = 3 * ACTION_BYTES + 3 * (Limits.NAME_CHARS + Causes.MOST_CHARS);
 
     private TurnLimits() {}
