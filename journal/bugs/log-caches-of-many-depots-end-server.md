@@ -1,7 +1,5 @@
 # A server with a small heap can run out of it while another is frozen
 
-Partly fixed.
-
 **Found by** a model, as tester.
 
 **How it showed.** A server with 340 MiB ran out of heap once, under mail in bursts of many MiB. It led every group, one peer was frozen and the other had just restarted.
@@ -19,12 +17,19 @@ Moreover a full entry has just over 1 MiB, and so takes a region of 2 MiB, which
 
 **Fix.** The two limits count whole regions. The script then passed with `depots=6`.
 
-**Not fixed.** With 12 depots and 340 MiB, the server that catches up still ends, with 238 MiB in log caches. A server's groups should share one limit, which would have to cover
-unsynced entries and so change the followers' windows. That was not tried. The copies of a large turn are as they were.
+**Second fix.** With 12 depots and 340 MiB, the server that caught up still ended, with 238 MiB in log caches. So a server's groups now divide one allowance, which covers synced entries, spare arrays and the followers' windows.
+A leader knows each member's budget and its number of groups, so no new frame was needed. A step that is too large for a share asks for room in the server's pool.
 
-A smaller try gave each group's synced entries and spare arrays a share of an eighth of the heap. The script passed four runs of four with it, but also three of three without it, so it shows a race and proved nothing.
-With `depots=24` a server still ended. That change was dropped.
+An earlier try shared out only synced entries and spare arrays. With `depots=24` a server still ended.
 
-**Test.** `EntryArraysTest`. The script is expected to fail.
+**Test.** `LogMemoryTest` and `EntryArraysTest`. The script shows a race, and has also passed without the fix.
 
-**Cost.** With full entries the cache holds half as many, so a follower that lags is served from disk sooner. Not measured.
+**Cost.** Each group of a tight server has a narrower window, and a follower that lags is served from disk sooner.
+In `LogMemoryTest`, a server with a budget of 85 MiB catches up on 16 depots of 8 MiB each, with syncs of about 250 ms:
+
+| Turns of | Peak without the shares | Peak with them | Time without | Time with |
+|---|---|---|---|---|
+| 200 KiB | 151 MiB | 18 MiB | 1.9 s | 5.4 s |
+| 1,030 KiB | 216 MiB | 32 MiB | 1.4 s | 2.4 s |
+
+**A wrong guess.** The test first peaked at 2 MiB, as if large entries went one at a time. In fact its disk was fast, because the simulator resets a disk's delay when its member starts.

@@ -16,7 +16,8 @@ The test looked only once, after 10 s. Sampled every 10 ms, all of 16 runs passe
 
 **Cost.** A counter in each run.
 
-**What is left.** Two ways in which such a server truly passes its budget. Each has an expected failure in that class, and no fix has been tried.
+**Two further causes,** each with its test in that class:
 
-- It was down or far behind while the others took the backlog, and must apply what they committed: 116 MiB in the simulator. It would have to stop applying until its disk has room.
-- A snapshot copies an agent's mail out of the arena in one step, and all that a full disk refused is there: about 78 MiB. Refused mail would have to move to held runs as it comes.
+- A server that was down while the others took the backlog had to apply it: 116 MiB in the simulator. It now stops applying until its disk has room. A member that is elected, with no other further on, still applies, since its group would otherwise stall.
+- A snapshot copied all the mail that a full disk had refused out of the arena: about 78 MiB. Refused mail now moves to held runs, which a snapshot shares, each time that a queue has grown by 1 MiB.
+  Moving short queues too made their footprint shift while nothing happened, which failed two tests in `MemoryBudgetTest`.

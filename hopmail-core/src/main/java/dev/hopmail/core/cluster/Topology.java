@@ -20,6 +20,7 @@ public final class Topology {
     private final Map<String, ClusterMap.Server> servers = new HashMap<>();
     private final Map<Integer, ClusterMap.Group> groups = new HashMap<>();
     private final Map<String, List<Integer>> depotsByServer = new HashMap<>();
+    private final Map<String, Integer> groupsByServer = new HashMap<>();
     private final HostIndex hosts;
     private final List<Integer> homes;
     private final List<Integer> depots;
@@ -42,6 +43,7 @@ public final class Topology {
         this.hosts = hosts;
         map.servers().forEach(server -> servers.put(server.name(), server));
         map.groups().forEach(group -> groups.put(group.id(), group));
+        map.groups().forEach(group -> group.members().forEach(server -> groupsByServer.merge(server, 1, Integer::sum)));
         homes = ids(ClusterMap.Kind.HOME);
         depots = ids(ClusterMap.Kind.DEPOT);
         depots.forEach(depot -> members(depot)
@@ -214,6 +216,11 @@ public final class Topology {
 
     public List<Integer> depots() {
         return depots;
+    }
+
+    /** Of how many groups that server is a member. */
+    public int groupsOn(String server) {
+        return groupsByServer.getOrDefault(server, 0);
     }
 
     /** The depots of which that server is a member. */

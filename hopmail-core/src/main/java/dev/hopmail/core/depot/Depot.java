@@ -325,6 +325,11 @@ public final class Depot implements Service<DepotRecord> {
     }
 
     @Override
+    public boolean cannotSpill() {
+        return state().cannotSpill();
+    }
+
+    @Override
     public long spilledBytes() {
         return state().spilledBytes();
     }

@@ -160,6 +160,19 @@ public final class Headroom {
         return elsewhere == 0 ? 0 : here + elsewhere;
     }
 
+    /** That member's share of what its server keeps for log entries. Until it has said, its budget is taken to be this one's. */
+    long logBytes(String member) {
+        Heard last = heard.get(member);
+        long serverBytes =
+                MemoryBudget.logBytes(last == null ? own.budget() : last.use().budget());
+        return serverBytes / Math.max(1, context.topology().groupsOn(member));
+    }
+
+    /** Whether this server has used all but a sixteenth of its budget. */
+    boolean nearlyFull() {
+        return own.others() + held.getAsLong() > own.budget() / 16 * 15;
+    }
+
     /** In steps, since each change is announced. */
     public long roughlyHeld() {
         long step = Math.max(1, budget() / 64);

@@ -117,7 +117,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         this.steadyClock = new SteadyClock(env, topology.depots().contains(group));
         this.standbyLinks = new StandbyLinks(leaders);
         this.batches = new Batches<>(this, service, state, cut);
-        this.headroom = new Headroom(this, memory, service::footprint, batches::pendingFootprint);
+        this.headroom = new Headroom(this, memory, this::footprint, batches::pendingFootprint);
         this.log = logs.create(env, new Fellows(), new Machine());
         this.freeze = new Freeze(env, log, this::closed);
         this.backups = new BackupDesk(this, log, state, cut, freeze);
@@ -174,6 +174,12 @@ public final class Member<R> implements Node, GroupContext<R> {
     @Override
     public long gatherNanos() {
         return gatherNanos;
+    }
+
+    /** Entries pass the log's own share while a leader's disk lags, since the others commit without it. */
+    private long footprint() {
+        return service.footprint()
+                + Math.max(0, log.cachedBytes() - headroom.logBytes(server) - batches.pendingFootprint());
     }
 
     private @Nullable String addressOf(String name) {
@@ -459,6 +465,11 @@ public final class Member<R> implements Node, GroupContext<R> {
     /** Only on this member's thread. */
     public LogStatus logStatus() {
         return log.status();
+    }
+
+    /** The heap that its log's entries take. Only on this member's thread. */
+    public long cachedLogBytes() {
+        return log.cachedBytes();
     }
 
     /** As {@link ServerAnswer.MemberStatus#passedOver}. Only on this member's thread. */
@@ -840,6 +851,16 @@ public final class Member<R> implements Node, GroupContext<R> {
         @Override
         public long copiedBytes() {
             return service.copiedBytes();
+        }
+
+        @Override
+        public long logBytes(String member) {
+            return headroom.logBytes(member);
+        }
+
+        @Override
+        public boolean full() {
+            return service.cannotSpill() && headroom.nearlyFull();
         }
 
         @Override

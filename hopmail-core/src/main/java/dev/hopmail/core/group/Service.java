@@ -147,6 +147,11 @@ public interface Service<R> {
         return 0;
     }
 
+    /** Whether its disk has refused mail that it would spill. */
+    default boolean cannotSpill() {
+        return false;
+    }
+
     /** For status. */
     default long agents() {
         return 0;

@@ -2,12 +2,14 @@ package dev.hopmail.core.log;
 
 import dev.hopmail.core.node.Env;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Brings the state machine up to the commit index, a little at a time so that a replay starves nothing else. */
 final class Applier {
     private static final int SLICES = 16;
     private static final long ASK_AGAIN_NANOS = 5_000_000;
+    private static final long FULL_NANOS = 100_000_000;
     /** Copying so many takes about as long as replaying one byte of ordinary entries. */
     private static final int COPIED_PER_LOG_BYTE = 64;
 
@@ -15,7 +17,9 @@ final class Applier {
     private final Env env;
     private final Storage storage;
     private final StateMachine machine;
+    private final String self;
     private final int stepBytes;
+    private final BooleanSupplier mustWait;
     private final ReplayPace pace;
     private final Runnable onApplied;
     private final LargeStep large;
@@ -32,7 +36,9 @@ final class Applier {
     // The machine holds part of a snapshot.
     private boolean restoring;
 
-    Applier(LocalLog log, Raft.Setup setup, ReplayPace pace, Runnable onApplied) {
+    Applier(LocalLog log, Raft.Setup setup, ReplayPace pace, BooleanSupplier mustWait, Runnable onApplied) {
+        this.self = setup.self();
+        this.mustWait = mustWait;
         this.log = log;
         this.pace = pace;
         this.env = setup.env();
@@ -75,6 +81,9 @@ final class Applier {
             restoring = true;
             machine.clear();
             restore(log.snapshot(), 0);
+        } else if (mustWait.getAsBoolean()) {
+            busy = true;
+            env.schedule(FULL_NANOS, this::resume);
         } else if (log.cached(applied + 1)) {
             applyCached();
         } else {
@@ -83,13 +92,21 @@ final class Applier {
         }
     }
 
+    private LogShare share() {
+        return new LogShare(machine.logBytes(self));
+    }
+
+    private int readBytes() {
+        return share().stepBytes(stepBytes);
+    }
+
     private void readNext(@Nullable Read begun) {
         if (begun != null && begun.from == applied + 1) {
             begun.applyWhenDone();
             return;
         }
-        long bytes = storage.bytesToRead(applied + 1, stepBytes);
-        if (!LargeStep.isLarge(bytes) || large.begin(bytes)) {
+        long bytes = storage.bytesToRead(applied + 1, readBytes());
+        if (!share().isLarge(bytes) || large.begin(bytes)) {
             new Read(applied + 1).applyWhenDone();
         } else {
             env.schedule(ASK_AGAIN_NANOS, this::resume);
@@ -126,7 +143,7 @@ final class Applier {
         if (!stopped
                 && next <= Math.min(commit, log.commit())
                 && !log.cached(next)
-                && !LargeStep.isLarge(storage.bytesToRead(next, stepBytes))) {
+                && !share().isLarge(storage.bytesToRead(next, readBytes()))) {
             ahead = new Read(next);
         }
         applySlice(entries, 0, commit);
@@ -171,7 +188,11 @@ final class Applier {
         if (stopped) {
             return;
         }
-        storage.readSnapshot(snapshot.index(), position, stepBytes, piece -> {
+        if (mustWait.getAsBoolean()) {
+            env.schedule(FULL_NANOS, () -> restore(snapshot, position));
+            return;
+        }
+        storage.readSnapshot(snapshot.index(), position, readBytes(), piece -> {
             if (piece.next() == Storage.Piece.GONE) {
                 busy = false;
                 starved = true;
@@ -203,7 +224,7 @@ final class Applier {
 
         Read(long from) {
             this.from = from;
-            log.read(from, stepBytes, found -> {
+            log.read(from, readBytes(), found -> {
                 entries = found;
                 if (awaited) {
                     applyRead(found, commit);

@@ -39,9 +39,9 @@ final class EntryArrays {
     }
 
     /** One from {@link #take} that no thread will read again. */
-    void giveBack(byte[] array) {
+    void giveBack(byte[] array, long mostBytes) {
         int bits = bitsFor(array.length);
-        if (bits <= MOST_BITS && spareBytes + footprint(array) <= MOST_SPARE_BYTES) {
+        if (bits <= MOST_BITS && spareBytes + footprint(array) <= Math.min(MOST_SPARE_BYTES, mostBytes)) {
             spare.get(bits - LEAST_BITS).addFirst(array);
             spareBytes += footprint(array);
         }

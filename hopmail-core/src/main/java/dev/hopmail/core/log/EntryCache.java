@@ -45,8 +45,8 @@ final class EntryCache {
     }
 
     /** Its bytes will be overwritten, so it must have been synced: until then the disk's thread may read them. */
-    void dropFirst() {
-        arrays.giveBack(get(first).data().array());
+    void dropFirst(long spareBytes) {
+        arrays.giveBack(get(first).data().array(), spareBytes);
         drop(first++);
     }
 

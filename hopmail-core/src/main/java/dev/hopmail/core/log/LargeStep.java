@@ -2,10 +2,10 @@ package dev.hopmail.core.log;
 
 import dev.hopmail.core.node.BytePool;
 import dev.hopmail.core.node.Env;
+import dev.hopmail.core.store.Footprint;
 
 /** A member's lease from its server's pool, for the steps of sending, receiving or applying that are too large for its own windows. */
 final class LargeStep {
-    private static final long LARGE_BYTES = 4 << 20;
     private static final long ROOM_BYTES = 32 << 20;
     /** For two other servers at once, so that one thin line holds up nobody else. */
     private static final long ARRIVING_BYTES = 52 << 20;
@@ -46,14 +46,11 @@ final class LargeStep {
         return pool.account("arriving entries");
     }
 
-    static boolean isLarge(long bytes) {
-        return bytes > LARGE_BYTES;
-    }
-
     /** Whether a large step may begin. If not, it must be asked for again soon. */
     boolean begin(long stepBytes) {
         bytes = stepBytes;
-        return account.lease(this, bytes, roomBytes, env.nanos());
+        return account.lease(
+                this, bytes + Footprint.padding(Math.clamp(bytes, 0, Integer.MAX_VALUE)), roomBytes, env.nanos());
     }
 
     /** Keeps the lease of one that takes long. */

@@ -360,15 +360,20 @@ final class LocalLog {
         return entries;
     }
 
+    /** The heap that its cached entries take, synced or not. */
+    long cachedBytes() {
+        return cache.bytes();
+    }
+
     /** Gives back memory that a burst left behind. */
     void trim() {
         cache.trim();
     }
 
     /** Lets go of synced entries that are no longer needed, and of needed ones past the limit. */
-    void evict(long unneededThrough, int limitBytes) {
+    void evict(long unneededThrough, long limitBytes, long spareBytes) {
         while (cache.firstIndex() <= synced && (cache.firstIndex() <= unneededThrough || cache.bytes() > limitBytes)) {
-            cache.dropFirst();
+            cache.dropFirst(spareBytes);
         }
     }
 }

@@ -201,7 +201,16 @@ final class Peer {
     }
 
     private int frameBytes() {
-        return (int) Math.min(replica.tuning.frameBytes(), windowBytes);
+        return share().stepBytes((int) Math.min(replica.tuning.frameBytes(), windowBytes));
+    }
+
+    /** Both servers hold what is on its way, so the tighter one decides. */
+    private LogShare share() {
+        return new LogShare(Math.min(replica.machine.logBytes(name), replica.machine.logBytes(replica.self)));
+    }
+
+    private long window() {
+        return Math.min(windowBytes, share().windowBytes());
     }
 
     private void rewind(long agreed) {
@@ -255,7 +264,7 @@ final class Peer {
             askRoom(roomAskedFor);
         }
         if (transfer != null) {
-            transfer.advance(windowBytes);
+            transfer.advance(window());
         } else if (!probing && next <= log.lastIndex() && !(mayGather && gathers())) {
             gatheringSince = replica.env.nanos();
             gatheringFromBytes = log.appendedBytes();
@@ -302,8 +311,8 @@ final class Peer {
         while (streaming()
                 && !reading
                 && next <= log.lastIndex()
-                && inFlightBytes < windowBytes
-                && replica.network.backlogBytes(name) < tuning.windowBytes()) {
+                && inFlightBytes < window()
+                && replica.network.backlogBytes(name) < Math.min(tuning.windowBytes(), share().windowBytes())) {
             if (next <= log.base()) {
                 sendSnapshot();
             } else if (log.cached(next)) {
@@ -321,7 +330,7 @@ final class Peer {
     }
 
     private boolean maySend(long bytes) {
-        if (!LargeStep.isLarge(bytes)) {
+        if (!share().isLarge(bytes)) {
             return true;
         } else if (largeThrough != 0 || !large.begin(bytes)) {
             return false;

@@ -174,6 +174,11 @@ public final class Raft implements ReplicatedLog {
     }
 
     @Override
+    public long cachedBytes() {
+        return replica().log.cachedBytes();
+    }
+
+    @Override
     public long commitIndex() {
         return replica().log.commit();
     }

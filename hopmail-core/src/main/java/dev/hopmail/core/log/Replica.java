@@ -67,7 +67,7 @@ final class Replica {
         lastTickNanos = env.nanos();
         log = new LocalLog(storage, disk, founders, () -> role().synced());
         lastIndexAtStart = log.lastIndex();
-        applier = new Applier(log, setup, new ReplayPace(this), () -> role().applied());
+        applier = new Applier(log, setup, new ReplayPace(this), this::mustWaitForRoom, () -> role().applied());
         snapshots = new Snapshots(log, applier, setup);
         committed = new CommittedLog(log, snapshots, setup);
         copied = storage.copied() || log.roll().held();
@@ -99,6 +99,17 @@ final class Replica {
 
     long term() {
         return log.ballot().term();
+    }
+
+    LogShare shareOf(String member) {
+        return new LogShare(machine.logBytes(member));
+    }
+
+    /** A member that keeps up is never sent more than it has room for. One that catches up was not asked. */
+    private boolean mustWaitForRoom() {
+        return machine.full()
+                && (applier.replaying() || role.leadersCommit().orElse(0) > log.lastIndex())
+                && !role.mustApply();
     }
 
     Role role() {
@@ -203,7 +214,11 @@ final class Replica {
     void flush() {
         role.flush();
         log.flush(role instanceof Leader && log.roll().voters().size() > 1);
-        log.evict(Math.min(applier.applied(), role.sentThrough()), tuning.cacheBytes());
+        LogShare share = shareOf(self);
+        log.evict(
+                Math.min(applier.applied(), role.sentThrough()),
+                Math.min(tuning.cacheBytes(), share.cacheBytes()),
+                share.spareBytes());
     }
 
     void receive(String member, LogFrame frame) {
@@ -294,8 +309,16 @@ final class Replica {
         return applier.replaying() && applier.applied() < Math.max(log.commit(), lastIndexAtStart);
     }
 
+    private String waitingFor() {
+        if (!storage.fault().isEmpty()) {
+            return self + LogStatus.DISK_FAILS + storage.fault();
+        }
+        return mustWaitForRoom()
+                ? self + " cannot catch up until its disk has room for the mail that waits"
+                : role.waitingFor();
+    }
+
     LogStatus status() {
-        String fault = storage.fault();
         return new LogStatus(
                 term(),
                 Objects.requireNonNullElse(role.leader(), ""),
@@ -307,7 +330,7 @@ final class Replica {
                 log.lastIndex(),
                 applier.applied(),
                 log.appendedBytes(),
-                fault.isEmpty() ? role.waitingFor() : self + LogStatus.DISK_FAILS + fault,
+                waitingFor(),
                 standing.knownLoss(),
                 role.unheard(),
                 replays() ? List.of(self) : role.farBehind(),

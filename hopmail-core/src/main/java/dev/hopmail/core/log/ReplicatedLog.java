@@ -86,6 +86,9 @@ public interface ReplicatedLog {
     /** To use at once, since it is of this boot. */
     CommittedLog committed();
 
+    /** The heap that its entries take. */
+    long cachedBytes();
+
     long lastIndex();
 
     /** The last entry that is on this member's disk. */

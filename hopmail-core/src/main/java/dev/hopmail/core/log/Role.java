@@ -30,6 +30,11 @@ sealed interface Role permits Follower, Candidate, Leader {
         return List.of();
     }
 
+    /** Whether the group has nobody else to serve it, so that this member must apply its log whatever room it has. */
+    default boolean mustApply() {
+        return false;
+    }
+
     default void flush() {}
 
     /** More of the local log is durable. */

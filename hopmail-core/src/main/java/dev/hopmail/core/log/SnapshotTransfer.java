@@ -143,7 +143,7 @@ final class SnapshotTransfer {
             reading = false;
             long bytes =
                     piece.chunks().stream().mapToLong(chunk -> chunk.length).sum();
-            largeBytes = LargeStep.isLarge(bytes) ? bytes : 0;
+            largeBytes = replica.shareOf(replica.self).isLarge(bytes) ? bytes : 0;
             stored = largeBytes == 0 || large.begin(largeBytes) ? piece : null;
         });
     }

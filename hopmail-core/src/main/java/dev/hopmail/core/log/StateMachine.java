@@ -39,6 +39,16 @@ public interface StateMachine {
         return 0;
     }
 
+    /** The heap that log entries may take on that member, which may be this one. */
+    default long logBytes(String member) {
+        return Long.MAX_VALUE;
+    }
+
+    /** Whether its heap is nearly full of mail that its disk has refused, so that a backlog must wait in the log. */
+    default boolean full() {
+        return false;
+    }
+
     /** Those that it shares with the other machines in its heap. */
     default BytePool pool() {
         return BytePool.unlimited();

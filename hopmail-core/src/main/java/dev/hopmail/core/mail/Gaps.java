@@ -97,8 +97,8 @@ final class Gaps {
         return after(agent, before);
     }
 
-    /** As {@link Spillable#spillSome}. Unsent entries join the gap before them, or make a new one if they are enough. */
-    static boolean spillSome(MailHeader agent) {
+    /** As {@link Spillable#spillSome}, or else {@link Spillable#holdSome}. Unsent entries join the gap before them, or make a new one if they are enough. */
+    static boolean spillSome(MailHeader agent, boolean toDisk) {
         Arena arena = agent.store.arena;
         Spiller spiller = agent.store.spiller;
         // The row of unsent entries that ends at the present block.
@@ -108,7 +108,7 @@ final class Gaps {
         for (int address = agent.oldestEntry; address != NONE; address = StoredEntry.next(arena, address)) {
             StoredEntry block = new StoredEntry(arena, address);
             boolean gap = StoredEntry.isGap(arena, address);
-            if (gap && of(agent, address).spillHeld()) {
+            if (gap && toDisk && of(agent, address).spillHeld()) {
                 return true;
             } else if (gap || block.isSent()) {
                 before = address;
@@ -123,14 +123,15 @@ final class Gaps {
             }
         }
         if (count == 0
+                || (!toDisk && footprint < 2L * spiller.runBytes)
                 || (footprint < Math.min(spiller.longBytes, spiller.runBytes) && !StoredEntry.isGap(arena, before))) {
             return false;
         }
-        spillAfter(agent, before, count);
+        spillAfter(agent, before, count, toDisk);
         return true;
     }
 
-    private static void spillAfter(MailHeader agent, int before, int most) {
+    private static void spillAfter(MailHeader agent, int before, int most, boolean toDisk) {
         Arena arena = agent.store.arena;
         Spiller spiller = agent.store.spiller;
         Out blocks = spiller.blocks();
@@ -142,7 +143,11 @@ final class Gaps {
         }
         boolean joins = StoredEntry.isGap(arena, before);
         Stretches entries = joins ? of(agent, before) : new Stretches(spiller, true);
-        if (entries.spill(Run.take(blocks))) {
+        Run run = Run.take(blocks);
+        if (!toDisk) {
+            entries.hold(run);
+        }
+        if (!toDisk || entries.spill(run)) {
             boolean wasNext = agent.oldestUnsent == after(agent, before);
             int gap = joins ? before : insertGapAfter(agent, before, entries);
             for (; count > 0; count--) {

@@ -95,7 +95,13 @@ public abstract class MailHeader extends Spillable {
     @Override
     final boolean spillSome() {
         outbox().enqueueLong();
-        return Gaps.spillSome(this);
+        return Gaps.spillSome(this, true);
+    }
+
+    @Override
+    final boolean holdSome() {
+        outbox().enqueueLong();
+        return Gaps.spillSome(this, false);
     }
 
     @Override

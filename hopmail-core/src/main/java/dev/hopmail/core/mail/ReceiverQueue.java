@@ -140,22 +140,46 @@ public final class ReceiverQueue extends Spillable {
             return true;
         }
         Out blocks = spiller().blocks();
+        int until = gather(blocks);
+        if (letters.spill(Run.take(blocks))) {
+            spilled = letters;
+            freeUntil(until);
+        }
+        return true;
+    }
+
+    @Override
+    boolean holdSome() {
+        long inArena = footprint - (spilled == null ? 0 : spilled.footprint());
+        if (inArena < 2L * spiller().runBytes) {
+            return false;
+        }
+        Out blocks = spiller().blocks();
+        int until = gather(blocks);
+        spilled = spilled == null ? new Stretches(spiller(), true) : spilled;
+        spilled.hold(Run.take(blocks));
+        freeUntil(until);
+        return true;
+    }
+
+    /** Copies a run of its oldest letters in the arena, and gives the place after them. */
+    private int gather(Out blocks) {
         int until = head;
         while (until < end && spiller().gather(new StoredEntry(arena(), addresses[until]), blocks)) {
             until++;
         }
-        if (letters.spill(Run.take(blocks))) {
-            spilled = letters;
-            for (; head < until; head++) {
-                arena().free(addresses[head], new StoredEntry(arena(), addresses[head]).length());
-            }
-            if (head == end) {
-                addresses = new int[2];
-                head = 0;
-                end = 0;
-            }
+        return until;
+    }
+
+    private void freeUntil(int until) {
+        for (; head < until; head++) {
+            arena().free(addresses[head], new StoredEntry(arena(), addresses[head]).length());
         }
-        return true;
+        if (head == end) {
+            addresses = new int[2];
+            head = 0;
+            end = 0;
+        }
     }
 
     long runs() {

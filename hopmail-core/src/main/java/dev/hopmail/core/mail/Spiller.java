@@ -4,7 +4,11 @@ import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.node.SpillDisk;
 import dev.hopmail.core.store.SpillFile;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
@@ -17,6 +21,9 @@ public final class Spiller {
     private static final int LEAST_LOADED_BYTES = 256 << 10;
     private static final int VISIT_BYTES = 64;
     private static final int RETRY_BYTES = 1 << 20;
+    /** A snapshot can afford to copy this much of one queue. */
+    static final int HOLD_BYTES = 1 << 20;
+
     private static final long MOST_READ_BYTES = 64 << 20;
     private static final int TICKS_PER_SECOND = 100;
     private static final int TICKS_PER_PRUNING = 10 * TICKS_PER_SECOND;
@@ -45,6 +52,11 @@ public final class Spiller {
     private final LongSupplier mailInHeap;
     private final LinkedHashMap<Integer, Run> lastRead = new LinkedHashMap<>(16, 0.75f, true);
     private final ArrayDeque<Waiting> line = new ArrayDeque<>();
+    /** How much each has grown while the disk refused mail, since it was last due to hold some. */
+    private final Map<Spillable, Long> refusedGrowth = new HashMap<>();
+
+    private final Set<Spillable> toHold = new LinkedHashSet<>();
+
     private Out gathered = new Out(0);
     private long readBytes;
     /** The part of {@link #heldBytes} that takes no heap, since its run has another holder, as during a snapshot. */
@@ -58,6 +70,7 @@ public final class Spiller {
     private long ticks;
     private long readAtTick;
     private boolean squeezed;
+    private boolean refused;
 
     Spiller(SpillDisk disk, LongSupplier mailInHeap) {
         this.disk = disk;
@@ -74,6 +87,10 @@ public final class Spiller {
             line.add(new Waiting(owner, grown));
         }
         grown += footprint;
+        if (refused && refusedGrowth.merge(owner, footprint, Long::sum) >= HOLD_BYTES) {
+            refusedGrowth.remove(owner);
+            toHold.add(owner);
+        }
     }
 
     /** A run that is not yet spilled has one more holder, or one fewer. */
@@ -109,6 +126,20 @@ public final class Spiller {
                 line.remove().owner().inLine = false;
             }
         }
+        refused &= mailInHeap.getAsLong() > cacheBytes;
+        for (long held = 0; !toHold.isEmpty() && held < mostBytes; ) {
+            Spillable owner = toHold.iterator().next();
+            long before = heldBytes;
+            if (!refused || !owner.holdSome()) {
+                toHold.remove(owner);
+            }
+            held += heldBytes - before + VISIT_BYTES;
+        }
+    }
+
+    /** Whether the disk refused the last run, and mail is beyond the cache. */
+    public boolean refused() {
+        return refused && mailInHeap.getAsLong() > cacheBytes();
     }
 
     private long cacheBytes() {
@@ -120,6 +151,7 @@ public final class Spiller {
             waiting.owner().inLine = waiting.owner().maySpill();
             return !waiting.owner().inLine;
         });
+        refusedGrowth.keySet().removeIf(owner -> !refused || !owner.inLine);
         pruneAt = 2 * line.size() + LEAST_PRUNED;
     }
 
@@ -164,7 +196,8 @@ public final class Spiller {
     /** As {@link SpillFile#write}. */
     int write(byte[] bytes) {
         int run = file.write(bytes, 0, bytes.length);
-        if (run == SpillFile.NONE) {
+        refused = run == SpillFile.NONE;
+        if (refused) {
             retryAt = grown + Math.max(RETRY_BYTES, bytes.length);
         }
         return run;

@@ -107,7 +107,7 @@ final class Stretches {
         }
     }
 
-    private void hold(Run run) {
+    void hold(Run run) {
         Stretch stretch = new Stretch(run, 0, run.size());
         stretch.held = run;
         add(stretch);
@@ -310,10 +310,11 @@ final class Stretches {
         other.all().forEach(stretch -> add(pinned(new Stretch(stretch))));
     }
 
-    /** Takes out the runs at its end that are held, and gives their entries. */
+    /** Takes out the runs at its end that are held, and gives their entries. They stay if the disk has refused many. */
     Stream<StoredEntry> takeHeldEnd() {
+        boolean stay = spiller.refused() && heldBytes >= Spiller.HOLD_BYTES;
         int from = list.size();
-        while (from > head && list.get(from - 1).held != null) {
+        while (!stay && from > head && list.get(from - 1).held != null) {
             from--;
         }
         return cut(from).stream().flatMap(this::entriesOf);

@@ -28,6 +28,11 @@ public final class MemoryBudget {
         return bytes;
     }
 
+    /** The heap that a server with that budget keeps, beyond it, for all its members' log entries. */
+    public static long logBytes(long budget) {
+        return Math.min(WORKING_BYTES / 4, budget / 2) + budget / 8;
+    }
+
     /** How much mail its depots keep in the heap between them, before long queues spill. */
     public long mailCacheBytes() {
         return Math.min(bytes / 6, MOST_MAIL_CACHE_BYTES);

@@ -16,7 +16,7 @@ class EntryArraysTest {
         cache.add(new LogEntry(1, false, new byte[MIB]));
 
         assertThat(cache.bytes()).isGreaterThanOrEqualTo(2 * MIB);
-        cache.dropFirst();
+        cache.dropFirst(Long.MAX_VALUE);
         assertThat(cache.bytes()).isZero();
     }
 
@@ -24,7 +24,7 @@ class EntryArraysTest {
     void soDoesASpareArray() {
         EntryArrays arrays = new EntryArrays();
         List<byte[]> first = Stream.generate(() -> arrays.take(MIB)).limit(12).toList();
-        first.forEach(arrays::giveBack);
+        first.forEach(array -> arrays.giveBack(array, Long.MAX_VALUE));
 
         assertThat(Stream.generate(() -> arrays.take(MIB))
                         .limit(12)

@@ -6,6 +6,7 @@ import dev.hopmail.api.StateKey;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.group.Member;
 import dev.hopmail.core.parcel.Fragment;
 import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.parcel.Position;
@@ -13,6 +14,7 @@ import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.World;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -335,7 +337,7 @@ class StreamedParcelTest {
         rig.until(() -> isIn(target));
     }
 
-    @KnownIssue
+    @Test
     void soDoesOneThatWasDownMeanwhile() {
         shrinkServers();
         createLaden(32);
@@ -345,11 +347,21 @@ class StreamedParcelTest {
         rig.until(() -> isIn(target));
 
         rig.cluster.restart(full.withoutSpill().machine());
-        long peak = peakOf(full);
-        ExpectedFailure.rightBehaviour(() -> assertThat(peak).isLessThan(BUDGET));
+        assertThat(peakOf(full)).isLessThan(BUDGET);
+        Member<?> member = Objects.requireNonNull(full.members().get(target)).member();
+        assertThat(member.logStatus().waitingFor()).contains("until its disk has room");
+
+        full.spill().full(false);
+        rig.until(() ->
+                Objects.requireNonNull(full.members().get(target)).agents().anyMatch(agent -> agent.name.equals("a")));
+        assertThat(member.logStatus().waitingFor()).isEmpty();
+        // Large reads are refused until it has spilled what it held.
+        rig.until(() -> member.headroom().spare() > BUDGET / 2);
+        rig.runSeconds(0.1);
+        assertAllIsThereOnceAndInOrder();
     }
 
-    @KnownIssue
+    @Test
     void soDoesOneWhoseSnapshotHasAnAgentWithALongBacklog() {
         shrinkServers();
         createLaden(6);
@@ -362,8 +374,7 @@ class StreamedParcelTest {
 
         rig.onDisksOf(source, disk -> disk.snapshotEvery(1));
         var _ = rig.sender.send("bystander-" + source, "note");
-        long peak = peakOf(full);
-        ExpectedFailure.rightBehaviour(() -> assertThat(peak).isLessThan(BUDGET));
+        assertThat(peakOf(full)).isLessThan(BUDGET);
     }
 
     @Test

@@ -221,6 +221,10 @@ public final class DepotState {
         return totals.mail.spiller.spilledBytes();
     }
 
+    public boolean cannotSpill() {
+        return totals.mail.spiller.refused();
+    }
+
     /** For a replay that has no more use for them, but may have for its parcels. */
     public void dropAgents() {
         List.copyOf(agents).forEach(this::remove);
