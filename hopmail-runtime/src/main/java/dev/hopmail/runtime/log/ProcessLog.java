@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /** Puts all that a long-running process prints or logs behind queues, so that a reader that stalls stops none of its work. */
 public final class ProcessLog {
-    private static final Duration LAST_LINES_PATIENCE = Duration.ofSeconds(1);
+    static final Duration LAST_LINES_PATIENCE = Duration.ofSeconds(1);
     private static final List<LogQueue> QUEUES = new CopyOnWriteArrayList<>();
 
     private ProcessLog() {}
@@ -30,7 +30,7 @@ public final class ProcessLog {
         Runtime.getRuntime().addShutdownHook(new Thread(ProcessLog::flush, "last-lines"));
     }
 
-    private static PrintStream queued(String name, PrintStream destination) {
+    static PrintStream queued(String name, PrintStream destination) {
         QueuedStream stream = new QueuedStream(name, destination);
         QUEUES.add(stream.queue);
         return new PrintStream(stream, false, destination.charset());
@@ -56,12 +56,17 @@ public final class ProcessLog {
     /** Before the process ends. It waits a second at most, so that a stalled reader cannot keep the process alive. */
     public static void flush() {
         long deadline = System.nanoTime() + LAST_LINES_PATIENCE.toNanos();
+        // An interrupt may be the very failure that the last lines report.
+        boolean interrupted = Thread.interrupted();
         try {
             // Appenders first, since they may write to a standard stream.
             for (LogQueue queue : QUEUES.reversed()) {
                 var _ = queue.awaitWritten(Duration.ofNanos(deadline - System.nanoTime()));
             }
         } catch (InterruptedException _) {
+            interrupted = true;
+        }
+        if (interrupted) {
             Thread.currentThread().interrupt();
         }
     }

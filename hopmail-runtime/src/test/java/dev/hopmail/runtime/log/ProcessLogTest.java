@@ -23,6 +23,14 @@ final class ProcessLogTest {
     private final CompletableFuture<Void> stalled = new CompletableFuture<>();
     private final CompletableFuture<Void> resumed = new CompletableFuture<>();
 
+    private final ByteArrayOutputStream read = new ByteArrayOutputStream() {
+        @Override
+        public synchronized void write(byte[] bytes, int offset, int length) {
+            stall();
+            super.write(bytes, offset, length);
+        }
+    };
+
     private void stall() {
         stalled.complete(null);
         resumed.join();
@@ -30,13 +38,6 @@ final class ProcessLogTest {
 
     @Test
     void aStalledReaderCostsTheOldestLinesAndIsToldHowMany() throws InterruptedException {
-        ByteArrayOutputStream read = new ByteArrayOutputStream() {
-            @Override
-            public synchronized void write(byte[] bytes, int offset, int length) {
-                stall();
-                super.write(bytes, offset, length);
-            }
-        };
         QueuedStream stream = new QueuedStream("test", new PrintStream(read, false, UTF_8));
         PrintStream log = new PrintStream(stream, false, UTF_8);
         log.print("half a line");
@@ -57,6 +58,22 @@ final class ProcessLogTest {
                 .isEqualTo(IntStream.range(dropped, LINES)
                         .mapToObj(line -> "line " + line)
                         .toList());
+    }
+
+    @Test
+    void aThreadThatWasInterruptedStillWaitsForTheLastLines() {
+        ProcessLog.queued("test", new PrintStream(read, false, UTF_8)).print("why it ends");
+        stalled.join();
+
+        long began = System.nanoTime();
+        Thread.currentThread().interrupt();
+        ProcessLog.flush();
+        boolean stillInterrupted = Thread.interrupted();
+        Duration waited = Duration.ofNanos(System.nanoTime() - began);
+        resumed.complete(null);
+
+        assertThat(waited).isGreaterThanOrEqualTo(ProcessLog.LAST_LINES_PATIENCE);
+        assertThat(stillInterrupted).isTrue();
     }
 
     @Test
