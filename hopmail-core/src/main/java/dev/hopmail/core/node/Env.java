@@ -36,6 +36,11 @@ public interface Env extends Executor {
         return Integer.MAX_VALUE;
     }
 
+    /** How many handshakes this process has completed with callers, for all its nodes. */
+    default long handshakesAnswered() {
+        return 0;
+    }
+
     /** Differs with each start of a process, since boot ids and tokens are drawn from it. */
     RandomGenerator random();
 

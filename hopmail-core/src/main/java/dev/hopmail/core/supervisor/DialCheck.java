@@ -28,7 +28,7 @@ final class DialCheck {
     private boolean trying;
     private long tryingSince;
     private long failedBeats;
-    private boolean starved;
+    private boolean busy;
     private boolean prompt;
     private long probationEnds;
 
@@ -40,9 +40,10 @@ final class DialCheck {
         heardAt = probationEnds;
     }
 
-    /** It has answered on a link that was open already, and named its worst recent stall. */
-    void heard(long stallNanos) {
-        starved = stallNanos >= STARVED_NANOS;
+    /** It has answered on a link that was open already, and said how busy it is. */
+    void heard(RosterFrame.Pong pong) {
+        // In a crowd a dial waits its turn, and an election would only add to the crowd.
+        busy = pong.stallNanos() >= STARVED_NANOS || pong.crowded();
         if (silent()) {
             giveUp();
         }
@@ -50,7 +51,7 @@ final class DialCheck {
     }
 
     /** A server that is down, cut off or starved is judged by elections. It may also be this one that stood still. */
-    private boolean silent() {
+    boolean silent() {
         return env.nanos() - heardAt > PROMPT_NANOS;
     }
 
@@ -60,7 +61,7 @@ final class DialCheck {
             giveUp();
             return;
         }
-        failedBeats = !trying ? 0 : failedBeats + (starved ? 0 : 1);
+        failedBeats = !trying ? 0 : failedBeats + (busy ? 0 : 1);
         if (link == null && now - dialAt >= 0) {
             tryingSince = trying ? tryingSince : now;
             trying = true;

@@ -128,7 +128,12 @@ final class LineMonitor {
         RoundTrips trips = fellows.get(link.peer().name());
         int losses = trips == null ? 0 : trips.losses.ownLately(env.nanos());
         link.send(new RosterFrame.Pong(
-                ping.sentAt(), surge.trafficPerSecond(), lateness.quantile(1), losses, watchdog.stuckToReport()));
+                ping.sentAt(),
+                surge.trafficPerSecond(),
+                lateness.quantile(1),
+                losses,
+                watchdog.stuckToReport(),
+                watchdog.crowded()));
     }
 
     void answered(Link link, RosterFrame.Pong pong) {

@@ -21,6 +21,8 @@ import java.util.stream.Collectors;
  */
 public final class Watchdog {
     private static final int STUCK_BEATS = (int) (Verdict.STUCK_NANOS / RosterFrame.HEARTBEAT_NANOS);
+    /** In one beat, and so 20 a second. That is more than its fellows' own dials, and far less than one thread can do. */
+    private static final int CROWD_HANDSHAKES = 4;
 
     /**
      * How this server's own members are.
@@ -42,6 +44,8 @@ public final class Watchdog {
 
     private final Set<Integer> stalled = new TreeSet<>();
     private List<Integer> stuck = List.of();
+    private long handshakes;
+    private boolean crowded;
 
     Watchdog(Env env, Members members) {
         this.env = env;
@@ -58,6 +62,8 @@ public final class Watchdog {
         if (env.levels().has(Feature.HEALTH_CHECKS)) {
             dials.forEach((name, dial) -> dial.beat(addresses.getOrDefault(name, "")));
         }
+        stuckElsewhere.keySet().removeAll(those(DialCheck::silent));
+        countHandshakes();
         ServerHealth others = new ServerHealth(
                 those(DialCheck::fails),
                 those(DialCheck::failedLately),
@@ -78,6 +84,17 @@ public final class Watchdog {
             env.log("this server's members of groups " + stuck + " are stuck: their loops take no steps");
         }
         return new Verdict(env.nanos(), stuck, List.copyOf(stalled));
+    }
+
+    private void countHandshakes() {
+        long before = handshakes;
+        handshakes = env.handshakesAnswered();
+        crowded = handshakes - before >= CROWD_HANDSHAKES;
+    }
+
+    /** Whether this server is taking in many callers, so that one which must wait has not been shut out. */
+    boolean crowded() {
+        return crowded && env.levels().has(Feature.HEALTH_CHECKS);
     }
 
     /** On the member's thread. */
@@ -113,12 +130,11 @@ public final class Watchdog {
         }
         stuckElsewhere.put(link.peer().name(), pong.stuck());
         boolean own = dial.answeredOn(link);
-        dial.heard(pong.stallNanos());
+        dial.heard(pong);
         return own;
     }
 
     void closed(Link link) {
         dials.values().forEach(dial -> dial.closed(link));
-        stuckElsewhere.remove(link.peer().name());
     }
 }

@@ -40,6 +40,11 @@ final class Reception implements TlsConnection.Owner {
     }
 
     @Override
+    public void handshaken() {
+        network.handshakesAnswered.incrementAndGet();
+    }
+
+    @Override
     public void closedByPeer() {
         deadline.cancel(false);
     }

@@ -104,6 +104,15 @@ final class NetworkTest {
     }
 
     @Test
+    void aServerCountsTheHandshakesThatItAnswers() throws Exception {
+        openLink();
+        openLink();
+
+        assertThat(server.loop("other").handshakesAnswered()).isEqualTo(2);
+        assertThat(hostNetwork.loop("other").handshakesAnswered()).isZero();
+    }
+
+    @Test
     void aHostsFramesThatWaitForTheNextBurstBringOneAbout() throws Exception {
         Link link = openLink();
         member.hostsMayWait = true;

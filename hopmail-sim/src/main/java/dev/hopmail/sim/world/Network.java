@@ -61,6 +61,8 @@ public final class Network {
     private final long farNanos;
     private final Map<String, SimMachine> listeners = new HashMap<>();
     private final List<SimMachine> withoutNewLinks = new ArrayList<>();
+    private final Map<SimMachine, Long> handshakeNanos = new HashMap<>();
+    private final Map<SimMachine, Long> shakingHandsUntil = new HashMap<>();
     private final List<Cut> cuts = new ArrayList<>();
     private final Set<SimLink> stalled = new LinkedHashSet<>();
     private final Map<SimMachine, Long> detours = new HashMap<>();
@@ -171,6 +173,18 @@ public final class Network {
         return () -> withoutNewLinks.remove(machine);
     }
 
+    /** That machine answers its callers' handshakes one after another, and each takes so long. Its nodes run as ever. */
+    public void slowHandshakes(SimMachine machine, long nanos) {
+        handshakeNanos.put(machine, nanos);
+    }
+
+    private long queueForHandshake(SimMachine machine) {
+        long done = Math.max(world.now(), shakingHandsUntil.getOrDefault(machine, 0L))
+                + handshakeNanos.getOrDefault(machine, 0L);
+        shakingHandsUntil.put(machine, done);
+        return done - world.now();
+    }
+
     private static List<String> names(Collection<SimMachine> machines) {
         return machines.stream().map(SimMachine::name).toList();
     }
@@ -181,7 +195,9 @@ public final class Network {
         SimLink link = new SimLink(world, this, caller, remote, expected, group);
         SimMachine local = caller.process().machine();
         long deadline = world.now() + CONNECT_TIMEOUT_NANOS;
-        world.after(delay(local, remote) + delay(remote, local), () -> handshake(link, local, remote, deadline));
+        world.after(
+                delay(local, remote) + delay(remote, local) + queueForHandshake(remote),
+                () -> handshake(link, local, remote, deadline));
         return link;
     }
 
@@ -208,6 +224,7 @@ public final class Network {
                 || acceptor == null) {
             link.fail();
         } else {
+            process.handshakesAnswered++;
             link.join(acceptor);
         }
     }

@@ -91,6 +91,11 @@ public final class SimNode implements LinkOwner {
     }
 
     @Override
+    public long handshakesAnswered() {
+        return process.handshakesAnswered;
+    }
+
+    @Override
     public Levels levels() {
         return process.levels();
     }

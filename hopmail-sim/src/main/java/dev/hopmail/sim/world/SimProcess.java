@@ -29,6 +29,7 @@ public final class SimProcess {
     private long pausedUntil;
     private long sleptNanos;
     private long asleepUntil;
+    long handshakesAnswered;
 
     SimProcess(World world, Network network, SimMachine machine, Identity identity, int driftPerThousand, Era era) {
         this.world = world;

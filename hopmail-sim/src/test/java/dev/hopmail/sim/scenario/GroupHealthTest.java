@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.node.Link;
 import dev.hopmail.core.supervisor.Watchdog;
 import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.SimNode;
 import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +86,26 @@ class GroupHealthTest {
     }
 
     @Test
+    void aLeaderThatWorksThroughACrowdOfCallersStays() {
+        SimNode caller = running(follower()).thread();
+        String name = leader.machine().name();
+        String address =
+                Objects.requireNonNull(rig.cluster.topology().server(name)).address();
+        rig.network.slowHandshakes(leader.machine(), 10 * World.MILLI);
+
+        // A queue of 8 s, which is kept that long for half a minute.
+        for (int second = 0; second < 30; second++) {
+            int callers = second == 0 ? 800 : 100;
+            caller.execute(
+                    () -> IntStream.range(0, callers).forEach(_ -> caller.connect(name, address, Link.SUPERVISOR)));
+            rig.runSeconds(1);
+        }
+
+        assertThat(term()).isEqualTo(term);
+        assertThat(alertsOf(follower())).isEmpty();
+    }
+
+    @Test
     void itStaysWhileNoOtherServerIsBetterOff() {
         rig.cluster.servers().forEach(server -> rig.network.blockNewLinks(server.machine()));
         rig.runSeconds(40);
@@ -129,6 +152,21 @@ class GroupHealthTest {
 
         rig.runSeconds(5);
         assertThat(verdictOf(leader).stuck()).isEmpty();
+        assertThat(alertsOf(follower())).isEmpty();
+    }
+
+    @Test
+    void theAlertOfAStuckLoopDoesNotFlicker() {
+        running(leader).thread().stall(40 * World.SECOND);
+        rig.runSeconds(12);
+
+        for (int tenths = 0; tenths < 200; tenths++) {
+            assertThat(alertsOf(follower()))
+                    .containsExactly("member-stuck " + leader.machine().name());
+        }
+
+        leader.machine().cutPower();
+        rig.runSeconds(3);
         assertThat(alertsOf(follower())).isEmpty();
     }
 

@@ -110,6 +110,7 @@ public sealed interface RosterFrame extends Frame {
      * @param stallNanos its worst stall
      * @param losses how many of its own pings on this line were lost
      * @param stuck the groups whose loops are stuck on it
+     * @param crowded whether it is busy with many callers' handshakes
      */
     @Tag(116)
     record Pong(
@@ -117,7 +118,9 @@ public sealed interface RosterFrame extends Frame {
             long trafficBytes,
             long stallNanos,
             int losses,
-            @Since(8) List<Integer> stuck) implements RosterFrame, Control {}
+            @Since(8) List<Integer> stuck,
+            @Since(8) boolean crowded)
+            implements RosterFrame, Control {}
 
     /** A server of 0.6.0 asks this before it gives up a promise to a restore. It gets no answer, and so keeps its promise. */
     @Tag(117)
