@@ -8,6 +8,6 @@
 
 **Fix.** A class's methods are compared with the handlers that need a level.
 
-**Test.** `ApiUseTest.aJarNeedsOnlyTheLevelOfWhatItNames`, with `RollingUpgradeTest` for the refusal. They replace the tester's script, which needed a running cluster at level 5.
+**Test.** `ApiUseTest.aJarNeedsOnlyTheLevelOfWhatItNames`, with `RollingUpgradeTest` for the refusal. The script of this name shows the refusal in a real upgrade, with a call of level 8, since that level adds no handler.
 
 **Cost.** None.
