@@ -10,25 +10,17 @@
       <fileMode>0755</fileMode>
     </file>
     <file>
+      <source>../scripts/find-jdk.sh</source>
+      <outputDirectory>scripts</outputDirectory>
+    </file>
+    <file>
       <source>${project.build.directory}/generated-sources/license/THIRD-PARTY.txt</source>
     </file>
   </files>
   <fileSets>
     <fileSet>
-      <directory>..</directory>
+      <directory>${project.build.directory}/manual</directory>
       <outputDirectory/>
-      <includes>
-        <include>CHANGELOG.md</include>
-        <include>README.md</include>
-        <include>deploy/**</include>
-        <include>docs/**</include>
-        <include>experiments/**</include>
-        <include>faults/**</include>
-        <include>hopmail-verify/README.md</include>
-        <include>journal/**</include>
-        <include>scripts/find-jdk.sh</include>
-        <include>workloads/**</include>
-      </includes>
     </fileSet>
     <fileSet>
       <directory>${project.build.directory}/examples</directory>
