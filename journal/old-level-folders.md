@@ -15,7 +15,11 @@ One machine that was upgraded too early would so finalise a running cluster, and
 A greeting already carries each end's release and level, even in a refusal, so nothing new is sent. Silent peers are judged much as `upgrade finalize --without` judges them: they must be too few to run a group.
 A peer that starts later with 0.6.0 follows to level 7, and one with 0.5.0 is refused. The survey does not ask hosts. One of 0.5.0 is refused afterwards, and named in the alert `release-too-old`.
 
-**Tests.** `MigrationTest`, `KeptDataTest`, and `faults/operations/upgrade-from-050`, which runs the real 0.5.0.
+**A wrong guess.** At first any `ConnectException` but a timeout meant that the peer was stopped. Netty's epoll transport also throws it for a `blackhole` or `prohibit` route,
+and only a name's last address was judged. A survey behind such routes called every peer stopped, so a cut-off server would have raised the level. Now each address must answer with a refusal.
+A firewall that answers in the peer's name with a reset still cannot be told from a stopped server.
+
+**Tests.** `MigrationTest`, `SocketsTest` and `KeptDataTest`. The scripts `upgrade-from-050` and `upgrade-from-unfinalised-060` in `faults/operations` run the real 0.5.0 and 0.6.0.
 
 **A side effect of the new level.** A process that has not been told the level now assumes 7. So a new cluster's home waits for a roster that has never formed, where it used to ask nobody.
 That ended one of the two expected failures in `SilentDepotTest`.

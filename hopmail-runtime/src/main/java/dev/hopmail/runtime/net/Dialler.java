@@ -2,9 +2,7 @@ package dev.hopmail.runtime.net;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
-import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.local.LocalChannel;
-import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +20,7 @@ final class Dialler {
     private final NodeLoop loop;
     private final String address;
     private final SocketLink link;
+    private boolean allRefused = true;
 
     private Dialler(NodeLoop loop, String address, SocketLink link) {
         this.loop = loop;
@@ -85,9 +84,10 @@ final class Dialler {
         channel.connect(remotes.getFirst()).addListener(done -> {
             if (done.isSuccess()) {
                 return;
-            } else if (remotes.size() == 1 || link.ended()) {
-                link.nobodyListens =
-                        done.cause() instanceof ConnectException && !(done.cause() instanceof ConnectTimeoutException);
+            }
+            allRefused &= Sockets.isRefusal(done.cause());
+            if (remotes.size() == 1 || link.ended()) {
+                link.nobodyListens = allRefused && remotes.size() == 1;
                 link.lost(Sockets.describe(done.cause()));
                 return;
             }

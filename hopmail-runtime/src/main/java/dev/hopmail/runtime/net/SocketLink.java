@@ -42,7 +42,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
     long writtenInBurst;
     /** What the server that it dialled said of itself, even in a refusal. */
     Greeting.@Nullable Standing standing;
-    /** Whether the machine that it dialled refused the connection. */
+    /** Whether the machine that it dialled refused the connection, at each of its addresses. */
     boolean nobodyListens;
 
     private final NodeLoop loop;

@@ -3,6 +3,7 @@ package dev.hopmail.runtime.net;
 import dev.hopmail.core.node.Frame;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
@@ -13,8 +14,10 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.Errors;
 import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.util.Objects;
 import javax.net.ssl.SSLException;
 
@@ -46,6 +49,16 @@ final class Sockets {
     static boolean isRoutine(Throwable failure) {
         Throwable root = rootOf(failure);
         return root instanceof IOException && !(root instanceof SSLException);
+    }
+
+    /** Whether a dial failed because the other machine answered that nothing listens there. */
+    static boolean isRefusal(Throwable failure) {
+        if (!(failure instanceof ConnectException) || failure instanceof ConnectTimeoutException) {
+            return false;
+        }
+        // Epoll uses this class for a route that drops or forbids packets too, and only its text has the error's
+        // number.
+        return !EPOLL || String.valueOf(failure.getMessage()).contains("(" + Errors.ERROR_ECONNREFUSED_NEGATIVE + ")");
     }
 
     static String describe(Throwable failure) {
