@@ -114,10 +114,10 @@ public final class UpgradeCommand extends OperatorCommand {
             description = "Raise the cluster to its new release's level. Nothing can go back afterwards.")
     static final class Finalize extends Step {
         private static final String DEVICE_EVENTS =
-                "\nDevices' own events now come from @device:NAME. They wait unless the device is assigned to their host,"
+                "Devices' own events now come from @device:NAME. They wait unless the device is assigned to their host,"
                         + " or that is a standby with: hopmail allow HOST --source device:NAME";
         private static final String OLD_CALLS =
-                "\nStored bundles keep running, but deploy now refuses Effect.of and DeviceRead.of. Write Effect.at(host, ...).";
+                "Stored bundles keep running, but deploy now refuses Effect.of and DeviceRead.of. Write Effect.at(host, ...).";
 
         @Option(
                 names = "--without",
@@ -137,7 +137,11 @@ public final class UpgradeCommand extends OperatorCommand {
                         "The cluster is at level " + before.level() + ", and no server runs a release of a later one.");
             } else {
                 RosterAnswer.Upgrade after = upgrades.finalise(before.offered(), without);
-                output.print(after, "The cluster is now at level " + after.level() + "." + DEVICE_EVENTS + OLD_CALLS);
+                output.print(after, () -> {
+                    output.line("The cluster is now at level " + after.level() + ".");
+                    output.line(DEVICE_EVENTS);
+                    output.line(OLD_CALLS);
+                });
             }
             return 0;
         }
