@@ -44,6 +44,7 @@ These stay as they were, and the help or the manual says so:
 
 - The profile's JVM flags win over `JAVA_TOOL_OPTIONS`, as any command line does.
 - A malformed `traceparent` header is ignored, as its standard asks.
+- `restore --machines` takes only the servers and the sizes of groups from its file. `restore --prefer` matters only at a fork, so a wrong name is not refused elsewhere.
 
 ## Names that the JDK refuses
 

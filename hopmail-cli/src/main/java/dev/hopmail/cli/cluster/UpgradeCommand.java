@@ -38,7 +38,7 @@ public final class UpgradeCommand extends OperatorCommand {
             output.out().println("\n" + advice(upgrade));
             if (!Feature.DECLARED_DEADLINES.existsAt(upgrade.level())) {
                 UpgradeWarnings.of(operator)
-                        .forEach(warning -> output.line("\nBefore you upgrade hosts: " + warning + "."));
+                        .forEach(warning -> output.line("Before you upgrade hosts: " + warning + "."));
             }
         });
         return 0;

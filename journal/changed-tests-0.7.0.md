@@ -1,0 +1,25 @@
+# The tests that changed for 0.7.0
+
+A model that wrote none of these changes read their diffs, and asked what passes now that did not.
+It covers commands, clients, levels and restores. Nobody else has checked its repairs, or the last row, which is its own.
+
+| Test | Verdict | What passes that did not |
+|---|---|---|
+| Scenarios that changed `before` to `within` | As strict | Nothing. The lengths are the same |
+| `SteadyClockTest`, `WrongClockTest` and the two ended issues of `KnownCommandIssuesTest` | As strict, under the declared rules | A duration is sent while some clocks are ahead, and a fast host ends an instant early |
+| The simulator's check of deadlines | Stricter for instants, **weaker** for durations | A duration may be late by as much as clocks have differed, if the time passed before its commit. That hid a late command after a slow handler, which is [fixed](declared-commands.md#the-deadline) and has tests of its own. The check is still that lax |
+| `EnumLabelsTest` and the three `labels-change-enum-*` scripts | As strict | A first write that is refused and names `@JsonValue`. Only `EnumLabelsTest` still reads a label that was stored earlier |
+| Tests that read a failed send's receipt | As strict, in those sampled | Nothing. `Receipt::of` passes on any other exception |
+| The console's tour, and its three scripts | As strict for a repeat | The scripts answer the question only if it is asked. The tour requires it |
+| `BlameBeforeUpgradeTest`, and the canary's wait for level 7 | Rightly deleted | No cluster runs at level 6. `LostHostsTest` has the case of a backlog |
+| The mutant `other-input-clears-a-killer` | Was weaker, MUTANT | |
+| `aHostCannotGetANewActionIntoTheLogEarly` and its mutant | Deleted, and since put back for level 8 | Nothing |
+| `aClientThatIsBehind…`, `RawStateTest`, `SilentDepotTest` | As strict | Nothing. One expected failure became a test |
+| `LateLevelTest` | **Weaker** | It now goes from level 7 to 8, where fewer rules differ |
+| `RestoreTest`, `StrayServersTest`, `majority-misses-the-announcement`, `restore-killed-at-each-step` | As strict on data, **weaker** on serving, by design | A cluster that stands still after the command is killed. It must say why, and a second run must restore it |
+| `aRestoreThatOnlyALostServerHasBegun…` | **Weaker**, by design | Any era on the lost server, which is now revoked. It gains two cases |
+| `take-over-misses-a-later-server` | Stricter | Nothing. A client must now refuse the running server |
+| `forgotten-server-enters-restored-cluster` | As strict | Nothing. Only its control changed |
+| Tests that read a refused record's receipt | Not checked independently | They keep their assertions, behind `ReceiptSource` or `Receipt::of`. `SourceTest` has a new test of the bare future |
+
+The changes to the record check's judge, `NetworkTest`, `StraysTest`, `ClusterStatusTest`, `StoppedServerTest`, `CrashReportsTest`, `hopmail verify` and the scripts that await level 8 were not read.
