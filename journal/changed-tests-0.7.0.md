@@ -12,7 +12,7 @@ It covers commands, clients, levels and restores. Nobody else has checked its re
 | Tests that read a failed send's receipt | As strict, in those sampled | Nothing. `Receipt::of` passes on any other exception |
 | The console's tour, and its three scripts | As strict for a repeat | The scripts answer the question only if it is asked. The tour requires it |
 | `BlameBeforeUpgradeTest`, and the canary's wait for level 7 | Rightly deleted | No cluster runs at level 6. `LostHostsTest` has the case of a backlog |
-| The mutant `other-input-clears-a-killer` | Was weaker, MUTANT | |
+| The mutant `other-input-clears-a-killer` | **Weaker**, and still open | It survives. Its line matters only for stored logs of level 6. Aimed at the line for today's rule, `keeping` in `turnPassed`, it survives its test too |
 | `aHostCannotGetANewActionIntoTheLogEarly` and its mutant | Deleted, and since put back for level 8 | Nothing |
 | `aClientThatIsBehind…`, `RawStateTest`, `SilentDepotTest` | As strict | Nothing. One expected failure became a test |
 | `LateLevelTest` | **Weaker** | It now goes from level 7 to 8, where fewer rules differ |

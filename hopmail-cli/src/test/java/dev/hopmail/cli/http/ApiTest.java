@@ -517,8 +517,7 @@ class ApiTest {
         String agent = "/v1/agents/heedful";
 
         admin.get("/v1/agents?host=host-0&host=host-1").expect(400);
-        admin.call("POST", "/v1/agents", "{'name':'untagged','type':'Meter'}", "If-Match", admin.tag(agent))
-                .expect(400);
+        admin.order("/v1/agents", "{'name':'untagged','type':'Meter'}").expect(400);
         admin.get("/v1/agents/untagged").expect(404);
         admin.get("/v1/agents?tag=a%3D1&tag=b%3D2").expect(200);
         admin.order(agent + "/retire", "{'dryRun':true}").expect(400);
