@@ -3,9 +3,13 @@ import java.time.*;
 
 /** Records a probe's commands and reads. A deadline of an even number of milliseconds is a duration, and any other an instant. */
 final class Orders {
+    /** A command with this many milliseconds names no deadline, and must get them all the same. */
+    private static final long DEFAULT = 60_000;
+
     static String command(Turn turn, Probe.Op op, Payload command) {
         Effect effect = op.at() != null ? Effect.at(op.at(), op.a(), op.b(), command)
                 : isLocal(op) ? stored(Effect.class, op, command) : Effect.shared(op.a(), op.b(), command);
+        if (op.x() == DEFAULT) return turn.effect(effect);
         if (op.x() == 0) return turn.effect(op.a().endsWith("ids") ? effect.withoutDeadline() : effect);
         return turn.effect(op.x() % 2 == 0 ? effect.within(Duration.ofMillis(op.x())) : effect.before(instant(turn, op)));
     }
