@@ -135,6 +135,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Large copies on a full heap](full-heap.md) |
 | | [Stricter checks of commands](stricter-command-checks.md) |
 | | [Keeping the record check true](record-check.md) |
+| | [The record check meets declared sources and deadlines](record-check-of-declarations.md) |
 | | [Dispatchers and cascades](dispatchers-and-cascades.md) |
 | | [Agents from before commands were bound](upgrading-unbound-agents.md) |
 | **The product** | [Bundles](bundles.md) |
