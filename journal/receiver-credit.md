@@ -66,7 +66,21 @@ A constant wait took the burst's first two seconds from 206 and 213 messages a s
 
 `DiskQuotaTest` then passed a follower's quota by a quarter. Mail that comes back from a retired agent is written to disk again, and one record could return 16 MiB.
 Pacing those records did not help alone, nor did smaller spill segments, which were dropped. The follower's old copies stayed for about seven seconds, probably pinned by its snapshot.
-Records now return 1 MiB, and one goes every 5 s while the disk is past seven eighths of its quota.
+Records of 1 MiB at all times were too slow for `WaitsEndTest`'s 200 MB. So they are that small only near the quota, and past seven eighths of it one goes every 5 s.
+
+## On real processes
+
+Three runs each, in turn, on an otherwise idle machine of 32 cores. `faults/operations/slow-depot` had six of them, and `chains.toml` had 16 at the same time.
+
+| | 0.6.0 | With credit |
+|---|---|---|
+| `slow-depot`: probes a message | 1.24; 0.29; 0.49 | 0.00 each |
+| Messages a second over 30 s, of 7,020 offered | 4,101; 7,013; 5,291 | 6,076; 7,020; 7,020 |
+| Changes of the slow depot's leader | 0; 0; 0 | 1; 0; 1 |
+| `chains.toml`: p99 in ms | 86; 67; 64 | 51; 81; 47 |
+| Its p99.9 | 135; 101; 106 | 85; 161; 77 |
+
+So the script still fails two runs in three, on its one change of leader. Whether that was an election or a hand-over for slowness was not looked at.
 
 ## Left open
 

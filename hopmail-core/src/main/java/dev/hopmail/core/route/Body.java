@@ -81,6 +81,9 @@ public sealed interface Body {
     /** The answer to mail, on its way to the sender. */
     @Tag(RESPONSE)
     record Response(String receiver, Place place, Verdict verdict, long seq, long detail) implements Body {
+        /** As the detail of a logged RETIRED, from level 8: its record gives back only a little, since the disk is nearly full. */
+        public static final long RETURN_LITTLE = -1;
+
         /** Whether it is what a {@link Probe} gets when mail or its answer has been lost. */
         public boolean answersProbe() {
             return verdict == Verdict.GAP || (verdict == Verdict.SAVED && detail == 0);

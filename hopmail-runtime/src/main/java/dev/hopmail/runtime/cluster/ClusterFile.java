@@ -184,7 +184,7 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors, List<S
         StringBuilder toml = new StringBuilder("""
                 # Once the cluster has started, the roster holds its servers, groups and hosts, and
                 # editing them here changes nothing. Use "hopmail servers" and "hopmail hosts".
-                # The same goes for agent_types, replace_after and near. Only seeds and connectors are yours to edit.
+                # The same goes for agent_types, replace_after and near. Edit only connectors, and the addresses that are dialled first.
                 """);
         put(toml, "format", FORMAT);
         put(toml, "cluster", map.cluster());

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Applies envelopes: only where their agent is resident as the record is applied, so a frozen agent never changes. */
 final class MailRules {
     /** What one record gives back is on disk twice for a while, and the leader can pace only whole records. */
-    private static final long RETURNED_BYTES = 1 << 20;
+    private static final long LITTLE_BYTES = 1 << 20;
 
     private final Rules rules;
     private final ClientRules clients;
@@ -133,8 +133,7 @@ final class MailRules {
         }
         switch (response.verdict()) {
             case SAVED -> sender.outbox().settle(queue, response.seq());
-            case RETIRED ->
-                giveBack(sender, queue, response.seq(), lastForRetired(queue, response.seq()), "it has retired");
+            case RETIRED -> giveBack(sender, queue, response.seq(), lastForRetired(queue, response), "it has retired");
             case NAME_TAKEN -> failCreation(sender, queue, response.seq(), response.seq(), "that name has been used");
             case OVERTAKES ->
                 failCreation(
@@ -166,9 +165,9 @@ final class MailRules {
     }
 
     /** The rest is sent again, and gets the same answer. */
-    private long lastForRetired(ReceiverQueue queue, long seq) {
-        int index = queue.indexOf(seq);
-        long mostBytes = rules.follows(OldRule.RETURNS_LARGE) ? ReceiverQueue.RETURNED_BYTES : RETURNED_BYTES;
+    private long lastForRetired(ReceiverQueue queue, Body.Response response) {
+        int index = queue.indexOf(response.seq());
+        long mostBytes = response.detail() == Body.Response.RETURN_LITTLE ? LITTLE_BYTES : ReceiverQueue.RETURNED_BYTES;
         return index < 0 || rules.follows(OldRule.RETURNS_UNBOUNDED)
                 ? Long.MAX_VALUE
                 : queue.lastReturnedWith(index, mostBytes);

@@ -2,6 +2,9 @@ package dev.hopmail.core.depot.leader.mail;
 
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.mail.ReceiverQueue;
+import dev.hopmail.core.node.Feature;
+import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
 import java.util.ArrayDeque;
 
@@ -38,7 +41,20 @@ final class ReturnPace {
         while (!waiting.isEmpty()
                 && (ticksSinceLast == TICKS_APART || context.headroom().disk().roomAbove(RESERVE) > 0)) {
             ticksSinceLast = 0;
-            context.propose(new DepotRecord.Accept(waiting.remove()));
+            context.propose(new DepotRecord.Accept(sized(waiting.remove())));
         }
+    }
+
+    private Envelope sized(Envelope answer) {
+        if (context.headroom().disk().roomAbove(RESERVE) < ReceiverQueue.RETURNED_BYTES
+                && context.env().levels().has(Feature.RECEIVER_CREDIT)
+                && answer.body() instanceof Body.Response said) {
+            return Envelope.of(
+                    answer.to(),
+                    answer.seek(),
+                    new Body.Response(
+                            said.receiver(), said.place(), said.verdict(), said.seq(), Body.Response.RETURN_LITTLE));
+        }
+        return answer;
     }
 }

@@ -84,8 +84,10 @@ public final class RoomRequests implements Reviewer {
             return false;
         }
         // Mail called for at the very edge would itself make memory short, be refused, and be called for again.
-        boolean isShort =
-                memory.roomForNewWork() < memory.margin() && !agent.mailbox().closed();
+        // An absent agent frees no disk, so it starts no such loop. Its mail would wait with no alert to say why.
+        boolean fillsDisk = agent.attachment == 0 && context.headroom().spare() >= memory.margin();
+        boolean isShort = memory.roomForNewWork() < (fillsDisk ? 0 : memory.margin())
+                && !agent.mailbox().closed();
         if (isShort && !mayCallAtTheEdge(agent) && !memory.wouldConsume(agent)) {
             return false;
         }

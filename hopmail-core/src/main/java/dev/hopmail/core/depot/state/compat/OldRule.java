@@ -87,9 +87,6 @@ public enum OldRule {
     /** A source had no epochs, and restarts and standbys were guessed at, as {@link Format7Marks} has it. */
     SOURCES_GUESSED(5, 7),
 
-    /** One record gave back up to 16 MiB of the mail for a retired agent, which could pass a disk's quota. */
-    RETURNS_LARGE(1, 7),
-
     /** A client's oldest closed lane was forgotten to make room for another. */
     CLOSED_LANES_EVICTED(1, 6),
     /** A broadcast's mail could be dropped without its courier's knowledge. */
