@@ -19,6 +19,8 @@ final class PingQueue {
     private static final int SPARE_TO_END = 16;
     /** So timers are never starved, yet send less than is taken. */
     private static final int MAIL_BYTES_PER_TIMER_BYTE = 4;
+    /** If the mail for one answer has not come in this many late ticks, mail is not what makes them late. */
+    private static final int MOST_UNPAID_TICKS = 16;
 
     private record Ping(HostSession session, Uplinks.Uplink uplink, long nanos) {}
 
@@ -31,6 +33,8 @@ final class PingQueue {
     /** The mail that must be taken before the next answer. */
     private long owedBytes;
 
+    private int unpaidTicks;
+
     PingQueue(ObjLongConsumer<HostSession> answer) {
         this.answer = answer;
     }
@@ -42,6 +46,7 @@ final class PingQueue {
 
     void mailTaken(long bytes) {
         owedBytes = Math.max(0, owedBytes - bytes);
+        unpaidTicks = owedBytes == 0 ? 0 : unpaidTicks;
         answerDue();
     }
 
@@ -50,9 +55,13 @@ final class PingQueue {
         if (waitNanos > LATE_NANOS) {
             holding |= ++lateTicks >= LATE_TICKS;
             spare = 0;
+            if (!waiting.isEmpty() && ++unpaidTicks > MOST_UNPAID_TICKS) {
+                answerNext();
+            }
             return;
         }
         lateTicks = 0;
+        unpaidTicks = 0;
         if (holding) {
             spare = spare + spare / 2 + 1;
             for (int left = spare; left > 0 && !waiting.isEmpty(); left--) {
