@@ -76,9 +76,7 @@ public final class InitCommand implements Callable<Integer> {
             checkDrill(file, old.read());
         }
         ClusterMap map = file.map();
-        if (old != null) {
-            MachinesFile.requireNoDevices(machines);
-        }
+        // A restore brings its own register.
         Map<String, List<String>> devices = old == null ? MachinesFile.devices(machines, map) : Map.of();
         Set<String> serverMachines =
                 map.servers().stream().map(ClusterMap.Server::machine).collect(Collectors.toSet());

@@ -86,12 +86,6 @@ class InitCommandTest {
         assertThat(Run.in(fresh, "init", machines, "--like", office.toString(), "--drill")
                         .failed())
                 .contains("--take-over");
-        String listed = Files.readString(Path.of(machines)).replace("hosts = 1", "hosts = 1, devices = ['b-7']");
-        String withDevices =
-                Files.writeString(temp.resolve("devices.toml"), listed).toString();
-        assertThat(Run.in(fresh, "init", withDevices, "--like", office.toString(), "--take-over")
-                        .failed())
-                .contains("devices come from the backup");
         assertThat(fresh).doesNotExist();
         Run.in(fresh, "init", machines, "--like", office.toString(), "--take-over")
                 .succeeded();

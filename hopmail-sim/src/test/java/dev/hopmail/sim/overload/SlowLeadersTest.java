@@ -30,9 +30,13 @@ final class SlowLeadersTest {
         Fleet fleet = new Fleet(3, 3, 1, Capacity.UNLIMITED);
         fleet.team("all", 100, fleet.hosts).rate(0, 100).rate(60, 0);
         fleet.start();
-        fleet.cluster.servers().forEach(server -> server.members().keySet().forEach(group -> Objects.requireNonNull(
-                        server.folder().disks().get(group))
-                .writeDelay(_ -> 2 * World.SECOND)));
+        fleet.cluster
+                .servers()
+                .forEach(server -> server.members()
+                        .keySet()
+                        .forEach(group -> Objects.requireNonNull(
+                                        server.folder().disks().get(group))
+                                .writeDelay(_ -> 2 * World.SECOND)));
 
         fleet.runTo(60);
 
