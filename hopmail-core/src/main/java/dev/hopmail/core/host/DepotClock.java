@@ -141,6 +141,7 @@ final class DepotClock {
     private void doubtLeadsUntil(long nanos) {
         leads.values().removeIf(lead -> lead.nanos - nanos <= 0);
         bounded = false;
+        firstAnswerNanos = env.nanos();
         carryOver();
     }
 
@@ -213,7 +214,7 @@ final class DepotClock {
     /** Only a majority can show that the host's clock is wrong. Any two overlap, so the bounds cannot cross. */
     private void review() {
         int majority = members.size() / 2 + 1;
-        boolean checked = leads.size() >= majority && isBackedElsewhere(agreement(majority));
+        boolean checked = isDecided(majority) && isBackedElsewhere(agreement(majority));
         if (!checked && carriedNanos != null && env.nanos() - carriedNanos < STALE_NANOS) {
             return;
         }
@@ -231,6 +232,20 @@ final class DepotClock {
                 .mapToLong(lead -> lead.getValue().mostMicros)
                 .reduce(-UNBOUNDED, Math::max);
         bounded = true;
+    }
+
+    /** While members that have answered disagree, one that has not may side with either. */
+    private boolean isDecided(int majority) {
+        if (leads.size() < majority || leads.size() == members.size()) {
+            return leads.size() >= majority;
+        }
+        return leads.values().stream().anyMatch(lead -> countShowing(lead.leastMicros) >= majority);
+    }
+
+    private long countShowing(long leadMicros) {
+        return leads.values().stream()
+                .filter(lead -> lead.leastMicros <= leadMicros && leadMicros <= lead.mostMicros + 2 * TOLERANCE_MICROS)
+                .count();
     }
 
     private Lead agreement(int majority) {

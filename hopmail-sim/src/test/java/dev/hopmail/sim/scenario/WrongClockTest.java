@@ -121,6 +121,42 @@ class WrongClockTest {
         assertThat(grid.statuses()).containsExactly(CONFIRMED);
     }
 
+    /** Two of three servers are right, but one of them answers late. Until it does, the other two answers decide nothing. */
+    @ParameterizedTest
+    @CsvSource({"60, 45, 1", "45, 45, 1", "30, 45, 1", "60, 45, 8", "-60, -45, 8"})
+    void aHostAndAServerJumpTogether(int hostMinutes, int serverMinutes, int silentSeconds) {
+        List<Long> errors = new ArrayList<>();
+        grid.on("timer", turn -> {
+            errors.add(ChronoUnit.MICROS.between(Instant.EPOCH, turn.now()) - SimMachine.trueMicros(grid.world));
+            turn.setTimer("again", Duration.ofMillis(20));
+        });
+        grid.run(turn -> {
+            turn.stay();
+            turn.setTimer("again", Duration.ofMillis(20));
+        });
+        grid.runSeconds(2);
+        List<SimMachine> followers = grid.cluster.servers().stream()
+                .map(SimServer::machine)
+                .filter(machine -> !machine.equals(leader()))
+                .toList();
+
+        Runnable mend = cutFrom(followers.subList(0, 1));
+        followers.get(1).skewClock(serverMinutes * HOUR_MICROS / 60);
+        grid.cluster.host("host-1").machine().skewClock(hostMinutes * HOUR_MICROS / 60);
+        grid.runSeconds(silentSeconds);
+        mend.run();
+        grid.runSeconds(15);
+        int before = errors.size();
+        grid.runSeconds(1);
+
+        // A second, and the time for which the late answer was on its way.
+        assertThat(errors.stream()
+                        .filter(micros -> Math.abs(micros) > 2_200_000)
+                        .limit(3))
+                .isEmpty();
+        assertThat(errors).hasSizeGreaterThan(before);
+    }
+
     @Test
     void aSoundHostWorksWithOnlyItsLeaderWhoseClockThenExpiresNothing() {
         grid.run(Turn::stay);
