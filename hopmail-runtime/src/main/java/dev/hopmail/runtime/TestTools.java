@@ -24,7 +24,7 @@ public final class TestTools {
 
     private TestTools() {}
 
-    static boolean include(Path classPathEntry) {
+    public static boolean include(Path classPathEntry) {
         Path lib = Jvm.lib();
         return lib != null && classPathEntry.startsWith(lib.resolve("tools"));
     }

@@ -3,6 +3,7 @@ package dev.hopmail.bench.deploy;
 import dev.hopmail.bench.agent.BenchAgent;
 import dev.hopmail.bench.agent.Naming;
 import dev.hopmail.bench.check.RecordChecker;
+import dev.hopmail.bench.workload.Expect;
 import dev.hopmail.bench.workload.Workload;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Layout;
@@ -10,6 +11,7 @@ import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Planner;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Tuning;
 import dev.hopmail.runtime.Jvm;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.cluster.Ports;
@@ -40,6 +42,29 @@ public record Deployment(Workload workload, DeploymentChoices choices, List<Benc
     private static final double BUSY_HOST_BYTES = 64 << 20;
     private static final int MOST_DEFAULT_SERVERS = 7;
     private static final List<String> TYPES = List.of(BenchAgent.TYPE);
+
+    public Deployment {
+        if (choices.hostsShare()) {
+            refuseSharing(
+                    workload.groups().stream().anyMatch(group -> group.work().mean() > 0),
+                    "the workload's \"work\" would stop every host on the same thread");
+            refuseSharing(
+                    workload.expects().stream()
+                            .flatMap(expect -> expect.bounds().keySet().stream())
+                            .anyMatch(List.of(Expect.Bound.HOST_CORES, Expect.Bound.HOST_MEMORY)::contains),
+                    "the workload's \"host_cores\" or \"host_memory\" would not measure a real host");
+            refuseSharing(
+                    choices.tuning().stream().anyMatch(setting -> Tuning.hostsRead(setting.split("=", 2)[0])),
+                    "such hosts take no --tuning");
+        }
+    }
+
+    private static void refuseSharing(boolean unfit, String why) {
+        if (unfit) {
+            throw new IllegalArgumentException(
+                    "hosts cannot share processes in this run, because " + why + "; leave out --hosts-per-process");
+        }
+    }
 
     /** Everything on this machine, on free loopback ports. */
     public static Deployment local(Workload workload, DeploymentChoices choices) throws IOException {

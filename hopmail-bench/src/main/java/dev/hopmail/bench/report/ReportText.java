@@ -69,8 +69,11 @@ public final class ReportText {
         line("");
         item(
                 "Deployment",
-                count(setup.agents()) + " agents, " + count(setup.hosts()) + " hosts (" + setup.hostProfile()
-                        + " JVMs), "
+                count(setup.agents()) + " agents, " + count(setup.hosts()) + " hosts ("
+                        + (setup.choices().hostsShare()
+                                ? "sharing processes, up to " + setup.choices().hostsPerProcess() + " in each"
+                                : setup.hostProfile() + " JVMs")
+                        + "), "
                         + setup.servers() + " servers"
                         + (setup.homeServers() == 0 ? "" : " (" + setup.homeServers() + " only for homes)") + ", "
                         + setup.depots() + " depots, " + setup.homes() + " homes; "
@@ -200,7 +203,8 @@ public final class ReportText {
                         + number(use.residentBytes() / hosts / (1 << 20)) + " MiB, " + number(use.mbit() / hosts)
                         + " Mbit/s; alone: "
                         + number(use.hostCores() / hosts) + " cores, "
-                        + number(use.hostResidentBytes() / hosts / (1 << 20)) + " MiB");
+                        + number(use.hostResidentBytes() / hosts / (1 << 20)) + " MiB"
+                        + (setup.choices().hostsShare() ? ". Hosts shared processes, so a real one takes more" : ""));
         item(
                 "Clocks",
                 setup.machines() == 1

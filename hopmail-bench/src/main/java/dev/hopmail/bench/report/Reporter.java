@@ -70,7 +70,7 @@ public final class Reporter {
                 topology.homes().size(),
                 groupSize,
                 deployment.workload().agents(),
-                Units.word(deployment.hostProfile()),
+                deployment.choices().hostsShare() ? "shared" : Units.word(deployment.hostProfile()),
                 "each commit is synced by " + (groupSize / 2 + 1) + " of " + groupSize + " replicas, "
                         + (map.trial() ? "all on one machine" : "on different machines") + "; mutual TLS on every link",
                 deployment.choices());

@@ -6,6 +6,7 @@ import dev.hopmail.runtime.net.Halt;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * The child's end of a {@link Puppet}. It takes orders from standard input, so only the process's parent can give
@@ -17,6 +18,18 @@ public final class ControlChannel implements TestTools.FaultSource {
     private final ParentProcess parent = new ParentProcess();
     private final CompletableFuture<Void> begun = new CompletableFuture<>();
     private final Faults faults = new Faults(parent::ready);
+    private final Consumer<byte[]> tool;
+
+    public ControlChannel() {
+        this(_ -> {
+            throw new IllegalStateException("this process runs no test tool of its own");
+        });
+    }
+
+    /** {@code tool} obeys what the parent gives to {@link Puppet#pass}. */
+    public ControlChannel(Consumer<byte[]> tool) {
+        this.tool = tool;
+    }
 
     /** Returns once the parent's standing orders are in force. */
     @Override
@@ -43,6 +56,7 @@ public final class ControlChannel implements TestTools.FaultSource {
             case Order.SetClock clock -> faults.clocks().set(clock.skewMicros(), clock.driftPpb() / 1e9);
             case Order.Arm arm -> faults.trap().arm(arm, hop -> report(new Report.Trapped(arm.id(), hop)));
             case Order.Go _ -> faults.trap().go();
+            case Order.ForTool passed -> tool.accept(passed.order());
             case Order.Count _ -> {}
             case Order.Reboot _ -> faults.disk().reboot();
             case Order.PowerCut _ -> {

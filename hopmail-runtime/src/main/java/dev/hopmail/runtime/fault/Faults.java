@@ -21,8 +21,8 @@ public final class Faults extends ProcessHooks implements Impairable {
     record Rule(Impairment impairment, Set<String> peers, AtomicLong inboundFreeAt, AtomicLong outboundFreeAt) {}
 
     private final HopTrap trap = new HopTrap();
-    private final LongAdder written = new LongAdder();
-    private final LongAdder read = new LongAdder();
+    private final LongAdder written;
+    private final LongAdder read;
     // Replaced whole, so that a link can tell by identity whether anything has changed.
     private volatile Map<Long, Rule> rules = Map.of();
 
@@ -32,7 +32,18 @@ public final class Faults extends ProcessHooks implements Impairable {
     }
 
     Faults(Runnable onReady) {
+        this(onReady, new LongAdder(), new LongAdder());
+    }
+
+    private Faults(Runnable onReady, LongAdder written, LongAdder read) {
         super(onReady);
+        this.written = written;
+        this.read = read;
+    }
+
+    /** Separate faults for one of many hosts in this process. Its bytes count as the process's. */
+    public Faults guest() {
+        return new Faults(() -> {}, written, read);
     }
 
     /** With the trap for hops. */

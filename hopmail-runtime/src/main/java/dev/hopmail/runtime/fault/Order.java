@@ -37,4 +37,8 @@ public sealed interface Order {
     /** Precedes {@link Begin} after a power cut: the machine remembers nothing of earlier processes. */
     @Tag(10)
     record Reboot() implements Order {}
+
+    /** An order in the words of the test tool that the child runs. */
+    @Tag(11)
+    record ForTool(byte[] order) implements Order {}
 }

@@ -138,6 +138,11 @@ public final class Puppet extends ChildProcess implements Impairable {
         return inForce(new Order.Go());
     }
 
+    /** Completes once the test tool in the child has obeyed. It is not repeated after a restart. */
+    public CompletableFuture<Void> pass(byte[] order) {
+        return inForce(new Order.ForTool(order));
+    }
+
     /** Completes once all earlier orders, such as {@link #arm}, are in force. */
     public CompletableFuture<Void> sync() {
         return inForce(new Order.Count());
