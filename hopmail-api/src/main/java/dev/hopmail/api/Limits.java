@@ -42,6 +42,10 @@ public final class Limits {
     @NeedsLevel(8)
     public static final int RESERVED_EPOCHS = 16;
 
+    /** The gaps of one source that an agent keeps exactly. Among earlier ones, it cannot tell whether it had a record. */
+    @NeedsLevel(8)
+    public static final int SOURCE_GAPS = 4_096;
+
     /** The length of a boot's id. */
     @NeedsLevel(8)
     public static final int BOOT_CHARS = 64;

@@ -18,7 +18,7 @@ import java.util.List;
  */
 final class Batches<R> implements OpenEntry {
     private static final int FULL_BYTES = 1 << 20;
-    /** A command's age counts from its entry's header, so one that joined an entry from before a pause would expire early. */
+    /** An entry's records share the times in its header, so one that follows a pause begins another. */
     private static final long LONGEST_OPEN_NANOS = 200_000_000;
 
     private static final int MAX_UNCOMMITTED = 128;
@@ -33,11 +33,15 @@ final class Batches<R> implements OpenEntry {
     private final Levels levels;
     private final ArrayDeque<Batch> full = new ArrayDeque<>();
     private final ArrayDeque<Batch> uncommitted = new ArrayDeque<>();
+    private final Out header = new Out(64);
     private Out open = new Out(4096);
     private int records;
     private List<Runnable> afterwards = new ArrayList<>();
     private long micros;
     private long openedNanos;
+    private long lastAddedNanos;
+    private SteadyTime openSteady = SteadyTime.NONE;
+    private int headerBytes;
     private long openCut;
     private int openRevocations;
     private boolean urgent;
@@ -64,9 +68,9 @@ final class Batches<R> implements OpenEntry {
 
     OpenEntry addInPlace(boolean awaited) {
         if (open.size() >= FULL_BYTES) {
-            close(Slice.of(open.toBytes()));
+            close(Slice.of(sealed().toBytes()));
         }
-        begin();
+        lastAddedNanos = begin();
         records++;
         pendingRecords++;
         urgent |= awaited;
@@ -89,22 +93,46 @@ final class Batches<R> implements OpenEntry {
         urgent = true;
     }
 
-    private void begin() {
+    /** Returns the monotonic clock's time. */
+    private long begin() {
         int revocations = context.topology().map().revoked().size();
         long now = context.env().nanos();
         // What follows may rest on the frame that raised one of these.
         boolean raised = openCut != cut.get() || openRevocations != revocations || open.format() != levels.current();
         if (open.size() > 0 && (raised || now - openedNanos > LONGEST_OPEN_NANOS)) {
-            close(Slice.of(open.toBytes()));
+            close(Slice.of(sealed().toBytes()));
         }
         if (open.size() == 0) {
             micros = context.env().micros();
             openedNanos = now;
+            lastAddedNanos = now;
+            openSteady = context.steady();
             openCut = cut.get();
             openRevocations = revocations;
             open.useFormat(levels.current());
-            new EntryHeader(open.format(), micros, openCut, context.steady(), revocations).write(open);
+            writeHeader(open, openSteady);
+            headerBytes = open.size();
         }
+        return now;
+    }
+
+    private void writeHeader(Out out, SteadyTime steady) {
+        new EntryHeader(open.format(), micros, openCut, steady, openRevocations).write(out);
+    }
+
+    /** Gives the entry the steady time of its last record. A command's age counts from that, and must never be too high. */
+    private Out sealed() {
+        if (openSteady.run() != 0 && lastAddedNanos != openedNanos) {
+            header.clear();
+            writeHeader(header, openSteady.plusMicros(Math.ceilDiv(lastAddedNanos - openedNanos, 1_000)));
+            if (header.size() != headerBytes) {
+                int recordBytes = open.size() - headerBytes;
+                open.resize(header.size() + recordBytes);
+                System.arraycopy(open.array(), headerBytes, open.array(), header.size(), recordBytes);
+            }
+            System.arraycopy(header.array(), 0, open.array(), 0, header.size());
+        }
+        return open;
     }
 
     private void close(Slice entry) {
@@ -136,7 +164,8 @@ final class Batches<R> implements OpenEntry {
             if (wait <= 0) {
                 pace.cut(now, records);
                 // The log takes its copy below, before anything else is added.
-                close(new Slice(open.array(), 0, open.size()));
+                Out entry = sealed();
+                close(new Slice(entry.array(), 0, entry.size()));
             } else if (!wakeScheduled) {
                 wakeScheduled = true;
                 context.env().schedule(wait, () -> wakeScheduled = false);

@@ -10,8 +10,8 @@ import dev.hopmail.core.codec.Out;
  * @param micros the proposing leader's clock
  * @param cut its {@linkplain CutNumber cut number}: the entry is in a backup's cut {@code n} if this is at most {@code n}.
  *     It is 0 before format 5.
- * @param steady the leader's steady clock, which only depots keep. It is written as its lead over {@code micros}, in
- *     whole milliseconds, which is mostly one byte.
+ * @param steady the leader's steady clock as it added the last record. Only depots keep one. It is written as its lead
+ *     over {@code micros}, rounded up to whole milliseconds, which is mostly one byte.
  * @param revocations how many the leader's map has. Their list only grows, so a map with fewer lacks one.
  */
 public record EntryHeader(int format, long micros, long cut, SteadyTime steady, int revocations) {
@@ -34,7 +34,7 @@ public record EntryHeader(int format, long micros, long cut, SteadyTime steady, 
         out.writeLong(cut);
         out.writeLong(steady.run());
         if (steady.run() != 0) {
-            out.writeLong(Math.floorDiv(steady.micros() - micros, 1_000));
+            out.writeLong(Math.ceilDiv(steady.micros() - micros, 1_000));
         }
         if (format >= REVOCATIONS_LEVEL) {
             out.writeInt(revocations);

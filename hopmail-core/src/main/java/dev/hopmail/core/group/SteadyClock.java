@@ -40,10 +40,15 @@ final class SteadyClock {
 
     /** As its member takes office. A run starts at the wall clock's time, so that entries can give the difference. */
     void lead(long term) {
+        long wallOffset = env.micros() - env.nanos() / 1_000;
         if (kept && run == 0) {
             run = (term << RANDOM_BITS) | env.random().nextInt(1 << RANDOM_BITS);
-            offsetMicros = env.micros() - env.nanos() / 1_000;
+            offsetMicros = wallOffset;
         }
+        // It may be ahead of the last leader's by its doubt, and would then end commands early. The wall clock is
+        // exact, unless it has been set since the run began.
+        long leastOffset = offsetMicros - Math.ceilDiv(doubtNanos, 1_000);
+        offsetMicros = wallOffset >= leastOffset && wallOffset <= offsetMicros ? wallOffset : leastOffset;
         learntNanos = env.nanos();
         doubtNanos = 0;
     }
@@ -69,7 +74,7 @@ final class SteadyClock {
         return new GroupFrame.Time(question.nanos(), now(), doubtNanos);
     }
 
-    /** It takes the latest time that the answer allows, so that no age is too low. A leader's clock never goes back. */
+    /** It takes the latest time that the answer allows, and notes the doubt. A leader's clock never goes back. */
     void heard(GroupFrame.Time answer, boolean leads) {
         long now = env.nanos();
         long roundTrip = now - answer.askedNanos();

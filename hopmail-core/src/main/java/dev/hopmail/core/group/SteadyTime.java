@@ -15,6 +15,10 @@ public record SteadyTime(long run, long micros) {
         return run == 0 || run != now.run ? OptionalLong.empty() : OptionalLong.of(Math.max(0, now.micros - micros));
     }
 
+    public SteadyTime plusMicros(long more) {
+        return new SteadyTime(run, micros + more);
+    }
+
     /** This moment on another group's clock, which showed {@code there} when this one showed {@code here}. */
     public SteadyTime converted(SteadyTime here, SteadyTime there) {
         OptionalLong age = ageAt(here);

@@ -87,8 +87,9 @@ final class LiveTurn implements Turn {
         this.actions = actions;
         this.context = context;
         this.memory = guest.memory;
-        this.beganNanos = context.env().nanos();
         long now = context.clock().micros();
+        // Read second, so that a pause between the two cannot age a command.
+        this.beganNanos = context.env().nanos();
         // The clock may have gone back since it showed that the timer was due.
         this.micros = step.timer == null ? now : Math.max(now, step.timer.dueMicros());
         this.undo = job.undoable ? new Undo(memory) : null;

@@ -8,7 +8,6 @@ import dev.hopmail.core.node.Invariant;
  * whose position has passed was never saved, so that it is not called a duplicate.
  *
  * @param era the one in which the last record was saved
- * @param holes as {@link Holes} has them
  * @param reused whether a new record has come under an old position, which shows that the source's declaration is false
  * @param oldestMicros no record had an earlier time, apart from those in {@code samples}
  * @param newestMicros no record had a later time
@@ -20,7 +19,7 @@ public record EpochMark(
         long first,
         long last,
         long era,
-        long[] holes,
+        Omissions omissions,
         boolean reused,
         long oldestMicros,
         long newestMicros,
@@ -34,7 +33,7 @@ public record EpochMark(
                 SourceMark.NONE,
                 SourceMark.NONE,
                 0,
-                Holes.NONE,
+                Omissions.NONE,
                 false,
                 Long.MAX_VALUE,
                 SourceLetter.NO_TIME,
@@ -56,7 +55,7 @@ public record EpochMark(
                 isEmpty() ? position : first,
                 position,
                 savedIn,
-                leavesHole ? Holes.with(holes, last, position) : holes,
+                leavesHole ? omissions.with(last, position) : omissions,
                 reused,
                 Math.min(oldestMicros, letter.micros()),
                 Math.max(newestMicros, letter.micros()),
@@ -65,16 +64,31 @@ public record EpochMark(
     }
 
     EpochMark as(Epoch other) {
-        return new EpochMark(other, first, last, era, holes, reused, oldestMicros, newestMicros, samples, stretches);
+        return new EpochMark(
+                other, first, last, era, omissions, reused, oldestMicros, newestMicros, samples, stretches);
     }
 
     EpochMark afterReuse() {
-        return new EpochMark(epoch, first, last, era, holes, true, oldestMicros, newestMicros, samples, stretches);
+        return new EpochMark(epoch, first, last, era, omissions, true, oldestMicros, newestMicros, samples, stretches);
     }
 
     EpochMark withoutDetail() {
         return new EpochMark(
-                epoch, first, last, era, holes, reused, oldestMicros, newestMicros, Samples.NONE, Stretches.NONE);
+                epoch, first, last, era, omissions, reused, oldestMicros, newestMicros, Samples.NONE, Stretches.NONE);
+    }
+
+    EpochMark withoutOldestGaps(int gaps) {
+        return new EpochMark(
+                epoch,
+                first,
+                last,
+                era,
+                omissions.withoutOldest(gaps),
+                reused,
+                oldestMicros,
+                newestMicros,
+                samples,
+                stretches);
     }
 
     /** Judges a letter at or below {@link #last}. */
@@ -87,20 +101,21 @@ public record EpochMark(
         } else if (letter.micros() > newestMicros || letter.micros() < oldestMicros) {
             return Fate.REUSED;
         }
-        return Stretches.ofLeftOut(stretches, holes, position).orElse(reused ? Fate.DOUBTFUL : Fate.UNPROVEN);
+        return Stretches.ofLeftOut(stretches, position, omissions.fateAt(position))
+                .orElse(reused ? Fate.DOUBTFUL : Fate.UNPROVEN);
     }
 
     /** Whether a letter that was never saved is from another run of the counter, and was not merely left out. */
     boolean isContradictedBy(SourceLetter letter) {
         return samples.has(letter.position())
                 || (letter.micros() > newestMicros
-                        && Holes.fateAt(holes, letter.position()).isEmpty());
+                        && omissions.fateAt(letter.position()).isEmpty());
     }
 
     long bytes() {
         return OBJECT_BYTES
                 + 3L * epoch.boot().length()
-                + (long) Long.BYTES * holes.length
+                + omissions.bytes()
                 + samples.entries().length
                 + stretches.length;
     }

@@ -4,8 +4,8 @@ import java.util.Arrays;
 import java.util.Optional;
 
 /**
- * The stretches of a source in which records were left out, as pairs of the saved positions around them. Past four, the
- * oldest two become one, which then covers saved records too.
+ * What a mark below level 8 has in place of {@link Omissions}: the stretches of a source in which records were left out, as
+ * pairs of the saved positions around them. Past four, the oldest two become one, which then covers saved records too.
  */
 public final class Holes {
     public static final long[] NONE = {};
@@ -27,10 +27,14 @@ public final class Holes {
         return next;
     }
 
+    static boolean mayBeMerged(long[] holes) {
+        return holes.length == MOST_BOUNDS;
+    }
+
     public static Optional<Fate> fateAt(long[] holes, long position) {
         for (int i = 0; i < holes.length; i += 2) {
             if (position > holes[i] && position < holes[i + 1]) {
-                return Optional.of(i == 0 && holes.length == MOST_BOUNDS ? Fate.DOUBTFUL : Fate.REUSED);
+                return Optional.of(i == 0 && mayBeMerged(holes) ? Fate.DOUBTFUL : Fate.REUSED);
             }
         }
         return Optional.empty();

@@ -1,5 +1,6 @@
 package dev.hopmail.core.source;
 
+import dev.hopmail.api.Limits;
 import dev.hopmail.core.codec.Since;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,7 +52,22 @@ public record Progress(List<EpochMark> epochs, long droppedThrough, long forgott
         if (aged >= 0 && !next.get(aged).epoch().isOnly()) {
             next.set(aged, next.get(aged).withoutDetail());
         }
+        dropOldestGaps(next);
         return new Progress(List.copyOf(next), droppedThrough, forgottenMicros, missed, gaps);
+    }
+
+    private static void dropOldestGaps(List<EpochMark> marks) {
+        int excess = -Limits.SOURCE_GAPS;
+        for (EpochMark mark : marks) {
+            excess += mark.omissions().size();
+        }
+        for (int i = 0; excess > 0; i++) {
+            int dropped = Math.min(excess, marks.get(i).omissions().size());
+            if (dropped > 0) {
+                marks.set(i, marks.get(i).withoutOldestGaps(dropped));
+                excess -= dropped;
+            }
+        }
     }
 
     /** A log's lower epochs take no new record, so to drop one costs only the knowledge of what it had. */

@@ -47,7 +47,7 @@ public record SourceMark(
                         samples.position(0),
                         samples.last(),
                         era,
-                        holes,
+                        Omissions.of(holes),
                         reused,
                         oldestMicros,
                         newestMicros,

@@ -31,8 +31,8 @@ public final class Stretches {
         return next.toBytes();
     }
 
-    /** The fate of a record that was or may have been left out, at a position up to the last. Beyond their reach, the holes decide. */
-    public static Optional<Fate> ofLeftOut(byte[] stretches, long[] holes, long position) {
+    /** The fate of a record that was or may have been left out, at a position up to the last. {@code beyond} decides past their reach. */
+    public static Optional<Fate> ofLeftOut(byte[] stretches, long position, Optional<Fate> beyond) {
         In steps = new In(stretches);
         long below = 0;
         for (boolean newest = true; steps.hasMore(); newest = false) {
@@ -42,6 +42,6 @@ public final class Stretches {
                 return position > below && position < above ? Optional.of(Fate.REUSED) : Optional.empty();
             }
         }
-        return Holes.fateAt(holes, position);
+        return beyond;
     }
 }

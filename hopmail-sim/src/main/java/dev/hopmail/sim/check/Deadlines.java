@@ -1,5 +1,6 @@
 package dev.hopmail.sim.check;
 
+import dev.hopmail.api.Connector;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Quorums;
@@ -10,6 +11,7 @@ import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,6 +36,8 @@ public final class Deadlines extends Checker {
     private static final long LEARNING_NANOS = 5 * World.SECOND;
     // A host carries its correction forward by its monotonic clock, which may run fast.
     private static final long CORRECTION_NANOS = World.SECOND / 2;
+    // Each reading of a clock drops a fraction of a microsecond.
+    private static final long ROUNDING_MICROS = 10;
 
     private enum Kind {
         INSTANT,
@@ -94,7 +98,14 @@ public final class Deadlines extends Checker {
         committedNanos.putIfAbsent(id, world.now());
     }
 
-    void attempted(String id) {
+    void attempted(Connector.Command command) {
+        String id = command.id();
+        noteCluster();
+        if (cluster != null && clocksWereRight()) {
+            long aheadMicros =
+                    ChronoUnit.MICROS.between(Instant.EPOCH, command.clock().instant()) - SimMachine.trueMicros(world);
+            require(aheadMicros <= ROUNDING_MICROS, () -> id + " is judged by a time " + aheadMicros + " us ahead");
+        }
         Allowance allowance = allowances.get(id);
         long age = world.now() - committedNanos.getOrDefault(id, world.now());
         if (allowance != null) {
@@ -124,7 +135,7 @@ public final class Deadlines extends Checker {
                     ? leastOfDuration(allowance.nanos())
                     : leastWait(allowance.nanos());
             require(
-                    waited >= least - World.SECOND / 4,
+                    waited >= least - (clocksWereRight() ? 2 * World.MILLI : World.SECOND / 4),
                     () -> outcome.id() + " expired after " + waited + " ns of " + allowance.nanos()
                             + ", and no clock has been wrong enough to allow under " + least);
         }
@@ -163,12 +174,16 @@ public final class Deadlines extends Checker {
 
     /** Only as much is excused as a host's clock and a server's have both been moved. */
     private long leastOfDuration(long allowed) {
-        if (machines.values().stream()
-                .allMatch(machine -> machine.clockSetSince(0).isEmpty())) {
+        if (clocksWereRight()) {
             return allowed;
         }
         long movedMicros = Math.min(spreadMicros(hosts), spreadMicros(servers));
         return (long) (allowed / DRIFT) - movedMicros * World.MICRO - CORRECTION_NANOS;
+    }
+
+    private boolean clocksWereRight() {
+        return machines.values().stream()
+                .allMatch(machine -> machine.clockSetSince(0).isEmpty());
     }
 
     private static long spreadMicros(Collection<SimMachine> some) {

@@ -241,7 +241,7 @@ public final class EffectsOnce extends Checker implements Observer {
         if (entry == null) {
             return;
         }
-        deadlines.attempted(id);
+        deadlines.attempted(command);
         require(entry.recorded.mayExpire() == (command.deadline() != null), () -> id + " lost its deadline");
         if (!entry.recorded.kind().shared) {
             require(

@@ -37,7 +37,7 @@ final class Reader {
         this.era = era;
         this.post = post;
         this.alive = alive;
-        next = topic.committed.era() == era ? topic.committed.offset() : 0;
+        next = topic.committed.era() == era && topic.replayed == null ? topic.committed.offset() : 0;
         world.repeat(30 * World.MILLI, this::running, () -> read(shuffleNanos));
         world.repeat(
                 World.SECOND,

@@ -31,9 +31,11 @@ import dev.hopmail.sim.world.SimProcess;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -64,6 +66,9 @@ public final class SourceSimulation {
         dice = world.dice();
         topic = new Topic(world, "bridge/topic", false);
         device = new Topic(world, Relay.DEVICE, true);
+        if (seed % 2 == 1) {
+            device.jumpShare = 0.6;
+        }
     }
 
     public SourceSimulation tracing(Consumer<String> lines) {
@@ -252,9 +257,21 @@ public final class SourceSimulation {
         for (int offset = 0; offset < replay.size(); offset++) {
             topic.settled(offset, era, await(replay.get(offset)));
         }
+        replayDevice(cluster);
         List.of(topic, device)
                 .forEach(log -> log.counts.keySet().forEach(agent -> checkApplied(client, log, agent, era)));
         world.runFor(World.MILLI);
+    }
+
+    private void replayDevice(SimCluster cluster) {
+        Set<Integer> replayed = new HashSet<>();
+        device.replayed = replayed;
+        SimMachine host = cluster.host(Relay.HOSTS.getFirst()).machine();
+        host.kill();
+        cluster.restart(host);
+        if (!world.runUntil(() -> replayed.size() == device.entries.size(), PATIENCE_NANOS)) {
+            throw new Violation("Progress", "the replay of " + device.source + " stopped at " + replayed.size());
+        }
     }
 
     private void checkApplied(ClientNode client, Topic log, String agent, long era) {

@@ -11,8 +11,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A log or a device's buffer outside the cluster, with one committed offset for all its readers. It checks what they are told.
@@ -32,6 +34,11 @@ final class Topic {
     final Map<String, Integer> counts = new TreeMap<>();
     Commit committed = new Commit(0, 0);
     boolean timed = true;
+    double jumpShare = 0.05;
+
+    /** Once this is set, new readers start at the first record, and it gathers the offsets that are settled. */
+    @Nullable
+    Set<Integer> replayed;
 
     /** Whether a reader may be told that a record may have acted, as a standby is below level 8. */
     boolean mayBeDoubted;
@@ -53,7 +60,7 @@ final class Topic {
 
     void append(String agent, String deed) {
         entries.add(new Entry(agent, counts.merge(agent, 1, Integer::sum) - 1, deed));
-        int missed = isDevice && world.dice().chance(0.05) ? world.dice().between(1, 3) : 0;
+        int missed = isDevice && world.dice().chance(jumpShare) ? world.dice().between(1, 3) : 0;
         places.add(new Place(epoch, isDevice ? counters.merge(agent, 1L + missed, Long::sum) : nextOffset++, missed));
     }
 
@@ -81,6 +88,9 @@ final class Topic {
 
     void settled(int offset, long era, Receipt receipt) {
         world.reach("source told " + (receipt.acknowledged() ? receipt.status() : receipt.problem()));
+        if (replayed != null) {
+            replayed.add(offset);
+        }
         if (mayBeDoubted && receipt.problem() == Problem.TOO_OLD) {
             return;
         }

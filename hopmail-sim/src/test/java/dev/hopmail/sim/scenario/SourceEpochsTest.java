@@ -105,6 +105,36 @@ class SourceEpochsTest {
                 .containsExactly(new SourcePosition("ops/log", 3, false, "boot c", 5, "positions 1 to 2 of boot c"));
     }
 
+    @Test
+    void aReplayOfAnOldBootIsADuplicateHoweverItJumped() {
+        Source counter = source.counting(1);
+        missed(counter.boot("a"), 1, 3, 5, 7, 9, 11);
+        missed(counter.boot("b"), 1);
+        missed(counter.boot("c"), 1);
+        assertThat(records.send(counter.boot("a"), 2, 6))
+                .containsExactly("2 NUMBER_REUSED", "3 DUPLICATE", "4 NUMBER_REUSED", "5 DUPLICATE");
+    }
+
+    @Test
+    void onlyPastItsLimitOfGapsIsAReplayTooOld() {
+        rig.on("x", (turn, _) -> Rig.forgetLastLine(turn));
+        Source counter = source.counting(1);
+        missed(counter.boot("a"), 1, 3, 5, 7, 9);
+        missed(
+                counter.boot("b"),
+                IntStream.rangeClosed(0, Limits.SOURCE_GAPS - 4)
+                        .map(i -> 1 + 2 * i)
+                        .toArray());
+        missed(counter.boot("c"), 1);
+        rig.move("a", "host-5");
+        assertThat(records.send(counter.boot("a"), 2, 4)).containsExactly("2 NUMBER_REUSED", "3 DUPLICATE");
+        assertThat(records.send(counter.boot("b"), 200, 202)).containsExactly("200 NUMBER_REUSED", "201 DUPLICATE");
+        missed(counter.boot("c"), 3, 5);
+        assertThat(records.send(counter.boot("a"), 1, 7))
+                .containsExactly("1 DUPLICATE", "2 TOO_OLD", "5 DUPLICATE", "6 NUMBER_REUSED");
+        records.assertActed(Limits.SOURCE_GAPS + 5);
+    }
+
     private List<Long> missed(Source counter, int... positions) {
         return IntStream.of(positions)
                 .mapToObj(

@@ -68,16 +68,17 @@ class SourceReceiptsTest {
             source.giveUp("a");
         }
         sendAll(90, 120, this::send);
-        // So many gaps follow that only the holes are left to go by.
+        // So many steps follow that only its omissions are left to go by.
         sendAll(60, 260, i -> send(2 * i));
         rig.move("a", "host-5");
 
         List<Receipt> replay = sendAll(30, 120, this::send);
         assertThat(replay)
                 .filteredOn(receipt -> receipt.number() < 90 && receipt.number() % 10 == 9)
-                .noneMatch(Receipt::acknowledged);
+                .hasSize(6)
+                .allMatch(receipt -> receipt.problem() == Problem.NUMBER_REUSED);
         assertThat(replay.subList(30, 90)).filteredOn(Receipt::acknowledged).hasSize(57);
-        assertThat(replay.get(15).status()).as("between holes that were merged").isEqualTo(Receipt.Status.UNKNOWN);
+        assertThat(replay).filteredOn(Receipt::acknowledged).hasSize(84);
         assertThat(calledRestarted()).isFalse();
     }
 

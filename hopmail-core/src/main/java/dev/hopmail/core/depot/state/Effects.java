@@ -123,7 +123,7 @@ public final class Effects {
         }
 
         private Pending olderBy(long micros) {
-            SteadyTime earlier = recorded == null ? null : new SteadyTime(recorded.run(), recorded.micros() - micros);
+            SteadyTime earlier = recorded == null ? null : recorded.plusMicros(-micros);
             return new Pending(number, act, released, unknown, attempts, behindBound, earlier, within);
         }
 

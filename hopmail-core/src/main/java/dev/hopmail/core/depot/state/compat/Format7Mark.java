@@ -231,7 +231,9 @@ record Format7Mark(
         }
         return ofUncompared(letter) != Fate.REUSED
                 && (trace == null || letter.micros() <= latestMicrosAt(trace.milestones(), position))
-                && Stretches.ofLeftOut(stretches, holes, position).orElse(Fate.DOUBTFUL) != Fate.REUSED;
+                && Stretches.ofLeftOut(stretches, position, Holes.fateAt(holes, position))
+                                .orElse(Fate.DOUBTFUL)
+                        != Fate.REUSED;
     }
 
     /** A mark that takes any position, but only from a record that is later than all so far. */
@@ -253,7 +255,8 @@ record Format7Mark(
         if (mayBeForgotten(letter)) {
             return Fate.DOUBTFUL;
         } else if (samples().isBetween(letter.position())) {
-            return Stretches.ofLeftOut(stretches, holes, letter.position()).orElseGet(() -> ofUncompared(letter));
+            return Stretches.ofLeftOut(stretches, letter.position(), Holes.fateAt(holes, letter.position()))
+                    .orElseGet(() -> ofUncompared(letter));
         }
         return keeps(letter.position(), letter.digest()) ? Fate.DUPLICATE : Fate.REUSED;
     }
