@@ -11,10 +11,11 @@ import java.util.function.Consumer;
 public final class Bench {
     private Bench() {}
 
-    /** Leads a run. Whatever goes wrong once it has begun is in the report. */
-    public static BenchReport lead(Deployment deployment, Seating seating, Consumer<String> progress)
+    /** Leads a run. Whatever goes wrong once it has begun is in the report, which {@code publish} gets before any cleaning up. */
+    public static BenchReport lead(
+            Deployment deployment, Seating seating, Consumer<String> progress, Consumer<BenchReport> publish)
             throws IOException, InterruptedException {
-        return with(deployment, seating, participant -> new Coordinator(participant, progress).run());
+        return with(deployment, seating, participant -> new Coordinator(participant, progress).run(publish));
     }
 
     /** Takes part in a run that another machine leads, and returns its exit status. */

@@ -65,6 +65,9 @@ final class Coordinator {
     /** The time that waking each agent is allowed before warm-up begins. */
     private static final long WAKE_MICROS = 15;
 
+    /** The same for each agent of one server's machine, since many machines wake theirs at once. */
+    private static final long WAKE_MICROS_ON_A_MACHINE = 1_000;
+
     private final Participant participant;
     private final Deployment deployment;
     private final Workload workload;
@@ -103,7 +106,8 @@ final class Coordinator {
         occurrences = Occurrence.of(workload);
     }
 
-    BenchReport run() throws InterruptedException {
+    /** {@code publish} gets the report at once, since winding up hundreds of machines takes long. */
+    BenchReport run(Consumer<BenchReport> publish) throws InterruptedException {
         RunEvidence evidence = null;
         try (jobs;
                 events) {
@@ -115,6 +119,7 @@ final class Coordinator {
         }
         stopWaitingForTrouble();
         BenchReport report = Reporter.report(deployment, List.copyOf(problems), evidence);
+        publish.accept(report);
         List<CompletableFuture<Boolean>> told = deployment.everyone().stream()
                 .map(index -> crew.ask(index, new Task.Finish(report.status()))
                         .orTimeout(5, TimeUnit.SECONDS)
@@ -194,7 +199,7 @@ final class Coordinator {
         Period counted = applyLoad(stage, locator);
         endPhase("load");
 
-        QuietWait settling = new QuietWait(stage);
+        QuietWait settling = new QuietWait(stage, progress);
         boolean quiet = settling.await();
         endPhase("settle");
 
@@ -203,12 +208,14 @@ final class Coordinator {
         crew.ask(deployment.checkers(), new Task.ReadStates(quiet ? 30_000 : 10_000), Reply.Done.class, LONG_TASK);
         endPhase("read");
 
-        CheckResults tally = check(stage, Bounds.inquiry(workload, occurrences, quiet, settling.deadline(), readAt));
+        Inquiry inquiry = Bounds.inquiry(deployment, occurrences, quiet, settling.deadline(), readAt);
+        CheckResults tally = check(stage, inquiry);
         List<String> remarks = settling.report(tally);
         endPhase("check");
         return new RunEvidence(
                 workload,
                 board.zero(),
+                inquiry,
                 tally,
                 occurrences,
                 gauges,
@@ -237,6 +244,10 @@ final class Coordinator {
         progress.accept(
                 "starting " + deployment.map().servers().size() + " servers and " + workload.hosts() + " hosts");
         crew.ask(deployment.tracers(), new Task.Start(), Reply.Done.class, LONG_TASK);
+        if (deployment.sites().size() > 1) {
+            progress.accept(
+                    "the servers run after " + ReportText.number((System.nanoTime() - phaseStart) / 1e9) + " s");
+        }
         List<Integer> rest = deployment.everyone().stream()
                 .filter(index -> !deployment.tracers().contains(index))
                 .toList();
@@ -272,7 +283,11 @@ final class Coordinator {
                 progress.accept(census.ready() + " of " + workload.agents() + " agents exist");
             });
             try (Clients clients = participant.admins(workload.agents(), Participants.PATIENCE)) {
-                Population.create(board.script(), clients, census);
+                Population.create(
+                        board.script(),
+                        clients,
+                        census,
+                        deployment.map().servers().size());
             }
         }
     }
@@ -281,7 +296,9 @@ final class Coordinator {
     private record Period(Groups.Counts atZero, Groups.Counts atEnd) {}
 
     private Period applyLoad(RunContext stage, Locator locator) throws InterruptedException {
-        clocks.begin(Clocks.trueMicros() + SECOND / 4 + WAKE_MICROS * workload.agents() + workload.warmup());
+        long wakeMicros = Math.min(
+                WAKE_MICROS, WAKE_MICROS_ON_A_MACHINE / deployment.checkers().size());
+        clocks.begin(Clocks.trueMicros() + SECOND / 4 + wakeMicros * workload.agents() + workload.warmup());
         Futures.await(
                 "waking the agents",
                 GATHERING,

@@ -13,14 +13,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates a workload's agents. */
 final class Population {
-    private static final int IN_FLIGHT = 8_192;
+    private static final int LEAST_IN_FLIGHT = 8_192;
+    private static final int IN_FLIGHT_FOR_A_SERVER = 100;
 
     private Population() {}
 
     /** Returns once every agent has committed all its state. */
-    static void create(LoadSchedule script, Clients clients, AgentPositions census) throws InterruptedException {
+    static void create(LoadSchedule script, Clients clients, AgentPositions census, int servers)
+            throws InterruptedException {
         int[] hosts = script.startingHosts();
-        Semaphore room = new Semaphore(IN_FLIGHT);
+        Semaphore room = new Semaphore(Math.max(LEAST_IN_FLIGHT, IN_FLIGHT_FOR_A_SERVER * servers));
         AtomicReference<@Nullable String> failure = new AtomicReference<>();
         for (int agent = 0; agent < hosts.length && failure.get() == null; agent++) {
             String name = script.name(agent);

@@ -10,6 +10,8 @@ import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer.MemberStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Waits, after the load, until the system has nothing left to do. */
@@ -17,9 +19,14 @@ final class QuietWait {
     private static final int ALERTS = 5;
 
     private static final long RETURNS_PATIENCE_MICROS = 20_000_000;
+    private static final long TELLING_GAP_MICROS = 5_000_000;
 
     private final RunContext stage;
-    private final List<String> outstanding = new ArrayList<>();
+    private final Consumer<String> progress;
+    /** What the servers say is holding them up. */
+    private final List<String> causes = new ArrayList<>();
+
+    private Outstanding outstanding = new Outstanding();
     private long deadline;
     /** Agents that go back after an outage get more time while they make headway. Mail gets none. */
     private long returnsDeadline;
@@ -30,7 +37,8 @@ final class QuietWait {
     private long residents;
     private boolean countable;
 
-    QuietWait(RunContext stage) {
+    QuietWait(RunContext stage, Consumer<String> progress) {
+        this.progress = progress;
         this.stage = stage;
         Workload workload = stage.deployment().workload();
         deadline = workload.duration() + workload.settle();
@@ -40,14 +48,16 @@ final class QuietWait {
     boolean await() throws InterruptedException {
         AgentPositions census = stage.census();
         long applied = census.applied();
+        long tellAt = stage.board().now() + TELLING_GAP_MICROS;
         for (long turns = census.turns(); ; Thread.sleep(100)) {
             if (census.applied() > applied && stage.deployment().choices().untilDrained()) {
                 applied = census.applied();
                 deadline = stage.board().now() + stage.deployment().workload().settle();
             }
             boolean last = stage.board().now() >= deadline;
-            // A look makes each depot count all its agents, which would slow the draining.
-            if (last || census.turns() == turns) {
+            boolean tell = stage.board().now() >= tellAt;
+            // No look can succeed while turns are still being taken.
+            if (last || tell || census.turns() == turns) {
                 look();
                 if (returnsDue < leastReturnsDue && (returnsDue > 0 || leastReturnsDue != Long.MAX_VALUE)) {
                     leastReturnsDue = returnsDue;
@@ -56,6 +66,10 @@ final class QuietWait {
                 last &= workLeft > 0 || stage.board().now() >= returnsDeadline;
                 if (last || outstanding.isEmpty()) {
                     return outstanding.isEmpty();
+                }
+                if (tell) {
+                    tellAt = stage.board().now() + TELLING_GAP_MICROS;
+                    progress.accept("settling, and still waiting for: " + String.join("; ", words(3)));
                 }
             }
             turns = census.turns();
@@ -68,13 +82,14 @@ final class QuietWait {
     }
 
     private void look() throws InterruptedException {
-        outstanding.clear();
+        outstanding = new Outstanding();
+        causes.clear();
         int agents = stage.deployment().workload().agents();
         stage.census().refresh();
         long turns = stage.census().turns();
-        note(agents - stage.census().done(), "agents with messages or hops still due");
-        note(stage.outsiders().unacknowledged(), "external messages unacknowledged");
-        Groups.Leaders leaders = stage.groups().refresh();
+        outstanding.note(agents - stage.census().done(), "agents with messages or hops still due");
+        outstanding.note(stage.outsiders().unacknowledged(), "external messages unacknowledged");
+        Groups.Leaders leaders = stage.groups().callRoll(stage.admin());
         residents = 0;
         returnsDue = 0;
         workLeft = agents - stage.census().done() + stage.outsiders().unacknowledged();
@@ -85,50 +100,45 @@ final class QuietWait {
 
         // Depots answer at different moments. With no turn in between, nothing can have slipped from one to another.
         stage.census().refresh();
-        note(stage.census().turns() - turns, "turns during the last look");
+        outstanding.note(stage.census().turns() - turns, "turns during the last look");
         // While anything moves, an agent can be counted in no depot or in two.
         countable = outstanding.isEmpty();
-        note(countable ? Math.abs(agents - residents) : 0, "agents too few or too many in the depots");
+        outstanding.note(countable ? Math.abs(agents - residents) : 0, "agents too few or too many in the depots");
         if (!outstanding.isEmpty()) {
-            outstanding.addAll(stage.groups().stalls());
+            causes.addAll(0, stage.groups().stalls());
         }
     }
 
     private void look(int depot, @Nullable MemberStatus leader) {
         DepotStatus status = leader == null ? null : leader.depot();
         if (leader == null || status == null) {
-
-            outstanding.add("depot " + depot + " has no leader");
+            outstanding.note(1, "depots without a leader that answers", depot);
             return;
         }
         residents += leader.agents();
         returnsDue += status.returnsDue();
         workLeft += status.mailbox() + status.outbox() + status.effects();
-        int before = outstanding.size();
-        note(status.mailbox(), "entries in mailboxes of depot " + depot);
-        note(status.outbox(), "entries in outboxes of depot " + depot);
-        note(status.effects(), "unfinished effects in depot " + depot);
-        note(status.returnsDue(), "agents due to go back from depot " + depot);
-        note(status.parcels(), "parcels from depot " + depot);
-        note(
-                leader.agents()
-                        - status.hosts().stream()
-                                .filter(DepotStatus.HostStatus::up)
-                                .mapToLong(DepotStatus.HostStatus::agents)
-                                .sum(),
-                "agents on no live host in depot " + depot);
-        if (outstanding.size() > before) {
+        long seated = status.hosts().stream()
+                .filter(DepotStatus.HostStatus::up)
+                .mapToLong(DepotStatus.HostStatus::agents)
+                .sum();
+        boolean waits = outstanding.note(status.mailbox(), "entries in mailboxes", depot);
+        waits |= outstanding.note(status.outbox(), "entries in outboxes", depot);
+        waits |= outstanding.note(status.effects(), "unfinished effects", depot);
+        waits |= outstanding.note(status.returnsDue(), "agents due to go back", depot);
+        waits |= outstanding.note(status.parcels(), "parcels", depot);
+        waits |= outstanding.note(leader.agents() - seated, "agents on no live host", depot);
+        if (waits) {
             status.alerts().stream()
                     .limit(ALERTS)
-                    .forEach(alert -> outstanding.add(
-                            "alert " + alert.kind() + " for " + alert.subject() + ": " + alert.detail()));
+                    .forEach(alert ->
+                            causes.add("alert " + alert.kind() + " for " + alert.subject() + ": " + alert.detail()));
         }
     }
 
-    private void note(long count, String what) {
-        if (count > 0) {
-            outstanding.add(count + " " + what);
-        }
+    private List<String> words(int mostCauses) {
+        return Stream.concat(outstanding.words().stream(), causes.stream().limit(mostCauses))
+                .toList();
     }
 
     /** Adds what the last look found, and returns it in words. */
@@ -142,9 +152,6 @@ final class QuietWait {
             tally.violation(
                     BenchViolation.NOT_ONE_COPY, () -> "the depots hold " + residents + " agents, not " + agents);
         }
-        return outstanding.stream()
-                .limit(20)
-                .map(what -> "at the end of settle: " + what)
-                .toList();
+        return words(15).stream().map(what -> "at the end of settle: " + what).toList();
     }
 }

@@ -179,7 +179,7 @@ final class AgentAudit implements Note.Reader {
             report(BenchViolation.DOUBLED, () -> message(id) + " was applied again in turn " + turn);
         } else {
             places[index] = applied;
-            stopwatch.message(stream, sender, agent, due, time);
+            stopwatch.message(stream, sender, agent, host, due, time);
             if (!intact) {
                 report(BenchViolation.DAMAGED, () -> message(id));
             }
@@ -238,7 +238,7 @@ final class AgentAudit implements Note.Reader {
                 report(
                         inquiry.quiet() ? BenchViolation.LOST : BenchViolation.OUTSTANDING,
                         () -> message(id) + " was never applied");
-                stopwatch.message(row.readInt(), sender, agent, row.readLong(), Timing.ENDLESS);
+                stopwatch.message(row.readInt(), sender, agent, host, row.readLong(), Timing.ENDLESS);
             }
         }
     }
@@ -304,7 +304,7 @@ final class AgentAudit implements Note.Reader {
         for (long due = control.nextSend; due != Timing.ENDLESS; due = script.sendAfter(agent, due)) {
             LoadSchedule.Send send = script.sendAt(agent, due);
             report(BenchViolation.OUTSTANDING, () -> "a message that fell due was never sent");
-            stopwatch.message(send.stream(), agent, send.receiver(), due, Timing.ENDLESS);
+            stopwatch.message(send.stream(), agent, send.receiver(), host, due, Timing.ENDLESS);
         }
     }
 }

@@ -54,8 +54,10 @@ public final class CheckResults {
     public Histogram histogram(Figure figure, int index) {
         Slot slot = slot(figure, index);
         if (slot.histogram == null) {
-            // There can be thousands of seconds, in each thread.
-            slot.histogram = figure == Figure.SECOND_LATENCY ? new Histogram(2) : Histograms.empty();
+            // There can be thousands of seconds or districts, in each thread.
+            slot.histogram = figure == Figure.SECOND_LATENCY || figure == Figure.DISTRICT_LATENCY
+                    ? new Histogram(2)
+                    : Histograms.empty();
         }
         return slot.histogram;
     }

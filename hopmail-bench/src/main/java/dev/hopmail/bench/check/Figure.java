@@ -19,6 +19,10 @@ public enum Figure {
     WINDOW_LATENCY,
     WINDOW_HOPS_DUE,
     WINDOW_HOPS_DONE,
+    /** By detailed window: the bare round trips between servers' machines. */
+    WINDOW_ROUND_TRIPS,
+    /** By {@link Inquiry#indexOf}, for detailed windows. */
+    DISTRICT_LATENCY,
     /** From a message's due time to its breaker operation. */
     BREAKER_LATENCY,
     HOPS_DUE,

@@ -10,9 +10,18 @@ import java.util.List;
  * @param readAt when the reading of states began
  * @param outages when hosts were stopped or cut off
  * @param drains when hosts were drained
+ * @param depots that of each district
+ * @param districtOfHost for each host, its first district's place in {@code depots}
  */
 public record Inquiry(
-        boolean quiet, long settledBy, long readAt, List<Window> windows, List<Spell> outages, List<Spell> drains) {
+        boolean quiet,
+        long settledBy,
+        long readAt,
+        List<Window> windows,
+        List<Spell> outages,
+        List<Spell> drains,
+        List<Integer> depots,
+        List<Integer> districtOfHost) {
     /** Any stream, or any group. */
     public static final int ANY = -1;
 
@@ -21,14 +30,20 @@ public record Inquiry(
      *
      * @param group the receivers, or the agents that hop
      * @param hit the bits of the agents whose messages do not count
+     * @param detailed whether it is also measured by district, and beside the network's floor
      */
-    public record Window(long from, long to, int stream, int group, byte[] hit) {}
+    public record Window(long from, long to, int stream, int group, byte[] hit, boolean detailed) {}
 
     /** An occurrence's hold on some hosts, given as bits. */
     public record Spell(int occurrence, long from, long to, byte[] hosts) {
         boolean on(int host) {
             return has(hosts, host);
         }
+    }
+
+    /** That of a district in a window, for {@link Figure#DISTRICT_LATENCY}. */
+    public int indexOf(int window, int district) {
+        return window * depots.size() + district;
     }
 
     /** Reads what {@link BitSet#toByteArray} wrote. */

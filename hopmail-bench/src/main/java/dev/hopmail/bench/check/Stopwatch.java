@@ -9,12 +9,14 @@ final class Stopwatch {
     private static final long SECOND = 1_000_000;
 
     private final Workload workload;
+    private final Inquiry inquiry;
     private final List<Inquiry.Window> windows;
     private final long settledBy;
     private final CheckResults tally;
 
     Stopwatch(Workload workload, Inquiry inquiry, CheckResults tally) {
         this.workload = workload;
+        this.inquiry = inquiry;
         this.windows = inquiry.windows();
         this.settledBy = inquiry.settledBy();
         this.tally = tally;
@@ -24,8 +26,8 @@ final class Stopwatch {
         return (int) Math.max(0, Math.floorDiv(time, SECOND) + Math.ceilDiv(workload.warmup(), SECOND));
     }
 
-    /** {@code commit} is {@link Timing#ENDLESS} for a message that was never applied. */
-    void message(int stream, int sender, int receiver, long due, long commit) {
+    /** {@code commit} is {@link Timing#ENDLESS} for a message that was never applied. {@code host} is the receiver's, or -1 if it never ran. */
+    void message(int stream, int sender, int receiver, int host, long due, long commit) {
         long latency = commit > settledBy ? Histograms.NEVER : commit - due;
         int group = workload.groupOf(receiver);
         int occurrence = stream - workload.traffic().size();
@@ -53,6 +55,12 @@ final class Stopwatch {
                     && !Inquiry.has(window.hit(), sender)
                     && !Inquiry.has(window.hit(), receiver)) {
                 tally.time(Figure.WINDOW_LATENCY, i, latency);
+                if (window.detailed() && host >= 0) {
+                    tally.time(
+                            Figure.DISTRICT_LATENCY,
+                            inquiry.indexOf(i, inquiry.districtOfHost().get(host)),
+                            latency);
+                }
             }
         }
     }

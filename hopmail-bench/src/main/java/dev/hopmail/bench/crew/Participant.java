@@ -2,6 +2,7 @@ package dev.hopmail.bench.crew;
 
 import dev.hopmail.bench.agent.Noticeboard;
 import dev.hopmail.bench.check.CheckResults;
+import dev.hopmail.bench.check.Figure;
 import dev.hopmail.bench.check.Inquiry;
 import dev.hopmail.bench.check.RecordChecker;
 import dev.hopmail.bench.check.Rows;
@@ -9,7 +10,7 @@ import dev.hopmail.bench.check.Spool;
 import dev.hopmail.bench.check.StateReader;
 import dev.hopmail.bench.deploy.BenchMachine;
 import dev.hopmail.bench.deploy.Deployment;
-import dev.hopmail.core.cluster.Names;
+import dev.hopmail.bench.wire.RoundTrips;
 import dev.hopmail.runtime.Clocks;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.fault.Faults;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -47,6 +49,9 @@ public final class Participant implements AutoCloseable {
     private final Courier courier;
     private final TraceFollower scribe;
     private final Processes processes;
+    /** Only a server's machine has them. */
+    private final @Nullable RoundTrips roundTrips;
+
     private volatile @Nullable StateReader states;
     private volatile long lastTaskNanos = System.nanoTime();
 
@@ -66,6 +71,9 @@ public final class Participant implements AutoCloseable {
             courier = new Courier(deployment.checkers(), seating.index(), crew::ask, spool);
             scribe = own(new TraceFollower(workspace.trace(), board, new Rows(deployment.buckets(), courier)));
             processes = own(new Processes(deployment, seating, folder, workspace, board, outside));
+            roundTrips = site().role() == BenchMachine.Role.SERVER
+                    ? own(new RoundTrips(seating.listenAddress(site(), site().secondPort())))
+                    : null;
             if (deployment.sites().size() > 1) {
                 crew.listen(seating.listenAddress(site(), site().port()));
             }
@@ -86,7 +94,7 @@ public final class Participant implements AutoCloseable {
     }
 
     public InetSocketAddress breakerAddress() {
-        return seating.listenAddress(site(), Names.portOf(site().breakerAddress()));
+        return seating.listenAddress(site(), site().secondPort());
     }
 
     public Deployment deployment() {
@@ -141,7 +149,7 @@ public final class Participant implements AutoCloseable {
                 });
             case Task.BackUp() -> done(this::backUp);
             case Task.Halt() -> done(processes::halt);
-            case Task.Start() -> done(processes::start);
+            case Task.Start() -> done(this::start);
             case Task.SetZero(long wallMicros) -> done(() -> board.setZero(wallMicros));
             case Task.Keep keep -> done(() -> courier.receive(keep));
             case Task.HandOverRows() ->
@@ -161,6 +169,24 @@ public final class Participant implements AutoCloseable {
     private static Reply done(Work work) throws IOException, InterruptedException {
         work.run();
         return new Reply.Done();
+    }
+
+    private void start() throws IOException, InterruptedException {
+        if (roundTrips != null) {
+            List<Integer> others = deployment.checkers().stream()
+                    .filter(index -> index != seating.index())
+                    .toList();
+            roundTrips.start(others.stream()
+                    .map(deployment.sites()::get)
+                    .map(other -> new InetSocketAddress(other.address(), other.secondPort()))
+                    .toList());
+            for (int other : others) {
+                // Otherwise the first rows of the record would bring all these handshakes into the load's first
+                // seconds.
+                var _ = crew.ask(other, new Task.TellTime());
+            }
+        }
+        processes.start();
     }
 
     private void backUp() throws IOException {
@@ -188,6 +214,16 @@ public final class Participant implements AutoCloseable {
         CheckResults tally =
                 RecordChecker.check(board.script(), inquiry, spool, deployment.buckets(), this::checks, read::state);
         read.reportFailures(board.script(), inquiry.quiet(), tally);
+        for (int i = 0; roundTrips != null && i < inquiry.windows().size(); i++) {
+            Inquiry.Window window = inquiry.windows().get(i);
+            if (window.detailed()) {
+                roundTrips.between(
+                        board.zero() + window.from(),
+                        board.zero()
+                                + Math.min(window.to(), deployment.workload().duration()),
+                        tally.histogram(Figure.WINDOW_ROUND_TRIPS, i)::recordValue);
+            }
+        }
         return new Reply.Findings(tally.pack());
     }
 

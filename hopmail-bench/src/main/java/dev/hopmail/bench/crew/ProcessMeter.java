@@ -30,6 +30,7 @@ final class ProcessMeter {
     private static final class Life {
         long cpuMicros;
         volatile long socketBytes;
+        volatile long segments;
         boolean host;
     }
 
@@ -52,6 +53,9 @@ final class ProcessMeter {
                 Futures.handle(
                         process.counters(),
                         (bytes, failure) -> life.socketBytes = failure == null ? bytes.written() : 0);
+                if (!life.host) {
+                    var _ = process.segments().thenAccept(count -> life.segments = Math.max(life.segments, count));
+                }
                 long bytes = residentBytes(pid);
                 resident += bytes;
                 hostResident += life.host ? bytes : 0;
@@ -68,6 +72,7 @@ final class ProcessMeter {
                 resident,
                 hostResident,
                 sum(life -> life.socketBytes),
+                sum(life -> life.segments),
                 (int) Math.round(100 * Math.max(0, load)),
                 deaths);
     }

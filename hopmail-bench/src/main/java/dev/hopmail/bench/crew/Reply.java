@@ -32,6 +32,7 @@ public sealed interface Reply {
             long residentBytes,
             long hostResidentBytes,
             long socketBytes,
+            long serverSegments,
             int busyPercent,
             List<String> deaths)
             implements Reply {}

@@ -13,7 +13,7 @@ import java.util.List;
 /**
  * One machine of a run, with its participant.
  *
- * @param port the participant's; the breaker has the next, and servers those after it
+ * @param port the participant's; servers have those after its {@link #secondPort}
  */
 public record BenchMachine(String name, int region, Role role, String address, int port) {
     /** What a machine runs. */
@@ -25,8 +25,13 @@ public record BenchMachine(String name, int region, Role role, String address, i
         DRIVER
     }
 
+    /** The breaker's on the coordinator's machine, and that for bare round trips on a server's. */
+    public int secondPort() {
+        return port + 1;
+    }
+
     public String breakerAddress() {
-        return Names.address(address, port + 1);
+        return Names.address(address, secondPort());
     }
 
     /** That of the machine's n-th server, from 0. */

@@ -53,6 +53,7 @@ public record BenchReport(
             Strain strain,
             Latency latency,
             Map<String, Latency> streams,
+            List<Span> spans,
             Latency breakerLatency,
             Latency locateLatency,
             Hops hops,
@@ -121,8 +122,26 @@ public record BenchReport(
     public record Hops(
             double duePerSecond, double achievedPerSecond, long skipped, double shareBetweenDepots, Latency time) {}
 
-    /** Messages per core-second count the cores of hosts and servers. */
-    public record Resources(Gauges.Use use, double messagesPerCoreSecond) {}
+    /**
+     * Messages per core-second count the cores of hosts and servers.
+     *
+     * @param serverSegmentsPerMessage TCP segments that servers sent or received
+     */
+    public record Resources(
+            Gauges.Use use,
+            double messagesPerCoreSecond,
+            double serverMicrosPerMessage,
+            double serverSegmentsPerMessage) {}
+
+    /**
+     * The messages due in one window of time. The longest wait is their {@code max}.
+     *
+     * @param worstDepot that of the district with the highest p99
+     * @param roundTrip bare ones between servers' machines, of which one machine has none
+     * @param floor four such round trips in a row
+     */
+    public record Span(
+            String scope, Latency latency, int worstDepot, Latency worstDistrict, Latency roundTrip, Latency floor) {}
 
     /**
      * One occurrence of an event. Times are in seconds from time zero.
@@ -144,8 +163,8 @@ public record BenchReport(
             @Nullable Latency locateBefore,
             @Nullable Latency locateDuring) {}
 
-    /** The largest correction made to a machine's clock, and the most that a corrected clock may be out by. */
-    public record Clocks(double widestOffsetMillis, double errorMillis) {}
+    /** The largest correction made to a machine's clock, and the most that a corrected clock may be out by. Time zero is in milliseconds since 1970. */
+    public record Clocks(long zeroMillis, double widestOffsetMillis, double errorMillis) {}
 
     /** The messages that fell due in one second, and the cores in use then. */
     public record Second(int second, Latency latency, double serverCores, double hostCores, double benchCores) {}

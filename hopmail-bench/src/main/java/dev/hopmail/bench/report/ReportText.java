@@ -172,6 +172,28 @@ public final class ReportText {
         row("hop", results.hops().time());
         row("locate", results.locateLatency());
         line("");
+        results.spans().forEach(this::span);
+        line("");
+    }
+
+    private void span(BenchReport.Span span) {
+        item(
+                "Window",
+                span.scope() + ": " + percentiles(span.latency()) + "; worst district's p99 "
+                        + number(span.worstDistrict().p99()) + " ms (depot " + span.worstDepot() + "); longest wait "
+                        + number(span.latency().max())
+                        + (Double.isFinite(span.latency().max()) ? " ms" : ""));
+        if (span.roundTrip().count() > 0) {
+            item(
+                    "",
+                    "the network's floor, four bare round trips: " + percentiles(span.floor()) + "; one of "
+                            + count(span.roundTrip().count()) + ": " + percentiles(span.roundTrip()));
+        }
+    }
+
+    private static String percentiles(Latency latency) {
+        return "p50 " + number(latency.p50()) + ", p99 " + number(latency.p99()) + ", p99.9 " + number(latency.p999())
+                + " ms";
     }
 
     private void row(String name, Latency latency) {
@@ -197,6 +219,10 @@ public final class ReportText {
                         + number(use.benchCores()) + "; "
                         + number(results.resources().messagesPerCoreSecond())
                         + " messages a core-second; busiest machine " + use.busiestMachinePercent() + "%");
+        item(
+                "Servers",
+                "for each message " + number(results.resources().serverMicrosPerMessage()) + " us of CPU and "
+                        + number(results.resources().serverSegmentsPerMessage()) + " TCP segments, in and out");
         item(
                 "Each host",
                 "with its share of servers: " + number((use.serverCores() + use.hostCores()) / hosts) + " cores, "

@@ -4,6 +4,7 @@ import dev.hopmail.bench.breaker.Breaker;
 import dev.hopmail.bench.check.CheckResults;
 import dev.hopmail.bench.check.Figure;
 import dev.hopmail.bench.check.Histograms;
+import dev.hopmail.bench.check.Inquiry;
 import dev.hopmail.bench.event.Occurrence;
 import dev.hopmail.bench.outside.Locator;
 import dev.hopmail.bench.watch.ClockSync;
@@ -27,6 +28,7 @@ import org.HdrHistogram.Histogram;
 public record RunEvidence(
         Workload workload,
         long zero,
+        Inquiry inquiry,
         CheckResults tally,
         List<Occurrence> occurrences,
         Gauges gauges,

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 
 /** Samples what all machines' processes use. */
 public final class Gauges {
-    /** Use between two times. The cores and Mbit/s are means, and the memory is a peak. */
+    /** Use between two times. The cores, Mbit/s and segments a second are means, and the memory is a peak. */
     public record Use(
             double serverCores,
             double hostCores,
@@ -21,6 +21,7 @@ public final class Gauges {
             double residentBytes,
             double hostResidentBytes,
             double mbit,
+            double serverSegments,
             int busiestMachinePercent) {}
 
     private record Sample(long wallMicros, List<Reply.Usage> machines) {
@@ -90,6 +91,7 @@ public final class Gauges {
                 peak.applyAsDouble(Reply.Usage::residentBytes),
                 peak.applyAsDouble(Reply.Usage::hostResidentBytes),
                 8 * rate.applyAsDouble(Reply.Usage::socketBytes),
+                1e6 * rate.applyAsDouble(Reply.Usage::serverSegments),
                 all.stream()
                         .skip(1)
                         .flatMap(sample -> sample.machines().stream())

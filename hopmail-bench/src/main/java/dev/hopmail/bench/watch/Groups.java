@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the members of the replicated groups for their status: who leads, what waits, and what they have counted. */
@@ -103,38 +104,53 @@ public final class Groups {
         return stalls;
     }
 
+    /** A quick look, which goes without the members that are slow to answer. */
     public Leaders refresh() {
         askForMap();
         List<CompletableFuture<@Nullable Answer>> answers = new ArrayList<>();
         for (ClusterMap.Group group : topology.map().groups()) {
-            for (String server : group.members()) {
-                if (!stopped.contains(server)) {
-                    answers.add(client.callMember(server, group.id(), new ServerRequest.GetStatus())
+            // One that is leaving may still lead.
+            Stream.concat(group.members().stream(), group.leaving().stream())
+                    .filter(server -> !stopped.contains(server))
+                    .forEach(server -> answers.add(client.callMember(server, group.id(), new ServerRequest.GetStatus())
                             .orTimeout(ANSWER_MILLIS, TimeUnit.MILLISECONDS)
-                            .<@Nullable Answer>handle((answer, _) -> answer));
-                }
-            }
+                            .<@Nullable Answer>handle((answer, _) -> answer)));
         }
+        return take(answers.stream()
+                .map(CompletableFuture::join)
+                .filter(MemberStatus.class::isInstance)
+                .map(MemberStatus.class::cast)
+                .toList());
+    }
+
+    /**
+     * A look for which every leader's answer counts. Among hundreds of servers one is always slow, so it waits as
+     * {@code hopmail status} does: for as long as answers keep coming. {@code patient} must not time its calls out sooner.
+     */
+    public Leaders callRoll(ClientNode patient) {
+        askForMap();
+        return take(patient.status(topology.map()).exceptionally(_ -> List.of()).join());
+    }
+
+    private Leaders take(List<MemberStatus> statuses) {
         Map<Integer, MemberStatus> found = new TreeMap<>();
         Set<String> waits = new TreeSet<>();
-        for (CompletableFuture<@Nullable Answer> answer : answers) {
-            if (answer.join() instanceof MemberStatus status) {
-                if (status.leading()) {
-                    found.merge(
-                            status.group(),
-                            status,
-                            (one, other) -> one.log().term() > other.log().term() ? one : other);
-                }
-                if (!status.log().waitingFor().isEmpty()) {
-                    waits.add("group " + status.group() + " waits: "
-                            + status.log().waitingFor());
-                }
-                latest.put(new Member(status.group(), status.server()), status);
+        for (MemberStatus status : statuses) {
+            if (status.leading()) {
+                found.merge(
+                        status.group(),
+                        status,
+                        (one, other) -> one.log().term() > other.log().term() ? one : other);
             }
+            if (!status.log().waitingFor().isEmpty()) {
+                waits.add("group " + status.group() + " waits: " + status.log().waitingFor());
+            }
+            latest.put(new Member(status.group(), status.server()), status);
         }
+        Leaders seen = new Leaders(found);
         stalls = List.copyOf(waits);
-        leaders = new Leaders(found);
-        return leaders;
+        leaders = seen;
+        return seen;
     }
 
     /** All members' counts since the start, as of the last refresh. What a member counted just before it died is missed. */

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -82,7 +83,11 @@ class RecordCheckerTest {
                             Timing.ENDLESS,
                             List.of(windows),
                             List.of(),
-                            List.of()),
+                            List.of(),
+                            List.of(7, 8),
+                            IntStream.range(0, run.script().workload().hosts())
+                                    .mapToObj(host -> host == 0 ? 0 : 1)
+                                    .toList()),
                     spool,
                     BUCKETS,
                     _ -> true,
@@ -123,8 +128,8 @@ class RecordCheckerTest {
         CheckResults tally = check(
                 honest(),
                 true,
-                new Inquiry.Window(1_000_000, 3_000_000, Inquiry.ANY, Inquiry.ANY, new byte[0]),
-                new Inquiry.Window(0, 4_000_000, 0, Inquiry.ANY, oneCrew.toByteArray()));
+                new Inquiry.Window(1_000_000, 3_000_000, Inquiry.ANY, Inquiry.ANY, new byte[0], true),
+                new Inquiry.Window(0, 4_000_000, 0, Inquiry.ANY, oneCrew.toByteArray(), false));
         assertThat(violations(tally)).isEmpty();
         Histogram all = tally.histogram(Figure.STREAM_LATENCY, 0);
         assertThat(all.getTotalCount()).isCloseTo(4_000, withinPercentage(8));
@@ -133,6 +138,11 @@ class RecordCheckerTest {
                 .isCloseTo(all.getTotalCount() / 2, withinPercentage(8));
         assertThat(tally.histogram(Figure.WINDOW_LATENCY, 1).getTotalCount())
                 .isCloseTo(all.getTotalCount() * 9 / 10, withinPercentage(3));
+        long onFirstHost = tally.histogram(Figure.DISTRICT_LATENCY, 0).getTotalCount();
+        assertThat(onFirstHost).isPositive();
+        assertThat(tally.histogram(Figure.DISTRICT_LATENCY, 1).getTotalCount())
+                .isPositive()
+                .isEqualTo(tally.histogram(Figure.WINDOW_LATENCY, 0).getTotalCount() - onFirstHost);
         assertThat(tally.sum(Figure.WINDOW_HOPS_DONE, 0))
                 .isEqualTo(tally.sum(Figure.WINDOW_HOPS_DUE, 0))
                 .isCloseTo(160, withinPercentage(8));

@@ -112,6 +112,7 @@ class BenchCommandTest {
         assertThat(all).as("%s", all).extracting(Ran::status).containsOnly(1);
         assertThat(report)
                 .contains("6 machines", "the backup took", "FAIL drain (all, 0 to 6 s): none", "ok   check 1")
+                .containsPattern("four bare round trips: p50 \\d")
                 .doesNotContain("FAIL check");
     }
 
@@ -141,6 +142,44 @@ class BenchCommandTest {
                 .hasSize(7)
                 .allMatch(event -> !event.get("processes").isEmpty());
         assertThat(events.at("/1/drain/count").asInt()).isPositive();
+    }
+
+    /** Each stop is of one host, and lasts until its depot has noticed. The other hosts of its process must carry on. */
+    @Test
+    void faultsStrikeSingleHostsOfASharedProcess() throws IOException {
+        Path json = folder.resolve("report.json");
+        Ran ran = bench("--hosts-per-process", "6", "--json", json.toString(), write("w.toml", """
+                warmup = "1s"
+                duration = "14s"
+                hosts = 12
+                agents = [{ count = 120, hop = "5s", breaker = 0.1 }]
+                traffic = [{ rate = 100, reply = 0.3 }]
+                event = [
+                  { at = "0s", for = "2s", do = "link", on = "host:4-7", delay = "5ms", mbit = 10 },
+                  { at = "0s", for = "2s", do = "starve", on = "host:5-6", frozen = 0.3 },
+                  { at = "0s", for = "2s", do = "clock", on = "host:8", skew = "10m", drift = 0.01 },
+                  { at = "0s", for = "2s", do = "drain", on = "host:10-11" },
+                  { at = "3s", for = "8s", do = "kill", on = "host:0" },
+                  { at = "3s", for = "8s", do = "pause", on = "host:1" },
+                  { at = "3s", for = "8s", do = "blackout", on = "host:7" },
+                  { at = "3s", for = "8s", do = "partition", on = "host:9" },
+                ]
+                """));
+        assertThat(ran.status()).as(ran.output()).isZero();
+        assertThat(ran.output()).contains("sharing processes, up to 6 in each");
+        JsonNode results = JsonMapper.shared().readTree(json).at("/results");
+        assertThat(results.at("/strain/hostsDeclaredDown").asInt())
+                .as(ran.output())
+                .isGreaterThanOrEqualTo(4);
+        assertThat(results.at("/events/3/drain/count").asInt()).isPositive();
+        assertThat(results.at("/resources/serverSegmentsPerMessage").asDouble()).isPositive();
+        assertThat(results.at("/goodput/series").values().stream()
+                        .skip(7)
+                        .limit(3)
+                        .mapToInt(second -> second.get("applied").asInt())
+                        .sum())
+                .as("messages applied while a host of each process was stopped")
+                .isPositive();
     }
 
     @Test
@@ -192,6 +231,9 @@ class BenchCommandTest {
         Map<String, Ran> refusals = Map.of(
                 "line 2: hots: unknown key", bench(write("typo.toml", "\nhots = 3")),
                 "there is no workload file", bench("nowhere.toml"),
+                "would stop every host on the same thread", bench(SMOKE, "--hosts-per-process", "2"),
+                "would not measure a real host",
+                        bench(write("lean.toml", "expect = [{ host_cores = 0.1 }]"), "--hosts-per-process", "2"),
                 "must be 3 to 6", bench(SMOKE, "--group-size", "7"),
                 "line 1: \"cook\" is not one of", bench(SMOKE, "--machines", write("machines", "m0 0 cook")));
         refusals.forEach((complaint, ran) -> {

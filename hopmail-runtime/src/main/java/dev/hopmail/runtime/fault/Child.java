@@ -34,6 +34,7 @@ final class Child {
             Thread.ofPlatform().daemon().factory());
     private volatile Report.Done lastAnswer = NO_ANSWER;
     private volatile boolean ended;
+    volatile long segments;
 
     Child(String name, Consumer<Report.Trapped> onTrapped) {
         this.name = name;
@@ -57,6 +58,7 @@ final class Child {
                 return false;
             }
             case Report.Trapped trapped -> onTrapped.accept(trapped);
+            case Report.Segments counted -> segments = counted.count();
             case Report.Done done -> {
                 lastAnswer = done;
                 owed.remove().complete(done);

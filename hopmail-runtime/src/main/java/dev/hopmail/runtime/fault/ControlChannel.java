@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The child's end of a {@link Puppet}. It takes orders from standard input, so only the process's parent can give
@@ -19,6 +20,8 @@ public final class ControlChannel implements TestTools.FaultSource {
     private final CompletableFuture<Void> begun = new CompletableFuture<>();
     private final Faults faults = new Faults(parent::ready);
     private final Consumer<byte[]> tool;
+    // Made on demand, since calling the system costs a small host memory.
+    private @Nullable TcpSegments segments;
 
     public ControlChannel() {
         this(_ -> {
@@ -57,6 +60,10 @@ public final class ControlChannel implements TestTools.FaultSource {
             case Order.Arm arm -> faults.trap().arm(arm, hop -> report(new Report.Trapped(arm.id(), hop)));
             case Order.Go _ -> faults.trap().go();
             case Order.ForTool passed -> tool.accept(passed.order());
+            case Order.CountSegments _ -> {
+                segments = segments == null ? new TcpSegments() : segments;
+                report(new Report.Segments(segments.count()));
+            }
             case Order.Count _ -> {}
             case Order.Reboot _ -> faults.disk().reboot();
             case Order.PowerCut _ -> {

@@ -41,4 +41,8 @@ public sealed interface Order {
     /** An order in the words of the test tool that the child runs. */
     @Tag(11)
     record ForTool(byte[] order) implements Order {}
+
+    /** Its answer follows a {@link Report.Segments}. */
+    @Tag(12)
+    record CountSegments() implements Order {}
 }

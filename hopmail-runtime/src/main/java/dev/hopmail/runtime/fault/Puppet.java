@@ -120,6 +120,12 @@ public final class Puppet extends ChildProcess implements Impairable {
         return child().order(new Order.Count()).thenApply(Report.Done::bytes);
     }
 
+    /** The same for the TCP segments that it has sent and received. It misses the last of each socket that has closed. */
+    public CompletableFuture<Long> segments() {
+        Child asked = child();
+        return asked.order(new Order.CountSegments()).thenApply(_ -> asked.segments);
+    }
+
     /**
      * Makes the next depot leader in this process that reaches that step of a matching hop block until {@link #go}.
      * The trap does not outlive the process.

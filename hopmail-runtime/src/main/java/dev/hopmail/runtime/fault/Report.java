@@ -10,4 +10,7 @@ public sealed interface Report {
 
     @Tag(3)
     record Trapped(long id, Observer.Hop hop) implements Report {}
+
+    @Tag(4)
+    record Segments(long count) implements Report {}
 }

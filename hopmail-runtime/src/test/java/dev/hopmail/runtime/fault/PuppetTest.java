@@ -83,6 +83,16 @@ final class PuppetTest {
     }
 
     @Test
+    void eachQuestionAndEachAnswerIsASegment() throws Exception {
+        long before = server.segments().join();
+        for (int id = 2; id < 52; id++) {
+            host.send(link, id, "");
+            host.expect(id);
+        }
+        assertThat(server.segments().join() - before).isBetween(100L, 1_000L);
+    }
+
+    @Test
     void aTrappedHopBlocksOnceAndItsTraceOutlivesAKill() throws Exception {
         CompletableFuture<Observer.Hop> trap = server.arm(Observer.HopStep.COMMITTED, "hot-", true);
         server.sync().join();
