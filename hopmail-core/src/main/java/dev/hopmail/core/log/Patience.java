@@ -11,11 +11,13 @@ final class Patience {
 
     private static final int MOST_DOUBLINGS = 5;
     private static final int MOST_DOUBLINGS_FOR_A_TAKEOVER = 4;
+    private static final int MOST_DOUBLINGS_FOR_A_HAND_OVER = 8;
     private static final long TAKEOVER_MILLIS = 10_000;
 
     private final LogTuning tuning;
     private int termsSinceCommit;
     private int failedTakeovers;
+    private int handOvers;
     private long extraMillis;
     private long halvedAt;
 
@@ -55,6 +57,24 @@ final class Patience {
         return heardMillis < TAKEOVER_MILLIS
                 ? millis << Math.clamp(failedTakeovers - 1L, 0, MOST_DOUBLINGS_FOR_A_TAKEOVER)
                 : millis;
+    }
+
+    /** It has offered its lead to another member. */
+    void handedOver() {
+        handOvers++;
+    }
+
+    /** It serves as the leader and is to stay in its group, so earlier offers no longer count. */
+    void settled() {
+        handOvers = 0;
+    }
+
+    /**
+     * Whether a leader of that age may make such an offer unasked. A distant successor can lose each election to the members that stay,
+     * and no newcomer catches up while leaders change, so each offer waits twice as long as the last.
+     */
+    boolean mayHandOver(long ledMillis) {
+        return handOvers == 0 || ledMillis >= (2L * tuning.silenceMillis()) << Math.min(handOvers, MOST_DOUBLINGS_FOR_A_HAND_OVER);
     }
 
     void termBegan() {

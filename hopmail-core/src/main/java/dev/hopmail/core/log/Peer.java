@@ -33,6 +33,7 @@ final class Peer {
     private final long term;
     private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
     private final LargeStep large;
+    private final SnapshotTail tail = new SnapshotTail();
 
     // What its latest boot has said. The verified values come only from frames that it sent while verified.
     private long boot;
@@ -123,8 +124,11 @@ final class Peer {
         return streaming() ? next - 1 : match;
     }
 
+    /** Or the entries that follow one. */
     boolean receivingSnapshot() {
-        return transfer != null && transfer.progressing();
+        return transfer != null
+                ? transfer.progressing()
+                : tail.awaited(log.lastIndex()) && heardWithin(SnapshotTransfer.PATIENCE_MILLIS);
     }
 
     void heard(long itsBoot, boolean itIsVerified, long itsRound) {
@@ -175,7 +179,11 @@ final class Peer {
         if (largeThrough != 0 && match >= largeThrough) {
             endLargeStep();
         }
+        tail.acknowledged(match, log.lastIndex());
         if (match >= next || (transfer != null && match >= next - 1)) {
+            if (transfer != null) {
+                tail.begin(match, log.lastIndex());
+            }
             startOver(match + 1);
             probing = false;
         } else if (ack.attempt() == attempt) {

@@ -122,6 +122,11 @@ final class Replica {
         return rank < 0 ? aim.members().size() : rank;
     }
 
+    /** Whether that member should lead before this one. Members that are both leaving have one rank, so their names decide. */
+    boolean yieldsTo(String member) {
+        return rank(member) == rank(self) ? member.compareTo(self) < 0 : rank(member) < rank(self);
+    }
+
     /**
      * Whether this server once had more of the log than one that ends there. Without this, servers that left the group and
      * rejoin it with nothing would elect any disk that still has a roll from their first stay.
@@ -158,7 +163,7 @@ final class Replica {
     }
 
     /** An unverified vote vouches for no entry, and after a power cut the sound members may need this one. */
-    private boolean disownsItsEnd() {
+    boolean disownsItsEnd() {
         return !verified && disownedTerm == log.lastTerm();
     }
 

@@ -20,7 +20,7 @@ final class SnapshotTransfer {
     static final int PIECE_BYTES = 32 << 10;
 
     // Longer than a poor line's pauses. The bytes that waiting may keep are bounded apart from this.
-    private static final long PATIENCE_MILLIS = 30_000;
+    static final long PATIENCE_MILLIS = 30_000;
     /** After this long without progress, a large chunk gives way to other groups'. */
     private static final long STALL_MILLIS = 5_000;
 

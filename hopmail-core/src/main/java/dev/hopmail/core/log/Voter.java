@@ -28,7 +28,7 @@ final class Voter {
                 new PollAnswer(
                         replica.term(), replica.boot, replica.verified, granted, replica.origin(), replica.tip()));
         if (granted && replica.role() instanceof Candidate candidate) {
-            if (lead < 0 || replica.rank(member) < replica.rank(replica.self)) {
+            if (lead < 0 || replica.yieldsTo(member)) {
                 candidate.giveWay();
             }
         } else if (!opposed && lead > 0 && replica.role() instanceof Follower) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -11,9 +12,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader is put back with its memory, and writes other entries under the indexes and the term of its lost future. */
 class ResumedLeaderTest {
-    private final TestGroup group = TestGroup.running(1, 3);
-    private final TestMember resumed = group.member(0);
-    private final List<Long> acknowledged = List.of(group.nextValue(), group.nextValue());
+    private TestGroup group;
+    private TestMember resumed;
+    private List<Long> acknowledged;
+
+    @BeforeEach
+    void begin() {
+        beginWith(1);
+    }
+
+    private void beginWith(long seed) {
+        group = TestGroup.running(seed, 3);
+        resumed = group.member(0);
+        acknowledged = List.of(group.nextValue(), group.nextValue());
+    }
 
     /** Both followers get entries in its name that it knows nothing of. It is then cut off, and writes that many. */
     private void resumeAndWrite(int entries) {
@@ -77,9 +89,28 @@ class ResumedLeaderTest {
 
     @Test
     void aPowerCutOfAllNeedsNoOperatorEither() {
+        // In one seed of ten the other two poll at the same moment, and split the vote.
+        for (int seed = 1; seed <= 100; seed++) {
+            beginWith(seed);
+            resumeAndWrite(5);
+            group.members.values().forEach(TestMember::powerCut);
+            group.members.values().forEach(TestMember::start);
+            assertAllHaveWhatWasAcknowledged();
+        }
+    }
+
+    @Test
+    void itAsksForNoRestoreOnceItHasGivenUpItsSide() {
         resumeAndWrite(5);
         group.members.values().forEach(TestMember::powerCut);
         group.members.values().forEach(TestMember::start);
+        group.heal();
+        group.dropped = LogFrame.Vote.class::isInstance;
+        for (int second = 0; second < 30; second++) {
+            group.run(1_000);
+            assertThat(resumed.log.status().waitingFor()).doesNotContain("restore");
+        }
+        group.dropped = _ -> false;
         assertAllHaveWhatWasAcknowledged();
     }
 

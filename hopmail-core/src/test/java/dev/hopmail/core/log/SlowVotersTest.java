@@ -3,8 +3,10 @@ package dev.hopmail.core.log;
 import static dev.hopmail.core.log.TestGroup.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,11 +58,7 @@ class SlowVotersTest {
 
     @Test
     void anyMixOfSyncsAndRoundTripsOfSecondsElects() {
-        assertThat(LongStream.rangeClosed(1, 400)
-                        .parallel()
-                        .filter(seed -> !elects(seed))
-                        .boxed())
-                .isEmpty();
+assertThat(failing(400, SlowVotersTest::elects)).isEmpty();
     }
 
     private static boolean elects(long seed) {
@@ -71,6 +69,65 @@ class SlowVotersTest {
         }
         strike(group, group.random.nextBoolean());
         return electsAndKeeps(group, 180_000);
+    }
+
+    private static List<Long> failing(long seeds, LongPredicate passes) {
+        return LongStream.rangeClosed(1, seeds).parallel().filter(passes.negate()).boxed().toList();
+    }
+
+    @Test
+    void aLeavingLeaderDoesNotKeepOfferingItsLeadToAVoterThatIsTooFarToWin() {
+        assertThat(failing(20, seed -> {
+                    TestGroup group = TestGroup.running(seed, 3);
+                    slow(group.member(1), 1, 1_000);
+                    slow(group.add("s3"), 1, 3_000);
+                    group.add("s4").start();
+                    group.member(3).start();
+                    group.aimFor(List.of("s1", "s3", "s4"));
+                    return group.runUntil(
+                            120_000,
+                            () -> group.member(4).log.status().voters().equals(group.aim));
+                }))
+                .isEmpty();
+    }
+
+    @Test
+    void twoVotersThatAreBothLeavingDoNotSplitEveryVote() {
+        assertThat(failing(200, seed -> {
+                    TestGroup group = TestGroup.running(seed, 3);
+                    slow(group.member(1), 1, 3_000);
+                    group.member(0).kill();
+                    group.aimFor(List.of("s0"));
+                    return group.runUntil(40_000, () -> group.leader() != null);
+                }))
+                .isEmpty();
+    }
+
+    @Test
+    void aDistantNewcomerNeedsOnlyOneSnapshotThoughItsLeaderWantsAnother() {
+        assertThat(failing(20, seed -> snapshotsForADistantNewcomer(seed) == 1)).isEmpty();
+    }
+
+    private static int snapshotsForADistantNewcomer(long seed) {
+        TestGroup group = new TestGroup(seed, 3, new LogTuning(100, 650, 600, 1_200, 0));
+        group.members.values().forEach(TestMember::start);
+        group.member(0).disk.snapshotEvery(1_000);
+        for (int i = 0; i < 2_000; i++) {
+            group.commit();
+        }
+        group.run(1_000);
+        slow(group.add("s3"), 1, 3_000);
+        group.member(3).start();
+        group.aimFor(List.of("s0", "s1", "s2", "s3"));
+        Set<Long> sent = new HashSet<>();
+        for (int i = 0; i < 1_000; i++) {
+            group.commit();
+            group.run(250);
+            if (group.lastSent.get(LogFrame.SnapshotPiece.class) instanceof LogFrame.SnapshotPiece piece && piece.last()) {
+                sent.add(piece.snapshot().index());
+            }
+        }
+        return sent.size();
     }
 
     @Test
