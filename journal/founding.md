@@ -30,4 +30,7 @@ Two lost founders may still have committed a first roll that nobody heard of. If
 
 ## What is left
 
-An operator can still found a cluster twice: with a copy of the folder from before `found`, on machines that have all lost `founded/`. The folder of a cluster from before 0.7.0 is such a copy, until `hopmail found` has once seen that cluster running.
+An operator can still found a cluster twice: with a copy of the folder from before `found`, on machines that have all lost `founded/`. Nothing that either side keeps could tell that from a first start.
+
+At first any folder without a note of a founding could found. That included every folder of 0.6.0, and one whose `found` was killed just before it saw its success.
+Now `init` notes that the cluster is new, and a `found` that was cut short goes on only with the same processes. In every other case the operator must say `--afresh`.

@@ -32,6 +32,11 @@ public final class FoundCommand implements Callable<Integer> {
     @Option(names = "--timeout", paramLabel = "TIME", description = "How long to wait for the servers. Default: 2m.")
     private Duration timeout = Duration.ofMinutes(2);
 
+    @Option(
+            names = "--afresh",
+            description = "Begin with no agents on servers that are all empty, though the cluster may have run before.")
+    private boolean afresh;
+
     @Override
     public Integer call() throws IOException {
         ClusterFolder here = folder.folder();
@@ -43,7 +48,7 @@ public final class FoundCommand implements Callable<Integer> {
         }
         Set<String> said = new HashSet<>();
         try (ClientNode client = Hopmail.connect(map.seeds(), here.credentials(ClusterFolder.ADMIN), CALL_TIMEOUT)) {
-            new Founder(client, map, here.founding()).found(timeout, news -> {
+            new Founder(client, map, here.founding()).found(afresh, timeout, news -> {
                 if (said.add(news)) {
                     output.progress(news);
                 }

@@ -6,6 +6,7 @@ import dev.hopmail.cli.Table;
 import dev.hopmail.connectors.Connectors;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Exposure;
+import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.runtime.cluster.ClusterFile;
 import dev.hopmail.runtime.cluster.ClusterFolder;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +78,9 @@ public final class InitCommand implements Callable<Integer> {
             checkDrill(file, old.read());
         }
         ClusterMap map = file.map();
-        // A restore brings its own register.
+        if (old != null) {
+            checkDevices(old);
+        }
         Map<String, List<String>> devices = old == null ? MachinesFile.devices(machines, map) : Map.of();
         Set<String> serverMachines =
                 map.servers().stream().map(ClusterMap.Server::machine).collect(Collectors.toSet());
@@ -105,6 +109,9 @@ public final class InitCommand implements Callable<Integer> {
                 }
             });
             DevicesFile.write(here, devices);
+            if (old == null) {
+                here.founding().markNew();
+            }
             here.write(file);
         }
         output.print(map, () -> describe(map, kits));
@@ -132,6 +139,20 @@ public final class InitCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "in " + machines + ", these connectors lead to the devices of the cluster in use: "
                             + String.join(", ", real) + ". For a drill, delete them or point them at stand-ins");
+        }
+    }
+
+    /** A restore brings its own register. Operators reuse their first file, so the devices that it had may stay in it. */
+    private void checkDevices(ClusterFolder old) throws IOException {
+        Set<String> added = new TreeSet<>(MachinesFile.deviceNames(machines));
+        boolean listsAny = !added.isEmpty();
+        DevicesFile.read(old).values().forEach(first -> first.forEach(added::remove));
+        if (!added.isEmpty()) {
+            throw new IllegalArgumentException(machines + " adds the devices " + Names.summary(List.copyOf(added))
+                    + ", but devices come from the backup. Delete them there. If the restored cluster lacks them, use:"
+                    + " hopmail devices assign");
+        } else if (listsAny) {
+            output.progress("Each device keeps the host that it has in the backup, wherever " + machines + " lists it");
         }
     }
 

@@ -18,7 +18,6 @@ import dev.hopmail.runtime.cluster.Supervisor;
 import dev.hopmail.runtime.operate.Operator;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -100,8 +99,8 @@ public final class UpCommand implements Callable<Integer> {
             ClusterFolder.create(here.path(), map, connectors);
         } else {
             reuse(here);
-            if (!Files.exists(here.founding().path())) {
-                // Its owner has deleted that folder to start afresh.
+            if (here.founding().unused()) {
+                // "hopmail init" made it, or its owner has deleted founded/ to start afresh.
                 here.founding().permit();
             }
         }

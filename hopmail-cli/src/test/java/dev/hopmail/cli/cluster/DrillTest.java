@@ -92,6 +92,14 @@ class DrillTest {
     }
 
     @Test
+    void aDeviceThatTheFileAddsIsRefusedSinceTheBackupWouldLackIt() throws IOException {
+        assertThat(like(MACHINES.replace("\"breaker-7\"", "\"breaker-7\", \"breaker-8\""), "--take-over")
+                        .failed())
+                .contains("adds the devices breaker-8, but devices come from the backup");
+        assertThat(temp.resolve("new")).doesNotExist();
+    }
+
+    @Test
     void aMoveKeepsTheConnectorsAndIgnoresTheDevicesOfAMachineThatHasNoHost() throws IOException {
         like(MACHINES.replace("edge", "gone"), "--take-over").succeeded();
         assertThat(folder("new").read().connectors()).containsKey("gear.url");

@@ -74,7 +74,8 @@ final class Patience {
      * and no newcomer catches up while leaders change, so each offer waits twice as long as the last.
      */
     boolean mayHandOver(long ledMillis) {
-        return handOvers == 0 || ledMillis >= (2L * tuning.silenceMillis()) << Math.min(handOvers, MOST_DOUBLINGS_FOR_A_HAND_OVER);
+        return handOvers == 0
+                || ledMillis >= (2L * tuning.silenceMillis()) << Math.min(handOvers, MOST_DOUBLINGS_FOR_A_HAND_OVER);
     }
 
     void termBegan() {

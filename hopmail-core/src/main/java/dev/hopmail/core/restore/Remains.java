@@ -6,6 +6,7 @@ import dev.hopmail.core.backup.Backup;
 import dev.hopmail.core.backup.Manifest;
 import dev.hopmail.core.backup.Offline;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Restore;
 import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.group.GroupState;
@@ -47,6 +48,7 @@ public final class Remains {
         this.source = source;
         this.backup = backup;
         this.copies = List.copyOf(copies);
+        requireCopiesOn(preferred);
         LogChoice choice = new LogChoice(copies);
         this.seen = backup == null || seen == null || choice.keepThoseAfter(backup, seen.era()) ? seen : null;
         logs = choice.choose(preferred);
@@ -54,6 +56,19 @@ public final class Remains {
         if (backup != null) {
             backup.manifest().parts().forEach(part -> parts.put(part.group(), part));
             parts.keySet().removeAll(logs.keySet());
+        }
+    }
+
+    private void requireCopiesOn(List<String> servers) {
+        List<String> present =
+                copies.stream().map(LogCopy::server).distinct().sorted().toList();
+        for (String server : servers) {
+            if (!present.contains(server)) {
+                throw new HopmailException(
+                        Problem.INVALID,
+                        "--prefer names " + server + ", but the logs at hand are those of " + Names.summary(present)
+                                + ". Nothing has changed");
+            }
         }
     }
 

@@ -58,7 +58,7 @@ class SlowVotersTest {
 
     @Test
     void anyMixOfSyncsAndRoundTripsOfSecondsElects() {
-assertThat(failing(400, SlowVotersTest::elects)).isEmpty();
+        assertThat(failing(400, SlowVotersTest::elects)).isEmpty();
     }
 
     private static boolean elects(long seed) {
@@ -72,7 +72,11 @@ assertThat(failing(400, SlowVotersTest::elects)).isEmpty();
     }
 
     private static List<Long> failing(long seeds, LongPredicate passes) {
-        return LongStream.rangeClosed(1, seeds).parallel().filter(passes.negate()).boxed().toList();
+        return LongStream.rangeClosed(1, seeds)
+                .parallel()
+                .filter(passes.negate())
+                .boxed()
+                .toList();
     }
 
     @Test
@@ -85,8 +89,7 @@ assertThat(failing(400, SlowVotersTest::elects)).isEmpty();
                     group.member(3).start();
                     group.aimFor(List.of("s1", "s3", "s4"));
                     return group.runUntil(
-                            120_000,
-                            () -> group.member(4).log.status().voters().equals(group.aim));
+                            120_000, () -> group.member(4).log.status().voters().equals(group.aim));
                 }))
                 .isEmpty();
     }
@@ -123,7 +126,8 @@ assertThat(failing(400, SlowVotersTest::elects)).isEmpty();
         for (int i = 0; i < 1_000; i++) {
             group.commit();
             group.run(250);
-            if (group.lastSent.get(LogFrame.SnapshotPiece.class) instanceof LogFrame.SnapshotPiece piece && piece.last()) {
+            if (group.lastSent.get(LogFrame.SnapshotPiece.class) instanceof LogFrame.SnapshotPiece piece
+                    && piece.last()) {
                 sent.add(piece.snapshot().index());
             }
         }

@@ -115,6 +115,10 @@ public final class ClusterFolder {
     public void refresh(ClusterMap current) throws IOException {
         if (mayFollow(current)) {
             write(read().with(current));
+            if (founding().isNew()) {
+                // It was founded from a copy of this folder.
+                founding().finish();
+            }
             if (current.statedEra().restored() && hasAuthority()) {
                 Authority.load(authorityPath()).raiseGeneration(current.era());
             }

@@ -2,18 +2,23 @@ package dev.hopmail.runtime.cluster;
 
 import dev.hopmail.runtime.files.PrivateFiles;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
 
 /**
- * The empty files in {@code founded/} that say how far a cluster's founding has got. Servers keep their founding marks beside them.
+ * The files in {@code founded/} that say how far a cluster's founding has got. Servers keep their founding marks beside them.
  *
  * <pre>
- * begun, done   in the operator's folder, from "hopmail found"
+ * new           in the operator's folder, from "hopmail init"
+ * begun, done   there too, from "hopmail found"
  * permit        in a folder that the servers share with the operator, as a trial's, in place of that command
  * </pre>
  */
 public record FoundingFolder(Path path) {
+    private static final String NEW = "new";
     private static final String BEGUN = "begun";
     private static final String DONE = "done";
     private static final String PERMIT = "permit";
@@ -27,16 +32,39 @@ public record FoundingFolder(Path path) {
         return has(PERMIT);
     }
 
-    public void begin() throws IOException {
-        note(BEGUN);
+    /** Only such a folder can found its cluster unasked. That of an earlier release has no note, so it cannot. */
+    public void markNew() throws IOException {
+        note(NEW);
+    }
+
+    public boolean isNew() {
+        return has(NEW);
+    }
+
+    /** Whether no server has run on this folder, and no founding has begun from it. */
+    public boolean unused() {
+        return !Files.exists(path) || (isNew() && !begun());
+    }
+
+    /** Precedes the word to those processes. */
+    public void begin(Collection<String> processes) throws IOException {
+        PrivateFiles.replace(path.resolve(BEGUN), String.join("\n", processes).getBytes(StandardCharsets.UTF_8));
     }
 
     public boolean begun() {
         return has(BEGUN);
     }
 
+    /** The processes with which the founding has begun. */
+    public List<String> begunWith() throws IOException {
+        return Files.readAllLines(path.resolve(BEGUN));
+    }
+
+    /** The cluster has been seen to exist. */
     public void finish() throws IOException {
         note(DONE);
+        Files.deleteIfExists(path.resolve(NEW));
+        Files.deleteIfExists(path.resolve(BEGUN));
     }
 
     public boolean done() {

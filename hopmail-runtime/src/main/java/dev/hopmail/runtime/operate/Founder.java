@@ -15,14 +15,18 @@ import dev.hopmail.runtime.cluster.FoundingFolder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Founds a new cluster's roster and homes, once. Its depots form by themselves when the roster has a leader. */
 public final class Founder {
     private static final Duration POLL = Duration.ofMillis(200);
     private static final String RESTORE = "If its servers have lost their data, see hopmail restore --help";
+    private static final String AFRESH = ". To begin with no agents instead, run: hopmail found --afresh";
 
     private final ClientNode client;
     private final ClusterMap map;
@@ -42,17 +46,26 @@ public final class Founder {
                 .toList();
     }
 
-    /** Returns once those groups have leaders. A call that failed or was interrupted may be repeated. */
-    public void found(Duration patience, Consumer<String> progress) throws IOException {
-        if (folder.done()) {
+    /**
+     * Returns once those groups have leaders. A call that failed or was interrupted may be repeated.
+     *
+     * @param afresh the operator's word that no data is to be kept, where the folder cannot show that the cluster is new
+     */
+    public void found(boolean afresh, Duration patience, Consumer<String> progress) throws IOException {
+        if (folder.done() && !afresh) {
             throw refusal("this cluster has been founded already, as " + folder.path() + " shows. " + RESTORE);
         } else if (map.version() == 0 || map.statedEra().restored()) {
             throw refusal("these servers belong to a cluster that exists. They wait for: hopmail restore");
         }
         long deadline = System.nanoTime() + patience.toNanos();
-        for (List<MemberStatus> members = ask(); !formed(members); members = ask()) {
+        List<MemberStatus> members = ask();
+        if (afresh && formed(members)) {
+            throw refusal("this cluster is running, so it cannot start afresh. Nothing has changed");
+        }
+        for (boolean permitted = false; !formed(members); members = ask()) {
             requireNew(members);
-            List<String> silent = silent(members);
+            Map<ClusterMap.Server, Long> boots = boots();
+            List<String> silent = silent(members, boots);
             String awaited = silent.isEmpty() ? "the first elections" : Names.summary(silent) + " to answer";
             if (System.nanoTime() - deadline > 0) {
                 throw new HopmailException(
@@ -60,17 +73,48 @@ public final class Founder {
                         "the cluster is not founded yet: it waits for " + awaited + ". Run this again");
             }
             progress.accept("Waiting for " + awaited);
-            if (silent.isEmpty()
-                    && (folder.begun()
-                            || members.stream()
-                                    .filter(this::isNeeded)
-                                    .allMatch(member -> member.log().awaitsFounding()))) {
-                folder.begin();
-                servers.stream().map(this::permit).toList().forEach(CompletableFuture::join);
+            if (silent.isEmpty() && (folder.begun() || awaitFounding(members))) {
+                if (!permitted && !afresh) {
+                    requireProofOfNewness(boots);
+                }
+                permit(boots);
+                permitted = true;
             }
             LockSupport.parkNanos(POLL.toNanos());
         }
         folder.finish();
+    }
+
+    private boolean awaitFounding(List<MemberStatus> members) {
+        return members.stream()
+                .filter(this::isNeeded)
+                .allMatch(member -> member.log().awaitsFounding());
+    }
+
+    /** Servers that have been installed again are as empty as new ones, so only the folder can tell them apart. */
+    private void requireProofOfNewness(Map<ClusterMap.Server, Long> boots) throws IOException {
+        if (folder.begun() && !folder.begunWith().containsAll(processes(boots))) {
+            throw refusal(
+                    "an earlier \"hopmail found\" was cut short, and servers have restarted since, so the cluster may"
+                            + " have run meanwhile. " + RESTORE + AFRESH);
+        } else if (!folder.begun() && !folder.isNew()) {
+            throw refusal(folder.path() + " does not show that this cluster is new. " + RESTORE + AFRESH);
+        }
+    }
+
+    private static List<String> processes(Map<ClusterMap.Server, Long> boots) {
+        return boots.entrySet().stream()
+                .map(boot -> boot.getKey().name() + " " + boot.getValue())
+                .toList();
+    }
+
+    /** Of the servers that answer. */
+    private Map<ClusterMap.Server, Long> boots() {
+        Map<ClusterMap.Server, Long> boots = new ConcurrentHashMap<>();
+        awaitAll(servers.stream()
+                .map(server -> client.callServer(server, Link.SUPERVISOR, new SupervisorRequest.GetBoot())
+                        .thenAccept(answer -> boots.put(server, ((RosterAnswer.Boot) answer).boot()))));
+        return boots;
     }
 
     private List<MemberStatus> ask() {
@@ -90,11 +134,11 @@ public final class Founder {
                 == groups.size();
     }
 
-    private List<String> silent(List<MemberStatus> members) {
+    private List<String> silent(List<MemberStatus> members, Map<ClusterMap.Server, Long> boots) {
         return servers.stream()
+                .filter(server -> !boots.containsKey(server)
+                        || members.stream().noneMatch(member -> member.server().equals(server.name())))
                 .map(ClusterMap.Server::name)
-                .filter(name ->
-                        members.stream().noneMatch(member -> member.server().equals(name)))
                 .toList();
     }
 
@@ -110,12 +154,16 @@ public final class Founder {
         }
     }
 
-    /** A server that misses this is told again in the next round. */
-    private CompletableFuture<Boolean> permit(ClusterMap.Server server) {
-        return client.callServer(server, Link.SUPERVISOR, new SupervisorRequest.GetBoot())
-                .thenCompose(boot -> client.callServer(
-                        server, Link.SUPERVISOR, new ServerRequest.TrustDisk(((RosterAnswer.Boot) boot).boot(), false)))
-                .handle((_, failure) -> failure == null);
+    private void permit(Map<ClusterMap.Server, Long> boots) throws IOException {
+        folder.begin(processes(boots));
+        awaitAll(boots.entrySet().stream()
+                .map(boot -> client.callServer(
+                        boot.getKey(), Link.SUPERVISOR, new ServerRequest.TrustDisk(boot.getValue(), false))));
+    }
+
+    /** A server that fails is asked again in the next round. */
+    private static void awaitAll(Stream<CompletableFuture<?>> calls) {
+        calls.map(call -> call.handle((_, failure) -> failure == null)).toList().forEach(CompletableFuture::join);
     }
 
     private static HopmailException refusal(String reason) {

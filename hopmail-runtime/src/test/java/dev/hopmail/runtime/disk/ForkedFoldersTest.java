@@ -71,6 +71,8 @@ class ForkedFoldersTest {
         assertThatThrownBy(() -> Remains.salvaged(copies, null, null))
                 .hasMessageContaining("group 1 has one history on " + one + " and another on " + other + ".");
         assertThatCode(() -> Remains.salvaged(copies, null, null, other)).doesNotThrowAnyException();
+        assertThatThrownBy(() -> Remains.salvaged(copies, null, null, other, "misspelt"))
+                .hasMessageContaining("--prefer names misspelt");
     }
 
     @ParameterizedTest

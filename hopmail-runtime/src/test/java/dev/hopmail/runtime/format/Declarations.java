@@ -38,7 +38,7 @@ final class Declarations {
 
     Declarations(int level, Collection<Class<?>> roots) {
         this.level = level;
-        roots.forEach(this::visit);
+        had(roots.stream()).forEach(this::visit);
     }
 
     static int since(AnnotatedElement element) {

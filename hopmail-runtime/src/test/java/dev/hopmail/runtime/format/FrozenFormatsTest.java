@@ -18,6 +18,7 @@ import dev.hopmail.core.feed.FeedCursor;
 import dev.hopmail.core.feed.KeptRecord;
 import dev.hopmail.core.home.HomeItem;
 import dev.hopmail.core.home.HomeRecord;
+import dev.hopmail.core.log.ClockNotes;
 import dev.hopmail.core.log.MembershipEntry;
 import dev.hopmail.core.log.Snapshot;
 import dev.hopmail.core.mail.Backlog;
@@ -80,6 +81,7 @@ class FrozenFormatsTest {
                             WorkingCopy.class,
                             MembershipEntry.class,
                             Snapshot.class,
+                            ClockNotes.class,
                             Manifest.class,
                             Catalog.Id.class,
                             MapFile.Saved.class,
