@@ -61,7 +61,9 @@ public record Plan(
                 dice.oneOf(64, 512, 128 << 10),
                 dice.oneOf(100, 1_000, 5_000),
                 200,
-                1);
+                1,
+                dice.oneOf(20, 80),
+                dice.oneOf(5, 3_000, 3_000));
         return new Shape(
                 groupSize + dice.between(0, 1),
                 groupSize,

@@ -27,7 +27,8 @@ import picocli.CommandLine.Parameters;
 /** What {@code hopmail server} and {@code hopmail host} share. */
 final class ProcessOptions {
     // With 0, every handler would time out, every host would fail, or no agent could be sent.
-    private static final List<String> NEVER_ZERO = List.of("handlerMillis", "hostSilenceMillis", "pieceBytes");
+    private static final List<String> NEVER_ZERO =
+            List.of("gatherPackets", "handlerMillis", "hostSilenceMillis", "pieceBytes");
 
     @Parameters(index = "0", paramLabel = "NAME", description = "Its name in the cluster.")
     String name = "";

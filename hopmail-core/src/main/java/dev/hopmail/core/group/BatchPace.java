@@ -17,7 +17,8 @@ final class BatchPace {
     private static final int MOST_SLOWING = 3;
     private static final double SMOOTHING = 1 / 16.0;
 
-    private final long batchNanos;
+    private final long leastBatchNanos;
+    private long batchNanos;
     private double usualRecords;
     private long readNanos;
     private long cutAt;
@@ -25,7 +26,8 @@ final class BatchPace {
     private boolean hostsMayWait;
 
     BatchPace(int batchMicros) {
-        batchNanos = batchMicros * 1_000L;
+        leastBatchNanos = batchMicros * 1_000L;
+        batchNanos = leastBatchNanos;
     }
 
     /** As {@code Node.paceNanos}. */
@@ -48,14 +50,15 @@ final class BatchPace {
         return hostsMayWait;
     }
 
-    /** Not positive if a batch may be cut now. */
+    /** Not positive if a batch may be cut now. {@code gatherNanos} is as {@link Gathering#batchNanos}. */
     long untilCut(long now, int uncommitted, long gatherNanos, long tickNanos) {
+        batchNanos = Math.max(leastBatchNanos, gatherNanos);
         int beats = twoBeats() ? 2 : 1;
         long gap = batchNanos
                 * Math.clamp(uncommitted, beats * USUAL_UNCOMMITTED, MOST_SLOWING * USUAL_UNCOMMITTED)
                 / USUAL_UNCOMMITTED;
         // Half a read early, so that a paced burst never finds itself just too soon.
-        return cutAt + Math.max(gap, gatherNanos / 2) - Math.max(readNanos, tickNanos) / 2 - now;
+        return cutAt + gap - Math.max(readNanos, tickNanos) / 2 - now;
     }
 
     void cut(long now, int records) {

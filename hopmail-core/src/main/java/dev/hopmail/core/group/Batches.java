@@ -159,7 +159,7 @@ final class Batches<R> implements OpenEntry {
             long wait = pace.untilCut(
                     now,
                     uncommitted.size(),
-                    context.gatherNanos(),
+                    context.gathering().batchNanos(),
                     context.env().tickNanos());
             if (wait <= 0) {
                 pace.cut(now, records);

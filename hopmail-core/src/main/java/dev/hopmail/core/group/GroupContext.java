@@ -90,10 +90,7 @@ public interface GroupContext<R> {
         return SteadyTime.NONE;
     }
 
-    /** As {@link LineQuality#gatherNanos}. */
-    default long gatherNanos() {
-        return 0;
-    }
+    Gathering gathering();
 
     /** Sends to another group's leader, at best effort. */
     void send(int group, Frame frame);

@@ -16,7 +16,7 @@ import java.util.List;
 /** How members keep track of leaders. */
 public sealed interface GroupFrame extends Frame {
     /**
-     * From a leader to the other groups, whose frames to it should gather for as long as its own.
+     * From a leader to the other groups, whose packets of mail to it should keep as far apart as its own.
      *
      * @param hostsDown left empty for a leader that has said that it has this list
      * @param downStamp tells that list from its others, and is 0 if no host is down

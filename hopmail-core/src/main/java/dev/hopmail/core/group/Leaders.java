@@ -132,14 +132,21 @@ final class Leaders {
     void send(int group, Frame frame) {
         Leader leader = leaders.get(group);
         if (leader != null && !(frame.expendable() && peers.backlogBytes(leader.peer) > MOST_BACKLOG_BYTES)) {
-            transmit(
-                    leader.peer,
-                    frame,
-                    frame.leisurely() ? Frame.LEISURE_NANOS : Math.max(leader.gatherNanos, context.gatherNanos()));
+            transmit(leader.peer, frame, gapFor(leader, frame));
             if (!leader.confirmed) {
                 leader.kept.keep(frame, context.env().nanos());
             }
         }
+    }
+
+    /** Both ends keep one cadence, so that each packet carries TCP's acknowledgment of the other's last. */
+    private long gapFor(Leader leader, Frame frame) {
+        if (frame.leisurely()) {
+            return Frame.LEISURE_NANOS;
+        }
+        return frame.gathers()
+                ? Math.max(leader.gatherNanos, context.gathering().sending())
+                : 0;
     }
 
     private void transmit(Peers.Peer peer, Frame frame, long waitNanos) {
@@ -343,7 +350,7 @@ final class Leaders {
                 ownDownStamp,
                 other == null ? 0 : other.downStamp,
                 ownGrant.withMailBytes(credits.grantTo(to)),
-                context.gatherNanos(),
+                context.gathering().trunkNanos(),
                 connected(to),
                 context.landmark().boot(),
                 seen.of(to),

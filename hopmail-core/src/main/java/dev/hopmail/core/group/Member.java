@@ -63,6 +63,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final LeaderTransfer leaderTransfer;
     private final GroupHealth health;
     private final LongSteps longSteps;
+    private final Gathering gathering;
     private final long[] counters = new long[Counter.values().length];
     private final Service<R> service;
     private final GroupState state;
@@ -88,7 +89,6 @@ public final class Member<R> implements Node, GroupContext<R> {
     private long spell;
 
     private boolean haltNoted;
-    private long gatherNanos;
 
     public Member(
             Env env,
@@ -108,6 +108,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         this.topology = topology;
         this.observer = observer;
         this.tuning = tuning;
+        this.gathering = new Gathering(tuning, env.nanos());
         this.events = new EventLog(env, server);
         this.peers = new Peers(env, server, this::addressOf);
         this.service = services.apply(this);
@@ -162,7 +163,6 @@ public final class Member<R> implements Node, GroupContext<R> {
 
     public void linesMeasured(LineQuality lines) {
         leaderTransfer.linesMeasured(lines);
-        gatherNanos = lines.gatherNanos();
     }
 
     /** Gives false if it leads, and has committed nothing for seconds. */
@@ -172,8 +172,8 @@ public final class Member<R> implements Node, GroupContext<R> {
     }
 
     @Override
-    public long gatherNanos() {
-        return gatherNanos;
+    public Gathering gathering() {
+        return gathering;
     }
 
     /** Entries pass the log's own share while a leader's disk lags, since the others commit without it. */
@@ -203,6 +203,12 @@ public final class Member<R> implements Node, GroupContext<R> {
             topology.members(group).stream()
                     .filter(member -> !member.equals(server))
                     .forEach(member -> greetings.greet(member, peers.linkTo(peers.peer(member, group))));
+        }
+        if (gathering.reviewDue(env.nanos())) {
+            gathering.review(
+                    env.nanos(),
+                    topology.district(group).size(),
+                    leaders.groups().size());
         }
         batches.tick();
         cut.tick();

@@ -82,6 +82,20 @@ public final class Peers {
             return false;
         }
         link.send(frame, waitNanos);
+        return sent(peer);
+    }
+
+    /** As {@link Link#sendSpaced}. */
+    public boolean sendSpaced(Peer peer, Frame frame, long gapNanos) {
+        Link link = linkTo(peer);
+        if (link == null) {
+            return false;
+        }
+        link.sendSpaced(frame, gapNanos);
+        return sent(peer);
+    }
+
+    private boolean sent(Peer peer) {
         peer.sentAt = now;
         if (peer.unansweredSince == NEVER) {
             peer.unansweredSince = now;

@@ -16,6 +16,7 @@ import dev.hopmail.core.node.Node;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.core.uplink.Input;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -454,11 +455,20 @@ public final class Host implements Node {
     private void transmit(HostFrame frame) {
         if (uplink != null) {
             turnsThisBeat++;
-            uplink.send(frame, gatherNanos);
+            uplink.sendSpaced(frame, gatherNanos > 0 && mayWait(frame) ? gatherNanos : 0);
             if (frame instanceof HostFrame.Turned turn) {
                 window.sent(turn);
             }
         }
+    }
+
+    /** Only a timer's turn that neither commands nor hops. A turn that answers mail leaves at once, and takes those along. */
+    private boolean mayWait(HostFrame frame) {
+        if (!(frame instanceof HostFrame.Turned turn) || turn.input().kind() != Input.Kind.TIMER) {
+            return false;
+        }
+        Guest guest = guests.get(turn.attachment());
+        return guest != null && Math.max(guest.effectTurn, guest.hopTurn) < turn.turn();
     }
 
     /** Its process makes another host for the new era. This one's connectors must send nothing more. */

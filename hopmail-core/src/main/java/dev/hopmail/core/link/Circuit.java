@@ -18,7 +18,7 @@ final class Circuit extends StreamLink {
     private static final int CREDIT_STEP = 4;
 
     // What found no company here may yet find some among the other circuits to that server.
-    private static final long TRUNK_WAIT_NANOS = 10_000_000;
+    private static final long PATIENT_GAP_NANOS = 10_000_000;
     private static final byte[] NO_BYTES = {};
 
     final Key key;
@@ -36,7 +36,7 @@ final class Circuit extends StreamLink {
     private long ordinaryReported;
     private long bulkReported;
     private boolean due;
-    private long trunkWaitNanos = TRUNK_WAIT_NANOS;
+    private long trunkWaitNanos = Frame.LEISURE_NANOS;
     private boolean ended;
 
     Circuit(LinkOwner owner, Circuits circuits, Key key, long half) {
@@ -66,19 +66,18 @@ final class Circuit extends StreamLink {
     }
 
     /**
-     * Only a patient frame waits here. Others wait on the trunk, where all circuits to that server share a packet. So does one
+     * Only a patient frame waits here. Others wait for a gap on the trunk, where all circuits to that server share a packet. So does one
      * at leisure, unless that would take patient ones along early.
      */
     @Override
     public void send(Frame frame, long mayWaitNanos) {
         if (mayWaitNanos < Frame.LEISURE_NANOS) {
-            trunkWaitNanos = Math.min(
-                    Math.min(trunkWaitNanos, TRUNK_WAIT_NANOS), frame.patient() ? TRUNK_WAIT_NANOS : mayWaitNanos);
+            long gapNanos = frame.patient() ? Math.max(PATIENT_GAP_NANOS, mayWaitNanos) : mayWaitNanos;
+            trunkWaitNanos = Math.min(trunkWaitNanos, gapNanos);
             super.send(frame, 0);
         } else if (queue.bytes() > 0 || due) {
             super.send(frame, mayWaitNanos);
         } else {
-            trunkWaitNanos = mayWaitNanos;
             super.send(frame, 0);
             writeSoon();
         }
@@ -102,7 +101,7 @@ final class Circuit extends StreamLink {
             consign(Priority.CONTROL, NO_BYTES, 0, 0);
         }
         due = false;
-        trunkWaitNanos = TRUNK_WAIT_NANOS;
+        trunkWaitNanos = Frame.LEISURE_NANOS;
         backlogFell();
     }
 

@@ -32,6 +32,7 @@ public abstract class StreamLink implements Link {
     private final Levels levels;
     private final List<Waiter> waiters = new ArrayList<>(0);
     private long receiptAt;
+    private long lastPacketAt;
     private long heldUntil = NEVER;
     private long wakeAt = NEVER;
     private int levelTold;
@@ -53,6 +54,7 @@ public abstract class StreamLink implements Link {
                 () -> peer().role().mostFrameItems());
         queue = new FrameQueue(owner.fragmentBytes());
         receiptAt = owner.nanos() - RECEIPT_NANOS;
+        lastPacketAt = receiptAt;
     }
 
     public abstract boolean ended();
@@ -75,6 +77,11 @@ public abstract class StreamLink implements Link {
     }
 
     @Override
+    public void sendSpaced(Frame frame, long gapNanos) {
+        send(frame, gapNanos == 0 ? 0 : Math.max(0, lastPacketAt + gapNanos - owner.nanos()));
+    }
+
+    @Override
     public void send(Frame frame, long mayWaitNanos) {
         if (ended()) {
             return;
@@ -94,10 +101,17 @@ public abstract class StreamLink implements Link {
             long until = owner.nanos() + waitNanos;
             heldUntil = first || until - heldUntil < 0 ? until : heldUntil;
             wakeIn(waitNanos, until);
+        } else if (first || holding()) {
+            release();
         } else {
-            heldUntil = NEVER;
             writeSoon();
         }
+    }
+
+    private void release() {
+        lastPacketAt = owner.nanos();
+        heldUntil = NEVER;
+        writeSoon();
     }
 
     /** Says that this process has reached that level, or ends the link if the peer cannot follow. */
@@ -178,8 +192,7 @@ public abstract class StreamLink implements Link {
         if (left > 0) {
             wakeIn(left, heldUntil);
         } else {
-            heldUntil = NEVER;
-            writeSoon();
+            release();
         }
     }
 

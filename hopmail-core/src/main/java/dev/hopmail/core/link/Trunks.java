@@ -40,7 +40,11 @@ final class Trunks implements Node {
 
     private void sendQueued() {
         inbox.drain((server, frame, waitNanos) -> {
-            if (!peers.send(peers.peer(server, Exchange.GROUP), frame, waitNanos)) {
+            Peers.Peer peer = peers.peer(server, Exchange.GROUP);
+            boolean sent = waitNanos < Frame.LEISURE_NANOS
+                    ? peers.sendSpaced(peer, frame, waitNanos)
+                    : peers.send(peer, frame, waitNanos);
+            if (!sent) {
                 unreached.add(server);
             }
         });

@@ -34,6 +34,11 @@ public interface Frame {
         return false;
     }
 
+    /** Whether, between busy groups, it may wait for its trunk's next packet. Hops, commands and clients' calls do not. */
+    default boolean gathers() {
+        return false;
+    }
+
     /** Whether, between groups, it may even wait {@link #LEISURE_NANOS}. */
     default boolean leisurely() {
         return false;

@@ -35,6 +35,11 @@ public final class FrameDraft extends Preencoded implements Frame {
     }
 
     @Override
+    public boolean gathers() {
+        return true;
+    }
+
+    @Override
     public boolean patient() {
         return patient;
     }

@@ -36,6 +36,11 @@ public interface Link {
         send(frame);
     }
 
+    /** As {@link #send(Frame, long)}, but the wait counts from the link's last packet. So on a quiet link it leaves at once. */
+    default void sendSpaced(Frame frame, long gapNanos) {
+        send(frame);
+    }
+
     /** The same, but it does not wait for the end of this burst. */
     default void sendNow(Frame frame) {
         send(frame);

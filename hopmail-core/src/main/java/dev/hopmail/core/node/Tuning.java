@@ -12,6 +12,8 @@ package dev.hopmail.core.node;
  * @param batchMicros the time between a leader's batches, and between its reads once it is busy
  * @param returnMillis how long a host is fit again before the agents that were moved off it go back
  * @param returnAgents how many such agents a depot has before it sends any back
+ * @param gatherMillis the most that a message waits, on all its links together, to share packets
+ * @param gatherPackets how many packets of mail a leader sends each second, to its hosts and again to other groups, before any waits
  */
 public record Tuning(
         long pointerTtlMillis,
@@ -23,9 +25,27 @@ public record Tuning(
         int pieceBytes,
         int batchMicros,
         int returnMillis,
-        int returnAgents) {
+        int returnAgents,
+        int gatherMillis,
+        int gatherPackets) {
     public static final Tuning DEFAULT =
-            new Tuning(120_000, 20_000, 1_000, 2, 1_500, 30_000, 128 << 10, 1_000, 10_000, 32);
+            new Tuning(120_000, 20_000, 1_000, 2, 1_500, 30_000, 128 << 10, 1_000, 10_000, 32, 80, 3_000);
+
+    public Tuning withGathering(int millis, int packets) {
+        return new Tuning(
+                pointerTtlMillis,
+                laneIdleMillis,
+                restMillis,
+                chainLimit,
+                hostSilenceMillis,
+                handlerMillis,
+                pieceBytes,
+                batchMicros,
+                returnMillis,
+                returnAgents,
+                millis,
+                packets);
+    }
 
     /** Whether a host reads the component of that name. Servers read them all. */
     public static boolean hostsRead(String key) {

@@ -65,5 +65,10 @@ public sealed interface ParcelFrame extends Frame {
 
     /** The target has committed all before that place. At the end, the parcel has landed. */
     @Tag(51)
-    record Have(long number, Position next) implements ParcelFrame, Control {}
+    record Have(long number, Position next) implements ParcelFrame, Control {
+        @Override
+        public boolean gathers() {
+            return true;
+        }
+    }
 }

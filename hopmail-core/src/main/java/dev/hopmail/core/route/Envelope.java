@@ -40,6 +40,12 @@ public record Envelope(String to, long seek, Via via, int legs, int forwards, bo
         return body instanceof Body.Query || body instanceof Body.Crashed;
     }
 
+    /** Mail that has been passed on is late already, and may be chasing its receiver. */
+    @Override
+    public boolean gathers() {
+        return legs <= 1 && !(body instanceof Body.Query);
+    }
+
     @Override
     public boolean patient() {
         return switch (body) {

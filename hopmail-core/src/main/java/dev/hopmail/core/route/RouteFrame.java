@@ -32,6 +32,11 @@ public sealed interface RouteFrame extends Frame
     @Tag(48)
     record Saved(Rounds rounds) implements RouteFrame, Control {
         @Override
+        public boolean gathers() {
+            return true;
+        }
+
+        @Override
         public boolean patient() {
             return true;
         }
@@ -99,6 +104,11 @@ public sealed interface RouteFrame extends Frame
     @Tag(44)
     record Report(String agent, Location location) implements RouteFrame {
         @Override
+        public boolean gathers() {
+            return true;
+        }
+
+        @Override
         public long orderKey() {
             return agent.hashCode();
         }
@@ -111,6 +121,11 @@ public sealed interface RouteFrame extends Frame
         public static final int LEVEL = 7;
 
         @Override
+        public boolean gathers() {
+            return true;
+        }
+
+        @Override
         public long orderKey() {
             return agent.hashCode();
         }
@@ -120,6 +135,11 @@ public sealed interface RouteFrame extends Frame
     @Tag(45)
     record Retired(String agent, List<LastLane> lanes) implements RouteFrame {
         @Override
+        public boolean gathers() {
+            return true;
+        }
+
+        @Override
         public long orderKey() {
             return agent.hashCode();
         }
@@ -128,6 +148,11 @@ public sealed interface RouteFrame extends Frame
     /** The home has committed at least this incarnation. {@link #RETIRED} acknowledges a retirement. */
     @Tag(46)
     record Recorded(String agent, long incarnation) implements RouteFrame {
+        @Override
+        public boolean gathers() {
+            return true;
+        }
+
         @Override
         public long orderKey() {
             return agent.hashCode();

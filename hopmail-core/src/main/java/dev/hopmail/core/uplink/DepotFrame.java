@@ -20,7 +20,7 @@ public sealed interface DepotFrame extends Frame {
      * @param applied the weight of this session's turns that have been applied or rejected
      * @param turnWindow no turn may start while this much is unapplied
      * @param ping the time in the {@link HostFrame.Ping} that it answers, or 0
-     * @param gatherNanos how long a turn should wait to share a packet
+     * @param gatherNanos how long after the host's last packet a timer's turn should wait to share one
      * @param agents those seated on the host and not parked, whether or not it has their copies
      */
     @Tag(80)

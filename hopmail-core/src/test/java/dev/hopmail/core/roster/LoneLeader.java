@@ -10,6 +10,7 @@ import dev.hopmail.core.cluster.MapStamp;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.flow.Grant;
+import dev.hopmail.core.group.Gathering;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.group.Headroom;
@@ -291,6 +292,11 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
 
     long budgetBytes = 1L << 30;
     long agentsBytes;
+
+    @Override
+    public Gathering gathering() {
+        return new Gathering(Tuning.DEFAULT, 0);
+    }
 
     @Override
     public Headroom headroom() {

@@ -65,7 +65,9 @@ final class KeptCluster implements AutoCloseable {
                 usual.pieceBytes(),
                 usual.batchMicros(),
                 usual.returnMillis(),
-                usual.returnAgents());
+                usual.returnAgents(),
+                usual.gatherMillis(),
+                usual.gatherPackets());
     }
 
     private Network network(String name) {

@@ -78,6 +78,8 @@ public final class Network {
     private Weather weather = Weather.CALM;
 
     /** The delays are one way, within a region and between regions. */
+    private long packets;
+
     public Network(World world, long nearNanos, long farNanos) {
         this.world = world;
         this.nearNanos = nearNanos;
@@ -255,6 +257,15 @@ public final class Network {
             late += 200 * World.MILLI;
         }
         return base + dice.between(0, base / 2) + late + detour;
+    }
+
+    void countPacket() {
+        packets++;
+    }
+
+    /** All that any link has sent so far. */
+    public long packets() {
+        return packets;
     }
 
     int fragmentBytes() {

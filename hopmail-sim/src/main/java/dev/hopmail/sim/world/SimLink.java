@@ -134,6 +134,7 @@ final class SimLink extends StreamLink {
         }
         windowUsed += packet.size();
         long onLine = narrow ? network.occupy(local(), remote, packet.size()) : 0;
+        network.countPacket();
         launch(packet.toBytes(), onLine, false);
         if (narrow) {
             awaitsLine = true;

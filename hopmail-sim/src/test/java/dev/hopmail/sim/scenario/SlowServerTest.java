@@ -7,7 +7,6 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.group.Member;
 import dev.hopmail.core.roster.protocol.RosterFrame;
 import dev.hopmail.sim.cluster.SimServer;
-import dev.hopmail.sim.world.Network;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.HashSet;
@@ -76,24 +75,6 @@ final class SlowServerTest {
         }
         rig.runSeconds(20);
         assertThat(terms()).isEqualTo(terms);
-    }
-
-    @Test
-    void framesGatherOnlyWhileABusyServersRoundTripsVary() {
-        Member<?> leader = rig.leaderOf(depot).members().get(depot).member();
-        Network.Weather queues = new Network.Weather(0, 0, 1, 20 * World.MILLI);
-        rig.network.weather(queues);
-        rig.runSeconds(6);
-        assertThat(leader.gatherNanos()).as("with little load").isZero();
-
-        turnBytes = 60_000;
-        rig.runSeconds(8);
-        assertThat(leader.gatherNanos()).isBetween(World.MILLI, 8 * World.MILLI);
-
-        rig.network.weather(Network.Weather.CALM);
-        rig.network.lengthen(rig.leaderOf(depot).machine(), 3 * World.MILLI);
-        rig.runSeconds(6);
-        assertThat(leader.gatherNanos()).as("on a line that is only longer").isZero();
     }
 
     @Test

@@ -157,7 +157,7 @@ public final class Admission {
                 session.turnsApplied,
                 closed ? 0 : session.turnWindow,
                 ping,
-                context.gatherNanos(),
+                context.gathering().timerNanos(),
                 agents);
     }
 

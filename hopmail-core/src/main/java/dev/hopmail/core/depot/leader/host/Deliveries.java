@@ -49,7 +49,7 @@ public final class Deliveries {
         Out out = beginDelivery(host, agent);
         out.writeByte(Entry.LETTER);
         mail.writeLetter(out);
-        host.send(host.delivery);
+        host.sendLetter();
     }
 
     /** Writes a {@link DepotFrame.Deliver} up to its entry. */
@@ -122,6 +122,10 @@ public final class Deliveries {
     static void send(HostSession host, Resident agent, StoredEntry entry) {
         sent(host, agent, entry);
         entry.writeTo(beginDelivery(host, agent));
-        host.send(host.delivery);
+        if (entry.isLetter() && !entry.fromOutside()) {
+            host.sendLetter();
+        } else {
+            host.send(host.delivery);
+        }
     }
 }

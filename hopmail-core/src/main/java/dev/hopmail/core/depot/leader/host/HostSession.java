@@ -158,7 +158,14 @@ public final class HostSession {
 
     public void send(Frame frame) {
         if (uplink != null && inSession()) {
-            uplink.link.send(frame, context.gatherNanos());
+            uplink.link.send(frame);
+        }
+    }
+
+    /** Sends {@link #delivery}, which holds an agent's letter, with the link's next packet. */
+    void sendLetter() {
+        if (uplink != null && inSession()) {
+            uplink.link.sendSpaced(delivery, context.gathering().delivering());
         }
     }
 }

@@ -1,0 +1,91 @@
+package dev.hopmail.core.group;
+
+import dev.hopmail.core.node.Tuning;
+
+/**
+ * How far apart a leader's links keep their packets of mail, so that frames share them. Up to a rate of packets that costs
+ * little, nothing waits. Past it, the gaps grow so as to hold that rate, until they use up the operator's budget. See
+ * journal/cadence.md.
+ */
+public final class Gathering {
+    // Of the budget. A host's answer takes its timers' turns along, so their own gap is half as long again, and seldom
+    // ends.
+    private static final double DELIVERY_SHARE = 0.24;
+    private static final double TIMER_SHARE = 0.36;
+    private static final double TRUNK_SHARE = 1 - DELIVERY_SHARE - TIMER_SHARE;
+
+    private static final int BATCHES_IN_A_GAP = 8;
+    private static final long REVIEW_NANOS = 200_000_000;
+    /** A busy leader's bursts are about this far apart anyway. */
+    private static final long LEAST_GAP_NANOS = 2_000_000;
+
+    /** Links of one kind. */
+    private final class Links {
+        private final long mostNanos;
+        private long frames;
+        private double framesPerSecond;
+        private long gapNanos;
+
+        Links(double share) {
+            mostNanos = (long) (share * tuning.gatherMillis() * 1e6);
+        }
+
+        /** A link's packets are then as far apart as its frames are, plus the gap. */
+        void review(int links, long elapsedNanos) {
+            framesPerSecond += (frames * 1e9 / elapsedNanos - framesPerSecond) / 2;
+            frames = 0;
+            double wanted = links * (1e9 / tuning.gatherPackets() - 1e9 / Math.max(1, framesPerSecond));
+            long gap = Math.min((long) wanted, mostNanos);
+            gapNanos = gap < LEAST_GAP_NANOS ? 0 : gap;
+        }
+    }
+
+    private final Tuning tuning;
+    private final Links uplinks;
+    private final Links trunks;
+    private long reviewedAt;
+
+    public Gathering(Tuning tuning, long now) {
+        this.tuning = tuning;
+        uplinks = new Links(DELIVERY_SHARE);
+        trunks = new Links(TRUNK_SHARE);
+        reviewedAt = now;
+    }
+
+    /** Counts a letter for a host, and gives the gap that it may wait for. */
+    public long delivering() {
+        uplinks.frames++;
+        return uplinks.gapNanos;
+    }
+
+    /** Counts a frame for another group, and gives the gap that it may wait for. */
+    long sending() {
+        trunks.frames++;
+        return trunks.gapNanos;
+    }
+
+    /** The gap that its hosts' timers' turns may wait for. */
+    public long timerNanos() {
+        return (long) (uplinks.gapNanos * TIMER_SHARE / DELIVERY_SHARE);
+    }
+
+    /** The gap that frames from other groups may wait for too. */
+    public long trunkNanos() {
+        return trunks.gapNanos;
+    }
+
+    /** The least time between batches that is small beside those gaps. */
+    long batchNanos() {
+        return uplinks.gapNanos / BATCHES_IN_A_GAP;
+    }
+
+    boolean reviewDue(long now) {
+        return now - reviewedAt >= REVIEW_NANOS;
+    }
+
+    void review(long now, int hosts, int groups) {
+        uplinks.review(hosts, now - reviewedAt);
+        trunks.review(groups, now - reviewedAt);
+        reviewedAt = now;
+    }
+}
