@@ -181,7 +181,7 @@ public final class DelayWindow {
     /** Undoes the cuts that a slower path has caused. */
     private void followPath() {
         if (!loaded || mostUnderWay == 0 || leastNanos <= 2 * allowedNanos()) {
-            path.near(leastNanos, mostUsed >= size || (loaded && leastNanos > allowedNanos()));
+            path.near(leastNanos, mostUsed >= size || (loaded && leastNanos > allowedNanos()), throughput.surging());
             return;
         }
         long sizeBefore = path.late(leastNanos, mostUnderWay, size, throughput.belowUsual());

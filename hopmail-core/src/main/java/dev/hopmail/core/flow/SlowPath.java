@@ -44,10 +44,15 @@ final class SlowPath {
         return sizeBefore;
     }
 
-    /** Takes any other interval. A queue must not hide in the allowance, so that fades whenever there may be one. */
-    void near(long delayNanos, boolean mayBeQueued) {
+    /**
+     * Takes any other interval. A queue must not hide in the allowance, so that fades whenever there may be one. It is there to keep
+     * a source at its usual rate, so it fades quickly for one that is {@code surging} past that.
+     */
+    void near(long delayNanos, boolean mayBeQueued, boolean surging) {
         intervals = 0;
-        if (mayBeQueued || 3 * delayNanos < allowedNanos) {
+        if (mayBeQueued && surging) {
+            allowedNanos -= allowedNanos / 4;
+        } else if (mayBeQueued || 3 * delayNanos < allowedNanos) {
             allowedNanos -= allowedNanos / 16;
         }
     }

@@ -14,7 +14,7 @@ public final class Gathering {
     private static final double TIMER_SHARE = 0.36;
     private static final double TRUNK_SHARE = 1 - DELIVERY_SHARE - TIMER_SHARE;
 
-    private static final int BATCHES_IN_A_GAP = 8;
+    private static final int BATCHES_IN_A_GAP = 6;
     private static final long REVIEW_NANOS = 200_000_000;
     /** A busy leader's bursts are about this far apart anyway. */
     private static final long LEAST_GAP_NANOS = 2_000_000;

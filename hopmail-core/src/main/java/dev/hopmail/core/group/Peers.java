@@ -107,8 +107,7 @@ public final class Peers {
     }
 
     /** The one that the next frame will take, dialled if need be. */
-    @Nullable
-    Link linkTo(Peer peer) {
+    public @Nullable Link linkTo(Peer peer) {
         return peer.link != null ? peer.link : dial(peer);
     }
 

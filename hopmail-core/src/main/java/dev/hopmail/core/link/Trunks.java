@@ -44,7 +44,9 @@ final class Trunks implements Node {
             boolean sent = waitNanos < Frame.LEISURE_NANOS
                     ? peers.sendSpaced(peer, frame, waitNanos)
                     : peers.send(peer, frame, waitNanos);
-            if (!sent) {
+            if (sent) {
+                unanswered.remove(peers.linkTo(peer));
+            } else {
                 unreached.add(server);
             }
         });

@@ -53,8 +53,10 @@ class SlowerPathTest {
         long sent = fleet.traffic.underWay();
         fleet.runTo(20);
         checks.nothingFails().queuesAreBounded().goodputIsAtLeast(5_000, 11, 20);
-        assertThat(fleet.traffic.underWay())
-                .as("mail that is sent and not applied")
-                .isLessThan(sent);
+        assertThat(sent)
+                .as("mail that is sent and not applied, after six seconds")
+                .isLessThan(10_000);
+        // A seventh of a second's mail is only what is on its way.
+        assertThat(fleet.traffic.underWay()).as("and after ten").isLessThan(Math.max(sent, 1_000));
     }
 }
