@@ -86,6 +86,8 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Why a slow machine fell behind](backlog.md) |
 | | [Flow control](flow-control.md) |
 | | [Credit from the receiver](receiver-credit.md) |
+| | [A cadence on busy links](cadence.md) |
+| | [The grid on 0.7.0](grid-0.7.0.md) |
 | | [Sharing an overload](sharing-overload.md) |
 | | [The transport](transport.md) |
 | | [Large frames on narrow lines](fragments.md) |
