@@ -23,3 +23,29 @@ It covers commands, clients, levels and restores. Nobody else has checked its re
 | Tests that read a refused record's receipt | Not checked independently | They keep their assertions, behind `ReceiptSource` or `Receipt::of`. `SourceTest` has a new test of the bare future |
 
 The changes to the record check's judge, `NetworkTest`, `StraysTest`, `ClusterStatusTest`, `StoppedServerTest`, `CrashReportsTest`, `hopmail verify` and the scripts that await level 8 were not read.
+
+## Sources and bridges
+
+Another model, which wrote none of these changes, read their diffs. For the bridges' unit tests it read the names and assertions only. Nobody else has checked its repairs.
+
+| Test | Verdict | What passes that did not |
+|---|---|---|
+| The test kit's 16 tests of two hosts that report one device | **Weaker**, now mended | Level 7 still follows those rules, and nothing tested them. All are back, as `Format7MarksTest` |
+| `SourceReceiptsTest.aRestartIsNoticedThoughItMeetsNoneOfTheFirstPositions` | **Weaker**, and it hid a bug | It ran undeclared, where nothing uncomparable is a duplicate. Declared, it failed: level 8 had dropped the rule, and called new records duplicates. The rule is back, and the test is declared |
+| `SourceReceiptsTest.aCounterAndAClockThatBothStartAgainGiveNoDuplicates` | **Weaker**, now mended | The same, but it passes declared |
+| `newRecordsWithNoTimeAreNotTakenForOldOnes`, `oneFastClockHidesNoLaterRestart` and the two former expected failures | **Weaker**, by design | They run undeclared. A source that falsely declares that it never restarts gets `duplicate` there, which is a known issue with an expected failure |
+| `SourceTest`, `HostFloodTest`, `StrangeHostTest`, `DeviceEventsTest` | As strict | Nothing |
+| `RetiredAnswersTest` | Stricter | Nothing. It demands `DUPLICATE` in place of doubt |
+| `SourceSimulation` | Stricter, but it had a hole | It never replayed its device, and so missed [a wrong answer](exact-gaps-and-deadlines.md). It now does. In upgrade seeds the device may be told `too-old` |
+| Python's test of a replay's proof | Rightly deleted | That code is gone |
+| The relay scripts, and those of replays | As strict, under the declared rules | A device that restarts without a boot id is no longer tried |
+| `side-by-side-devices-pass-for-one` | As strict | A second device of one name waits, and must still deliver everything |
+| `bridges-outlast-faults`, `moved-folder-is-a-gap`, `old-bridge-passes-waiting-files`, `bridge-upgraded-after-finalising-reports-a-gap`, `KafkaBridgeTest` | Stricter | Nothing |
+| `bridge-that-goes-back-strands-messages`, `old-bridge-misses-restore-after-rewind` | As strict on data, **weaker** on serving, by design | A bridge that refuses to start. Its successor must deliver everything |
+| `restarted-counter-on-disk-is-lost`, `MqttBridgeTest` and the deleted cases of `BridgeTest` | **Weaker**, by design | An equal message under a used position is only logged. With `--boot` they are stricter |
+| `held-offset-hides-cut-kafka-log`, `kafka-oauth-login-ends-the-bridge`, `SidingsTest`, `KafkaStartTest` | As strict | Nothing. `MqttProgressTest` has the cases of a copied folder |
+| Tests behind `ReceiptSource` or `Receipt::of` | As strict, in those sampled | Nothing. Only the way to the receipt changed |
+| `LogMemoryTest` | Stricter | Its disk is now really slow, and it has a limit on time. Only its present form could be read |
+| `StreamedParcelTest.soDoesOneThatWasDownMeanwhile` | As strict on memory and data | A large read that is refused before the server has spilled. Only its present form could be read |
+
+The changes to `MqttWireTest` and to the record check's upgrade probe were not read.

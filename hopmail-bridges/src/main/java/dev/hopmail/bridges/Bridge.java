@@ -44,6 +44,7 @@ public final class Bridge implements Executor, AutoCloseable {
      * How records become mail.
      *
      * @param prefix what its sources' names begin with
+     * @param prefixDeclared whether an operator gave that, and it is not just the client's name
      * @param agent a template
      * @param kind a template, or null for raw bytes
      * @param skipsUnknown whether a record for an agent that does not exist is a dead letter, and does not wait
@@ -51,6 +52,7 @@ public final class Bridge implements Executor, AutoCloseable {
      */
     public record Settings(
             String prefix,
+            boolean prefixDeclared,
             String agent,
             @Nullable String kind,
             @Nullable String createAs,
@@ -155,6 +157,15 @@ public final class Bridge implements Executor, AutoCloseable {
                 Owner.digest(feeds),
                 settings.prefix(),
                 settings.takeOver());
+    }
+
+    /** Before going on from progress that does not say under which name its records were sent, as that of release 0.6.0. */
+    void requireDeclaredPrefix(String progress) throws IOException {
+        if (!settings.prefixDeclared()) {
+            throw new IOException(progress + " does not say under which name its last bridge delivered, and under"
+                    + " another its records would take effect again. Give --source-prefix with the name of that"
+                    + " bridge's client. If that has not changed, give --source-prefix " + settings.prefix());
+        }
     }
 
     /** The broker hears of a record that went to this disk, to wait or as a dead letter, only when that executor runs the step. */

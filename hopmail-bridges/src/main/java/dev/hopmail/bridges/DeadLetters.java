@@ -53,6 +53,7 @@ final class DeadLetters implements AutoCloseable {
     private final Positions skipped = new Positions();
 
     private long readBytes;
+    private long written;
     /** Open only from a write to its sync, so that an operator can move the file away. */
     private @Nullable FileOutputStream unsynced;
 
@@ -155,6 +156,7 @@ final class DeadLetters implements AutoCloseable {
         Line line = new Line(
                 Instant.now().toString(), code, mayHaveActed ? "maybe" : "never", origin, detail, mail, content);
         noteSkip(line);
+        written++;
         try {
             append((JsonMapper.shared().writeValueAsString(line) + "\n").getBytes(StandardCharsets.UTF_8));
         } catch (IOException e) {
@@ -164,6 +166,11 @@ final class DeadLetters implements AutoCloseable {
                 code,
                 (mayHaveActed ? "Perhaps not delivered: " : "Not delivered: ") + origin + ": " + detail + ". See "
                         + path);
+    }
+
+    /** How many lines this run has written. */
+    long written() {
+        return written;
     }
 
     /** Before the broker may forget any record that is here. */

@@ -1,5 +1,6 @@
 package dev.hopmail.bridges;
 
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -16,6 +17,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * @param rewoundTo the earliest time that the partition has been rewound to in this era, or {@link #NEVER}
  * @param reach how far a bridge has read, which is far past the offset while one record waits, or {@link #NO_REACH}
  * @param predatesId whether its source was named before the topic had an id
+ * @param letters as {@link KafkaLetters} has them, or empty
  */
 record KafkaBookmark(
         OffsetAndMetadata place,
@@ -24,14 +26,16 @@ record KafkaBookmark(
         long era,
         long rewoundTo,
         OffsetAndMetadata reach,
-        boolean predatesId) {
+        boolean predatesId,
+        String letters) {
     static final long NEVER = Long.MAX_VALUE;
     static final OffsetAndMetadata NO_REACH = new OffsetAndMetadata(0);
 
     private static final String END = " " + "9".repeat(20);
     private static final Pattern NOTE = Pattern.compile("hopmail (?<topic>[^\\s,;]+);owner=(?<owner>[^\\s,;]+)"
             + ";era=(?<era>\\d{1,18})(?:;epoch=(?<epoch>\\d{1,9}))?(?:;rewound=(?<rewound>\\d{1,18}))?"
-            + "(?:;read=(?<read>\\d{1,18})@(?<readEpoch>\\d{1,9}))?(?<predates>;predates-id)?" + END);
+            + "(?:;read=(?<read>\\d{1,18})@(?<readEpoch>\\d{1,9}))?(?<predates>;predates-id)?"
+            + "(?:;letters=(?<letters>" + KafkaLetters.FORM + "))?" + END);
     private static final Pattern NOTE_OF_0_6_0 =
             Pattern.compile("hopmail (?<topic>[^\\s,]+)(?:,rewound=(?<rewound>\\d{1,18}))?(?:,reused=\\d+-\\d+)?"
                     + " (?<predates>0)?(?<era>\\d{1,18})(?: (?<epoch>\\d{1,9}))?");
@@ -50,7 +54,8 @@ record KafkaBookmark(
                 number(note, "era").orElseThrow(),
                 number(note, "rewound").orElse(NEVER),
                 owned && note.group("read") != null ? reachOf(note.group("read"), note.group("readEpoch")) : NO_REACH,
-                note.group("predates") != null));
+                note.group("predates") != null,
+                owned ? Objects.toString(note.group("letters"), "") : ""));
     }
 
     static OffsetAndMetadata reachOf(String offset, String epoch) {
@@ -62,11 +67,15 @@ record KafkaBookmark(
     }
 
     KafkaBookmark at(OffsetAndMetadata next) {
-        return new KafkaBookmark(next, owner, topicId, era, rewoundTo, reach, predatesId);
+        return new KafkaBookmark(next, owner, topicId, era, rewoundTo, reach, predatesId, letters);
     }
 
     KafkaBookmark reaching(OffsetAndMetadata furthest) {
-        return new KafkaBookmark(place, owner, topicId, era, rewoundTo, furthest, predatesId);
+        return new KafkaBookmark(place, owner, topicId, era, rewoundTo, furthest, predatesId, letters);
+    }
+
+    KafkaBookmark withLetters(String stamps) {
+        return new KafkaBookmark(place, owner, topicId, era, rewoundTo, reach, predatesId, stamps);
     }
 
     /** A run that reads again what an earlier one has read keeps that one's reach. */
@@ -84,6 +93,6 @@ record KafkaBookmark(
                 "hopmail " + topicId + ";owner=" + owner + ";era=" + era
                         + place.leaderEpoch().map(epoch -> ";epoch=" + epoch).orElse("")
                         + (rewoundTo == NEVER ? "" : ";rewound=" + rewoundTo) + read
-                        + (predatesId ? ";predates-id" : "") + END);
+                        + (predatesId ? ";predates-id" : "") + (letters.isEmpty() ? "" : ";letters=" + letters) + END);
     }
 }

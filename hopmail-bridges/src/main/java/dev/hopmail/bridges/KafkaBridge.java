@@ -95,6 +95,7 @@ public final class KafkaBridge {
     private final Function<Map<String, Object>, Admin> admins;
     private final Function<Map<String, Object>, Consumer<byte[], byte[]>> consumers;
     private final Map<String, String> notedIds = new HashMap<>();
+    private final KafkaLetters letters;
     private boolean ready;
 
     public KafkaBridge(Bridge bridge, Settings settings) {
@@ -115,6 +116,7 @@ public final class KafkaBridge {
         this.bridge = bridge;
         this.settings = settings;
         brokers = new KafkaBrokers(settings.brokers());
+        letters = new KafkaLetters(bridge, settings.group());
     }
 
     /** Runs until its thread is interrupted. It fails if the topics cannot be read at first, and later waits for them. */
@@ -156,8 +158,8 @@ public final class KafkaBridge {
             }
             try (Consumer<byte[], byte[]> consumer = consumers.apply(
                     settings.config(brokers.addresses(), topics.partitions().size()))) {
-                KafkaSession session =
-                        new KafkaSession(bridge, settings, brokers, admin, consumer, topics.ids(), waitingBytes);
+                KafkaSession session = new KafkaSession(
+                        bridge, settings, brokers, admin, consumer, topics.ids(), waitingBytes, letters);
                 session.requireOwnOffsets(topics);
                 noteIds(topics);
                 if (!ready) {

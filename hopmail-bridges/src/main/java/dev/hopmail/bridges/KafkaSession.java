@@ -43,6 +43,7 @@ final class KafkaSession implements ConsumerRebalanceListener {
     private final Map<String, Uuid> topicIds;
     private final Owner owner;
     private final KafkaReach reach;
+    private final KafkaLetters letters;
     private final Set<TopicPartition> unstarted = new HashSet<>();
     private final Map<TopicPartition, KafkaPartition> started = new HashMap<>();
     /** It counts the records of earlier assignments too. */
@@ -59,7 +60,9 @@ final class KafkaSession implements ConsumerRebalanceListener {
             Admin admin,
             Consumer<byte[], byte[]> consumer,
             Map<String, Uuid> topicIds,
-            Map<TopicPartition, Long> waitingBytes) {
+            Map<TopicPartition, Long> waitingBytes,
+            KafkaLetters letters) {
+        this.letters = letters;
         this.bridge = bridge;
         this.settings = settings;
         this.brokers = brokers;
@@ -78,16 +81,21 @@ final class KafkaSession implements ConsumerRebalanceListener {
         // Release 0.6.0 named no owner, so only its folder shows that this bridge succeeds it.
         for (TopicPartition partition : stored.keySet()) {
             if (bookmarkIn(stored, partition)
-                            .filter(mark -> mark.owner().isEmpty())
-                            .isPresent()
-                    && bridge.notebook.get(settings.noteKey(partition.topic())).isEmpty()
+                    .filter(mark -> mark.owner().isEmpty())
+                    .isEmpty()) {
+                continue;
+            } else if (bridge.notebook.get(settings.noteKey(partition.topic())).isEmpty()
                     && !UNMARKED_GROUP.equals(owner.predecessor())) {
                 throw new IOException(
                         "the group " + settings.group() + " is in use by a bridge of an earlier release, and "
                                 + bridge.stateFolder() + " is not that one's folder. Give this one its own --group."
                                 + " If it replaces the other, stop that one and give --take-over " + UNMARKED_GROUP);
             }
+            bridge.requireDeclaredPrefix("the group " + settings.group());
         }
+        letters.check(stored.keySet().stream()
+                .map(partition -> lettersIn(stored, partition))
+                .toList());
     }
 
     private void requireOwn(Map<TopicPartition, OffsetAndMetadata> stored) throws IOException {
@@ -102,6 +110,10 @@ final class KafkaSession implements ConsumerRebalanceListener {
     private static Optional<KafkaBookmark> bookmarkIn(
             Map<TopicPartition, OffsetAndMetadata> stored, TopicPartition partition) {
         return Optional.ofNullable(stored.get(partition)).flatMap(KafkaBookmark::of);
+    }
+
+    private static String lettersIn(Map<TopicPartition, OffsetAndMetadata> stored, TopicPartition partition) {
+        return bookmarkIn(stored, partition).map(KafkaBookmark::letters).orElse("");
     }
 
     /** Two owners that join a new group together each find only unmarked partitions. */
@@ -256,7 +268,9 @@ final class KafkaSession implements ConsumerRebalanceListener {
         Map<TopicPartition, KafkaPartition> current = Map.copyOf(started);
         Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
         current.forEach((partition, progress) -> {
-            OffsetAndMetadata safe = progress.safe().stored();
+            KafkaBookmark mark = progress.safe();
+            OffsetAndMetadata safe =
+                    mark.withLetters(letters.renewed(mark.letters())).stored();
             if (!safe.equals(progress.committed)) {
                 offsets.put(partition, safe);
             }
@@ -308,7 +322,8 @@ final class KafkaSession implements ConsumerRebalanceListener {
         reach.ofReady(reaches).forEach((partition, reached) -> {
             KafkaStart choice =
                     new KafkaStart(bridge, consumer, partition, idOf(partition), owner.id(), settings.rewindTo());
-            startAt(partition, choice.checkedUpTo(choice.from(stored.get(partition)), reached));
+            KafkaBookmark start = choice.checkedUpTo(choice.from(stored.get(partition)), reached);
+            startAt(partition, start.withLetters(lettersIn(stored, partition)));
         });
     }
 

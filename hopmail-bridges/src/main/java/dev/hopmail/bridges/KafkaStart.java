@@ -147,7 +147,8 @@ final class KafkaStart {
     }
 
     private KafkaBookmark bookmark(OffsetAndMetadata place, long rewoundTo, boolean predatesId) {
-        return new KafkaBookmark(place, owner, topicId, bridge.era(), rewoundTo, KafkaBookmark.NO_REACH, predatesId);
+        return new KafkaBookmark(
+                place, owner, topicId, bridge.era(), rewoundTo, KafkaBookmark.NO_REACH, predatesId, "");
     }
 
     private void gap(String detail) {

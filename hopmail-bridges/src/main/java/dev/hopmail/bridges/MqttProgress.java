@@ -101,9 +101,17 @@ final class MqttProgress {
             return;
         }
         String last = inRoster.isEmpty() ? latestInFolder() : inRoster;
-        if (resumed
-                && !(last.isEmpty() ? subscribedBefore : Stamp.of(last).broker().equals(mine.broker()))) {
-            takeOverSession();
+        boolean takesOver = resumed
+                && !(last.isEmpty() ? subscribedBefore : Stamp.of(last).broker().equals(mine.broker()));
+        if (takesOver) {
+            requireTakeOver();
+        }
+        if (last.isEmpty() && (resumed || subscribedBefore)) {
+            bridge.requireDeclaredPrefix("the session " + broker.clientId());
+        }
+        if (takesOver) {
+            gap(
+                    "this session was taken over, so any messages that an earlier bridge kept or left elsewhere are missing");
         }
         List<String> known = inFolder();
         while (!claimed) {
@@ -121,14 +129,13 @@ final class MqttProgress {
         }
     }
 
-    private void takeOverSession() throws IOException {
+    private void requireTakeOver() throws IOException {
         if (!ANY_SESSION.equals(owner.predecessor())) {
             throw new IOException(broker + " has a session for the client id " + broker.clientId()
                     + " that this cluster's bridges did not begin at that address, and two bridges that share one would each"
                     + " miss the other's messages. Give this one its own --client-id. If no other bridge uses that session,"
                     + " give --take-over " + ANY_SESSION);
         }
-        gap("this session was taken over, so any messages that an earlier bridge kept or left elsewhere are missing");
     }
 
     /** Takes memory for a message that is on disk, and that the broker's client keeps until it is acknowledged. Says whether there was any. */

@@ -42,6 +42,7 @@ class BridgeTest {
     long era = 1;
     String name = "live";
     String template = "{topic}";
+    boolean prefixDeclared;
 
     @Nullable
     String takeOver;
@@ -93,7 +94,7 @@ class BridgeTest {
                                 .forEach(i -> receipts.get(i).complete(FULL)),
                         (key, expected, next) -> roster.swap(key, expected, next),
                         name),
-                new Bridge.Settings("scada", template, null, null, false, deadLetters, takeOver));
+                new Bridge.Settings("scada", prefixDeclared, template, null, null, false, deadLetters, takeOver));
     }
 
     private void deliver(Bridge bridge, String text, long position) {

@@ -37,7 +37,8 @@ class KafkaClientsTest {
                     1,
                     KafkaBookmark.NEVER,
                     KafkaBookmark.NO_REACH,
-                    false)
+                    false,
+                    "")
             .stored();
 
     private final RuntimeException end = new IllegalStateException("the test is over");
@@ -45,6 +46,7 @@ class KafkaClientsTest {
     private final Queue<Runnable> connections = new ArrayDeque<>(List.<Runnable>of(() -> {}));
 
     private final List<Object> bootstraps = new ArrayList<>();
+    private final BridgeTest cluster = new BridgeTest();
     private final Path deadLetters;
     private boolean revoked;
     private Map<TopicPartition, OffsetAndMetadata> stored = Map.of();
@@ -82,7 +84,7 @@ class KafkaClientsTest {
     }
 
     private Throwable run(Uuid topicId) throws IOException {
-        try (Bridge bridge = new BridgeTest().bridge(deadLetters)) {
+        try (Bridge bridge = cluster.bridge(deadLetters)) {
             return run(bridge, topicId);
         }
     }
@@ -114,7 +116,7 @@ class KafkaClientsTest {
     }
 
     @Test
-    void theLastReleasesGroupNeedsItsFolder() throws IOException {
+    void theLastReleasesGroupNeedsItsFolderAndItsClientsName() throws IOException {
         stored = Map.of(PARTITION, new OffsetAndMetadata(5, "hopmail " + Uuid.ONE_UUID + " 1"));
         for (int attempt = 0; attempt < 2; attempt++) {
             assertThat(run(Uuid.ONE_UUID)).hasMessageEndingWith("--take-over group");
@@ -123,6 +125,10 @@ class KafkaClientsTest {
         }
         new Notebook(Path.of(deadLetters + ".state"), new Warnings())
                 .put("kafka hopmail alarms", Uuid.ONE_UUID.toString());
+        assertThat(run(Uuid.ONE_UUID)).hasMessageEndingWith("--source-prefix scada");
+        connections.add(() -> {});
+        consumer = newConsumer();
+        cluster.prefixDeclared = true;
         consumer.schedulePollTask(throwing(end));
         assertThat(run(Uuid.ONE_UUID)).isSameAs(end);
     }

@@ -108,7 +108,8 @@ class KafkaStartTest {
                     random.nextBoolean()
                             ? KafkaBookmark.NO_REACH
                             : new OffsetAndMetadata(place.offset() + 1 + i, Optional.of(i), ""),
-                    random.nextBoolean());
+                    random.nextBoolean(),
+                    random.nextBoolean() ? "" : "a1.b2.3+c4.d5." + i);
             assertThat(KafkaBookmark.of(mark.stored())).hasValue(mark);
             String note = mark.stored().metadata();
             assertThat(note).as("too large an era for 0.6.0").matches("hopmail [^\\s,]+ 9{20}");
@@ -129,7 +130,8 @@ class KafkaStartTest {
                         1,
                         7,
                         KafkaBookmark.NO_REACH,
-                        false));
+                        false,
+                        ""));
     }
 
     @Test

@@ -49,6 +49,10 @@ class MqttProgressTest {
     }
 
     private void copy(String from, String to) throws IOException {
+        copy(home, from, to);
+    }
+
+    static void copy(Path home, String from, String to) throws IOException {
         Path folder = Files.createDirectory(home.resolve(to + ".state"));
         try (Stream<Path> notes = Files.list(home.resolve(from + ".state"))) {
             for (Path note : notes.toList()) {
@@ -150,6 +154,8 @@ class MqttProgressTest {
             assertThatThrownBy(() -> start(trial, "trial", true)).hasMessageEndingWith("--take-over session");
         }
         trial.takeOver = MqttProgress.ANY_SESSION;
+        assertThatThrownBy(() -> start(trial, "trial", true)).hasMessageEndingWith("--source-prefix scada");
+        trial.prefixDeclared = true;
         start(trial, "trial", true);
         assertThat(gaps("trial")).isOne();
         assertThat(gaps("disk")).isZero();

@@ -99,7 +99,8 @@ final class MailOptions {
                 bridge = new Bridge(
                         client,
                         new Bridge.Internals(client.ownSources()::withdraw, this::swapNote, cluster),
-                        new Bridge.Settings(name, agent, kind, createAs, skipsUnknown, deadLetters, takeOver));
+                        new Bridge.Settings(
+                                name, prefix != null, agent, kind, createAs, skipsUnknown, deadLetters, takeOver));
             } catch (IOException | RuntimeException e) {
                 client.close();
                 throw e;

@@ -121,7 +121,9 @@ public final class Deduplicator {
     }
 
     private void noteReuse(SourceLetter letter) {
-        if (!own.reused() && own.isContradictedBy(letter)) {
+        boolean restarted =
+                own.isContradictedBy(letter) || (!epoch.isOfLog() && own.isUnexplainedAmongFirst(letter.position()));
+        if (restarted && !own.reused()) {
             own = own.afterReuse();
             changed = true;
         }

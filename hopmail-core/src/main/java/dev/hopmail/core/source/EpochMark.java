@@ -112,6 +112,11 @@ public record EpochMark(
                         && omissions.fateAt(letter.position()).isEmpty());
     }
 
+    /** A counter that serves many agents may start again, and fall between all the first positions of one. */
+    boolean isUnexplainedAmongFirst(long position) {
+        return samples.isAmongFirst(position) && omissions.fateAt(position).isEmpty();
+    }
+
     long bytes() {
         return OBJECT_BYTES
                 + 3L * epoch.boot().length()

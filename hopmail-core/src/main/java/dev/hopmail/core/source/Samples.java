@@ -45,6 +45,11 @@ public record Samples(byte[] entries, boolean gapped) {
         return gapped && position > position(oldestOfLatest() - 1) && position < position(oldestOfLatest());
     }
 
+    /** Whether it lies between two of the first records, and later ones have been dropped. */
+    public boolean isAmongFirst(long position) {
+        return gapped && position > position(0) && position < position(oldestOfLatest() - 1);
+    }
+
     public boolean has(long position) {
         return indexOf(position) >= 0;
     }

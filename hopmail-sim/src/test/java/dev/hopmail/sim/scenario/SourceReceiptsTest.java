@@ -207,7 +207,6 @@ class SourceReceiptsTest {
 
     @Test
     void aCounterAndAClockThatBothStartAgainGiveNoDuplicates() {
-        declareNothing();
         rig.create("a", "host-1");
         sendAll(0, 200, this::send);
         assertThat(sendAll(20, 100, i -> source.send("a", i, NOON.plusSeconds(i), "new")))
@@ -216,7 +215,6 @@ class SourceReceiptsTest {
 
     @Test
     void aRestartIsNoticedThoughItMeetsNoneOfTheFirstPositions() {
-        declareNothing();
         rig.create("a", "host-1");
         sendAll(0, 40, i -> send(2 * i));
         sendAll(80, 200, this::send);

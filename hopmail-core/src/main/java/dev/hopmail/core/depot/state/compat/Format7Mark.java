@@ -275,12 +275,10 @@ record Format7Mark(
      */
     boolean showsReuse(SourceLetter letter) {
         long position = letter.position();
-        boolean amongFirst = gapped
-                && position > samples().position(0)
-                && position < samples().position(samples().oldestOfLatest() - 1);
         return samples().has(position)
                 || letter.micros() > newestMicros
-                || (amongFirst && Holes.fateAt(holes, position).isEmpty());
+                || (samples().isAmongFirst(position)
+                        && Holes.fateAt(holes, position).isEmpty());
     }
 
     private Samples samples() {
