@@ -49,3 +49,29 @@ Another model, which wrote none of these changes, read their diffs. For the brid
 | `StreamedParcelTest.soDoesOneThatWasDownMeanwhile` | As strict on memory and data | A large read that is refused before the server has spilled. Only its present form could be read |
 
 The changes to `MqttWireTest` and to the record check's upgrade probe were not read.
+
+## Founding and lost time, and the last changes to scripts
+
+These were read by someone who had not changed them.
+
+| Test | Verdict | What passes that did not |
+|---|---|---|
+| `FoundingTest`, for six tests of emptied servers in `WitnessTest` | Was **weaker**, and is mended | It took any failure of a creation, any answer to a lookup but one, and sent no mail. All three must now time out. It is stricter in having no host at all |
+| `hostsOfAClusterThatIsFoundedAgain…` | **Weaker**, by design | A cluster that an operator founds again serves new callers, with an event in place of an alert. Its old hosts must still keep their landmarks and run nothing |
+| `aHostThatLiesWhileItIsAlone…` | Stricter | Nothing |
+| `aLeaderFromBeforeThatFreshStart…` | Rightly deleted | No leader counts hosts any more |
+| `aResumedServerAndALaggard…` | As strict | Nothing. It has the same story under another name, and `LostTimeTest` adds longer rollbacks |
+| `SilentDepotTest` | **Weaker** on serving, by design, and stricter on names | After a power cut, a depot that never started holds up all creations. The case of a roster that had never formed is gone |
+| `UnformedGroupTest`, `LostFounderTest` | As strict | Removing a founder of a depot that never formed. One that has formed must still be refused |
+| Five tests that call `cluster.found()` | As strict | Nothing. They keep the harder case, of emptied servers that begin another log |
+| `emptied-after-restore-raises-no-alert` | Stricter | Nothing. No group may have a leader |
+| `added-hosts-miss-emptied-servers` | Was **weaker**, and is mended | It no longer deployed the agent's type, so its creation would have failed on any cluster. The creation must now time out. Its retry repeats only a call that got no answer |
+| `delete_disk`, which keeps the permit | As strict | Nothing. Scripts still meet emptied servers that begin again |
+| The simulator's snapshots, which put the clock back | As strict | Nothing. A real snapshot does the same, and the checkers are unchanged |
+| `rolling-upgrade` | **Weaker**, by design | The backup tool of 0.6.0 fails once the upgrade is finalised. The changelog has that step. A Java request has replaced the command that needed the new level, with the same three checks |
+| `slow-depot` | Stricter than its prototype, but it did not check its own trigger | Nothing now. It must also see another group change its leader. That check has not been run |
+| `upgrade-from-030` | As strict | Nothing. The old release gets the same calls as before |
+| `InitCommandTest`, without its case of `devices` | Was **weaker**, and is mended | `init --like` dropped any devices in silence. `DrillTest` now demands a refusal of those that the first file lacked |
+
+Two scripts were then changed by that reader, and nobody else has checked them. `salvage-misses-fork-without-election` now admits its host when the restore says that it is held.
+`drill-spares-the-cluster-in-use` had forced a take-over past frozen servers and expected them to serve on, which they no longer do. It now has that take-over refused, and makes a real drill.

@@ -43,8 +43,11 @@ class FoundingTest {
     }
 
     private void expectToWait() {
-        assertThat(Calling.problem(rig, rig.newClient().inspect("a"))).isNotEqualTo(Problem.UNKNOWN_AGENT);
-        assertThatThrownBy(() -> rig.await(rig.newClient().create("a", Rig.TYPE, "host-1", null)));
+        assertThat(Calling.problem(rig, rig.newClient().inspect("a"))).isEqualTo(Problem.TIMEOUT);
+        assertThat(Calling.problem(rig, rig.newClient().create("a", Rig.TYPE, "host-1", null)))
+                .isEqualTo(Problem.TIMEOUT);
+        assertThat(Calling.problem(rig, rig.newClient().sender("ops/new").send("a", "refused")))
+                .isEqualTo(Problem.TIMEOUT);
         assertThat(servers.stream().flatMap(server -> server.members().values().stream()))
                 .isNotEmpty()
                 .allMatch(running -> running.member().logStatus().awaitsFounding());
