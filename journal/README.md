@@ -11,6 +11,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [The replicated log](replicated-log.md) |
 | | [A cluster is founded by a command](founding.md) |
 | | [A server that has lost time](lost-time.md) |
+| | [Groups that never settled on a leader](unsettled-groups.md) |
 | | [A restart of the process alone](restart-evidence.md) |
 | | [A server that is up but slow](slow-server.md) |
 | | [A slower path, or a queue?](slower-paths.md) |

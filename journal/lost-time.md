@@ -12,9 +12,13 @@ A resumed server and a member that lags [could form a majority that lacks a comm
 A reading may be delayed, so it lowers a note by at most an eighth of the time since the last, and by at most 1 s. `LostTimeTest` has pauses of 55 s and clocks that differ by a tenth, which reboot nobody.
 The bounds of 10 s and a minute were chosen, not measured. No real hypervisor was tried, and the simulator takes its snapshots between two of a server's processes.
 
-## Left open
+## Suspensions in the simulator
 
-At first the log itself sent the clocks every 5 s. Those frames changed the random schedules of `RaftSimulationTest`, whose seeds 513 and 804 then did not recover, and `ResumedLeaderTest.aPowerCutOfAllNeedsNoOperatorEither` ended with a fork.
-All members there share one clock, so other faults are the likely cause, but they were not found. The member now sends those frames, and those tests no longer see them.
+One seed in five suspends servers for 12 s. At first that fault failed one restore seed in 300, and was withdrawn. That run could not be rebuilt, so its cause is not proved. Searching for it found two things:
 
-Suspending servers for 12 s among the simulator's random faults was tried too. In one seed of 300 a restore failed after healing, for a reason that was not found, and that fault was not kept.
+- Two suspensions of one server that overlapped put its simulated monotonic clock back by seconds. That broke 4 of about 100 restore seeds on the code of that day, though all with an exception, and none with a failed restore. It was the simulator's bug.
+- A command's deadline could pass while its release was committing, and then lie ahead again, since the judged time stepped back by 8 ms. No work was lost, but the audit of marks failed. The dispatcher now keeps watching such a command.
+
+A sleeping server alone does not explain it. Each try of a restore waits 10 s for one, and a healed cluster gets three tries.
+
+The clock frames at first went through the log, and three tests then failed. Their causes were [bugs of elections](unsettled-groups.md), which had nothing to do with clocks.

@@ -12,6 +12,7 @@ import dev.hopmail.sim.fault.HostDiskTrouble;
 import dev.hopmail.sim.fault.Nemesis;
 import dev.hopmail.sim.fault.RollingUpgrade;
 import dev.hopmail.sim.fault.SpillTrouble;
+import dev.hopmail.sim.fault.Suspensions;
 import dev.hopmail.sim.load.Backups;
 import dev.hopmail.sim.load.Devices;
 import dev.hopmail.sim.load.Disaster;
@@ -78,7 +79,8 @@ public final class Simulation {
             small.memory(extras.memoryBytes());
         }
         RollingUpgrade upgrade = new RollingUpgrade(cluster, seed);
-        Disaster disaster = new Disaster(stage, cluster, load, nemesis, upgrade, seed);
+        Suspensions suspensions = new Suspensions(cluster, seed);
+        Disaster disaster = new Disaster(stage, cluster, load, nemesis, suspensions, upgrade, seed);
         cluster.start();
         load.start();
         upgrade.start(plan.stormNanos());
@@ -89,12 +91,14 @@ public final class Simulation {
         hostDisks.start(4 * plan.faultGapNanos());
         SpillTrouble spills = new SpillTrouble(cluster, seed);
         spills.start(plan.faultGapNanos());
+        suspensions.start(8 * plan.faultGapNanos());
         disaster.strike();
         Backups backups = new Backups(stage, cluster, seed);
         backups.start();
         world.runFor(plan.stormNanos());
 
         // Load goes on for a while after healing, so that recovery is raced too.
+        suspensions.heal();
         nemesis.heal();
         hostDisks.heal();
         spills.heal();

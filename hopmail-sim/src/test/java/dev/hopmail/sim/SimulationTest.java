@@ -61,6 +61,7 @@ class SimulationTest {
                         "a process went back a release",
                         "a link to a process that is too old ends",
                         "an upgrade was finalised",
+                        "a server was suspended",
                         "server added",
                         "server replaced");
     }

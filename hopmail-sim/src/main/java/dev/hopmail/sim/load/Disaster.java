@@ -20,6 +20,7 @@ import dev.hopmail.sim.cluster.SimRestore;
 import dev.hopmail.sim.cluster.SimSpill;
 import dev.hopmail.sim.fault.Nemesis;
 import dev.hopmail.sim.fault.RollingUpgrade;
+import dev.hopmail.sim.fault.Suspensions;
 import dev.hopmail.sim.world.Dice;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
@@ -43,6 +44,7 @@ public final class Disaster {
     private final SimCluster cluster;
     private final Load load;
     private final Nemesis nemesis;
+    private final Suspensions suspensions;
     private final RollingUpgrade upgrade;
     private final Dice dice;
     private final boolean due;
@@ -51,12 +53,20 @@ public final class Disaster {
     private record Cut(Backup backup, Ledger.Mark begun, long highestNumber, long endedAt) {}
 
     /** Before anything has committed. Its dice are its own, so that it changes no seed that goes without it. */
-    public Disaster(Stage stage, SimCluster cluster, Load load, Nemesis nemesis, RollingUpgrade upgrade, long seed) {
+    public Disaster(
+            Stage stage,
+            SimCluster cluster,
+            Load load,
+            Nemesis nemesis,
+            Suspensions suspensions,
+            RollingUpgrade upgrade,
+            long seed) {
         this.stage = stage;
         this.world = stage.world;
         this.cluster = cluster;
         this.load = load;
         this.nemesis = nemesis;
+        this.suspensions = suspensions;
         this.upgrade = upgrade;
         this.dice = new Dice(Long.reverse(seed) + 2);
         this.due = dice.chance(SHARE_OF_SEEDS);
@@ -107,6 +117,7 @@ public final class Disaster {
         ClusterMap map = null;
         for (int tries = 1; map == null; tries++) {
             if (tries == TRIES_UNDER_FAULTS) {
+                suspensions.heal();
                 nemesis.heal();
             } else if (tries > TRIES_UNDER_FAULTS + 2) {
                 throw new Violation("Progress", "a restore fails in a healed cluster");

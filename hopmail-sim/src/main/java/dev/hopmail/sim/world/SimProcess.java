@@ -111,8 +111,10 @@ public final class SimProcess {
     /** A pause in which its monotonic clock stands still, as on a suspended machine. */
     public void suspend(long nanos) {
         pause(nanos);
-        sleptNanos += nanos;
-        asleepUntil = world.now() + nanos;
+        // Time that two suspensions share counts once, or its clock would go back.
+        long from = Math.max(world.now(), asleepUntil);
+        asleepUntil = Math.max(from, world.now() + nanos);
+        sleptNanos += asleepUntil - from;
     }
 
     /** Freezes it for that share of the time, about 50 ms at once, as a hypervisor may, until the returned action is run. */

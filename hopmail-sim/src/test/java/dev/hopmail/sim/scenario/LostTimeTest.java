@@ -154,6 +154,16 @@ class LostTimeTest {
     }
 
     @Test
+    void suspensionsThatOverlapDoNotPutASimulatedClockBack() {
+        stop(members.get(0), 12, false);
+        long reading = members.get(0).machine().nanos();
+        rig.runSeconds(2);
+        stop(members.get(0), 12, false);
+
+        assertThat(members.get(0).machine().nanos()).isEqualTo(reading);
+    }
+
+    @Test
     void clocksThatRunAtDifferentRatesLoseNoTime() {
         members.get(0).machine().drift(-50);
         members.get(1).machine().drift(50);

@@ -260,6 +260,8 @@ public final class EffectDispatcher implements Reviewer {
             long leftMicros = effect.act().deadlineMicros() - micros(agent, effect);
             if (leftMicros < 0) {
                 abandon(agent, effect, true, HostFrame.Performed.DEADLINE_PASSED);
+                // One that is busy stays, and the judged time can step back to before its deadline.
+                wakeIn(agent, progress, LONGEST_SLEEP_NANOS);
                 continue;
             }
             wakeIn(agent, progress, Math.min(leftMicros + 1, LONGEST_SLEEP_NANOS / 1_000) * 1_000);
