@@ -16,29 +16,20 @@ import java.util.stream.Collectors;
 /** This machine's part in network events. */
 final class Impairments {
     private final NetworkFaults hubs = new NetworkFaults();
-    private final NetworkFaults hosts = new NetworkFaults();
-    private final Set<String> ownHosts = ConcurrentHashMap.newKeySet();
+    // Hosts never talk to each other, so each is spared the names of thousands.
+    private final NetworkFaults hosts = new NetworkFaults(name -> !Naming.isHost(name));
     private final Map<Integer, List<Runnable>> undo = new ConcurrentHashMap<>();
 
     void add(String name, Impairable process) {
-        if (Naming.isHost(name)) {
-            ownHosts.add(name);
-        }
         (Naming.isHost(name) ? hosts : hubs).add(name, process);
     }
 
     void impair(Task.Impair task) {
-        // Hosts never talk to each other, so each is spared the names of thousands.
-        Predicate<String> matters = name -> !Naming.isHost(name) || ownHosts.contains(name);
+        Set<String> on = Set.copyOf(task.on());
+        Set<String> peers = Set.copyOf(task.peers());
         undo.put(
                 task.occurrence(),
-                List.of(
-                        apply(hubs, task.event(), Set.copyOf(task.on()), Set.copyOf(task.peers())),
-                        apply(
-                                hosts,
-                                task.event(),
-                                task.on().stream().filter(matters).collect(Collectors.toSet()),
-                                task.peers().stream().filter(matters).collect(Collectors.toSet()))));
+                List.of(apply(hubs, task.event(), on, peers), apply(hosts, task.event(), on, peers)));
     }
 
     private static Runnable apply(NetworkFaults faults, WorkloadEvent event, Set<String> on, Set<String> peers) {

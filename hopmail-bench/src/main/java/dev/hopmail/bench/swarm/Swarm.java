@@ -1,5 +1,6 @@
 package dev.hopmail.bench.swarm;
 
+import java.util.concurrent.Semaphore;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.runtime.HeapWarmer;
 import dev.hopmail.runtime.cluster.ClusterFolder;
@@ -33,7 +34,7 @@ public final class Swarm {
         }
     }
 
-    /** Takes the cluster's folder, its seeds, the breaker's address and the hosts' names. The lists have commas. */
+    /** Takes the cluster's folder, its seeds, the breaker's address, the hosts' names, and how many may join at once. The lists have commas. */
     public static void main(String[] arguments) throws InterruptedException {
         ProcessLog.neverBlock();
         CompletableFuture<Swarm> made = new CompletableFuture<>();
@@ -49,13 +50,20 @@ public final class Swarm {
                         new BuiltInCode()),
                 process);
         made.complete(swarm);
-        CompletableFuture.allOf(swarm.hosts.values().parallelStream()
-                        .map(SwarmHost::start)
-                        .toArray(CompletableFuture<?>[]::new))
-                .join();
+        swarm.startAll(Integer.parseInt(arguments[4]));
         process.ready();
         HeapWarmer.start();
         new CountDownLatch(1).await();
+    }
+
+    /** Returns once each has been accepted by its depot. */
+    private void startAll(int atOnce) {
+        Semaphore joining = new Semaphore(atOnce);
+        hosts.values().parallelStream().forEach(host -> {
+            joining.acquireUninterruptibly();
+            var _ = host.start().thenRun(joining::release);
+        });
+        joining.acquireUninterruptibly(atOnce);
     }
 
     private void obey(SwarmOrder order) {

@@ -25,6 +25,8 @@ import java.util.stream.Stream;
 /** The bench's end of one machine's {@link Swarm}s. */
 public final class Swarms implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofMinutes(5);
+    /** The first start is not measured. With many more at once, the handshakes would outlast a link's time to set up. */
+    private static final int JOINING_FOR_A_CORE = 100;
 
     private final List<Puppet> processes = new ArrayList<>();
     private final Map<String, Puppet> byHost = new HashMap<>();
@@ -35,10 +37,12 @@ public final class Swarms implements AutoCloseable {
             return;
         }
         String seeds = String.join(",", folder.read().seeds());
-        int inEach = Math.ceilDiv(hosts.size(), Math.ceilDiv(hosts.size(), mostInEach));
+        int count = Math.ceilDiv(hosts.size(), mostInEach);
+        int inEach = Math.ceilDiv(hosts.size(), count);
+        int joining = Math.ceilDiv(JOINING_FOR_A_CORE * Runtime.getRuntime().availableProcessors(), count);
         hosts.stream().gather(Gatherers.windowFixed(inEach)).forEach(together -> {
             String name = together.getFirst() + "-and-" + (together.size() - 1) + "-more";
-            List<String> arguments = List.of(folder.path().toString(), seeds, breaker, String.join(",", together));
+            List<String> arguments = List.of(folder.path().toString(), seeds, breaker, String.join(",", together), Integer.toString(joining));
             Puppet process = new Puppet(
                     name,
                     () -> Jvm.command(
@@ -70,7 +74,7 @@ public final class Swarms implements AutoCloseable {
         return Set.copyOf(byHost.keySet());
     }
 
-    /** Starts all hosts at once, and returns when their depots have accepted them. */
+    /** Starts the hosts, and returns when their depots have accepted them. */
     public void start() throws InterruptedException {
         processes.forEach(Puppet::start);
         Futures.await(

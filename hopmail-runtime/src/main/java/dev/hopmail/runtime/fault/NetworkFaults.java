@@ -1,5 +1,6 @@
 package dev.hopmail.runtime.fault;
 
+import java.util.function.Predicate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -19,6 +20,16 @@ public final class NetworkFaults {
     private static final AtomicLong IDS = new AtomicLong();
 
     private final Map<String, Impairable> processes = new ConcurrentHashMap<>();
+    private final Predicate<String> linked;
+
+    public NetworkFaults() {
+        this(_ -> true);
+    }
+
+    /** Its processes have links only to the peers that {@code linked} accepts, and are spared the names of the rest. */
+    public NetworkFaults(Predicate<String> linked) {
+        this.linked = linked;
+    }
 
     /** Adds a process under its identity's name. One on another machine need only be named in the faults. */
     public void add(String name, Impairable process) {
@@ -26,17 +37,20 @@ public final class NetworkFaults {
     }
 
     public Runnable partition(Set<String> on, Set<String> peers) {
-        return apply(name -> Impairment.cut(others(name, on, peers), Impairment.Cut.HOLD));
+        Function<String, Set<String>> others = others(on, peers);
+        return apply(name -> Impairment.cut(others.apply(name), Impairment.Cut.HOLD));
     }
 
     /** What {@code on} sends to {@code peers} does not arrive. */
     public Runnable oneWay(Set<String> on, Set<String> peers) {
-        return apply(name -> Impairment.cut(peers.contains(name) ? on : Set.of(), Impairment.Cut.HOLD));
+        List<String> senders = linked(on);
+        return apply(name -> Impairment.cut(peers.contains(name) ? senders : List.of(), Impairment.Cut.HOLD));
     }
 
     /** Nobody hears from these processes, not even that they have died. */
     public Runnable silence(Set<String> on) {
-        return apply(name -> Impairment.cut(on, Impairment.Cut.LOSE));
+        List<String> silent = linked(on);
+        return apply(name -> Impairment.cut(silent, Impairment.Cut.LOSE));
     }
 
     /**
@@ -46,8 +60,9 @@ public final class NetworkFaults {
      * @param mbit a cap for each process in {@code on}, in each direction; 0 for none
      */
     public Runnable link(Set<String> on, Set<String> peers, Duration delay, Duration jitter, double loss, double mbit) {
+        Function<String, Set<String>> others = others(on, peers);
         return apply(name -> new Impairment(
-                List.copyOf(others(name, on, peers)),
+                List.copyOf(others.apply(name)),
                 Impairment.Cut.NONE,
                 delay.toNanos() / 1_000,
                 jitter.toNanos() / 1_000,
@@ -56,10 +71,19 @@ public final class NetworkFaults {
                 on.contains(name) ? 0 : Math.round(mbit * 1e6)));
     }
 
-    private static Set<String> others(String name, Set<String> on, Set<String> peers) {
-        Set<String> others = new HashSet<>(on.contains(name) ? peers : Set.of());
-        others.addAll(peers.contains(name) ? on : Set.of());
-        return others;
+    private List<String> linked(Set<String> names) {
+        return names.stream().filter(linked).toList();
+    }
+
+    /** For each process, those at the other end. */
+    private Function<String, Set<String>> others(Set<String> on, Set<String> peers) {
+        List<String> linkedOn = linked(on);
+        List<String> linkedPeers = linked(peers);
+        return name -> {
+            Set<String> others = new HashSet<>(on.contains(name) ? linkedPeers : List.of());
+            others.addAll(peers.contains(name) ? linkedOn : List.of());
+            return others;
+        };
     }
 
     private Runnable apply(Function<String, Impairment> shareOf) {
