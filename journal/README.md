@@ -110,6 +110,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [The outside check of 0.2.0](verification-0.2.0.md) |
 | | [Timers under a jumped clock](jumped-timers.md) |
 | | [Checks side by side](parallel-checks.md) |
+| | [Thousands of hosts on one machine](shared-processes.md) |
 | **Correctness** | [One file for each bug that was fixed](bugs) |
 | | [What the fixes cost together](cost-of-fixes.md) |
 | | [What the fixes of 0.6.0 cost](cost-of-fixes-0.6.0.md) |

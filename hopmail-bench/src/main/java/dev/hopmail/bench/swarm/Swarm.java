@@ -1,6 +1,5 @@
 package dev.hopmail.bench.swarm;
 
-import java.util.concurrent.Semaphore;
 import dev.hopmail.core.codec.Codec;
 import dev.hopmail.runtime.HeapWarmer;
 import dev.hopmail.runtime.cluster.ClusterFolder;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 

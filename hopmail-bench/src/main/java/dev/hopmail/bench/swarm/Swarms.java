@@ -42,7 +42,8 @@ public final class Swarms implements AutoCloseable {
         int joining = Math.ceilDiv(JOINING_FOR_A_CORE * Runtime.getRuntime().availableProcessors(), count);
         hosts.stream().gather(Gatherers.windowFixed(inEach)).forEach(together -> {
             String name = together.getFirst() + "-and-" + (together.size() - 1) + "-more";
-            List<String> arguments = List.of(folder.path().toString(), seeds, breaker, String.join(",", together), Integer.toString(joining));
+            List<String> arguments = List.of(
+                    folder.path().toString(), seeds, breaker, String.join(",", together), Integer.toString(joining));
             Puppet process = new Puppet(
                     name,
                     () -> Jvm.command(
