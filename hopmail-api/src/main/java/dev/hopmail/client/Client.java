@@ -173,6 +173,20 @@ public interface Client extends AutoCloseable {
     CompletableFuture<Void> withdraw(String agent, String effectId);
 
     /**
+     * Puts devices off limits: commands to them end as refused until the hold is released. It completes once the hold is in
+     * force, or after 5 s with the hosts that it still waits for, so look at {@link HoldStatus#inForce}. It needs no roster.
+     *
+     * @param person who asks for it, or empty for this client's name
+     */
+    CompletableFuture<HoldStatus> hold(HoldScope scope, String person, String reason);
+
+    /** Every hold that the roster or a depot has, with where it is in force. */
+    CompletableFuture<List<HoldStatus>> holds();
+
+    /** Ends a hold, which needs the roster. Gives the depots that have yet to confirm that, and may refuse commands meanwhile. */
+    CompletableFuture<List<Integer>> releaseHold(String id);
+
+    /**
      * Reads a page of a feed. A reader that stores each page's cursor with its results gets each record once, in its
      * agent's order, or fails with a {@link FeedBreak} that says what it has missed.
      *

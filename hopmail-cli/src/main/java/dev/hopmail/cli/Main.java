@@ -26,6 +26,7 @@ import dev.hopmail.cli.cluster.CredentialsCommand;
 import dev.hopmail.cli.cluster.DevicesCommand;
 import dev.hopmail.cli.cluster.DrainCommand;
 import dev.hopmail.cli.cluster.FoundCommand;
+import dev.hopmail.cli.cluster.HoldCommand;
 import dev.hopmail.cli.cluster.HostCommand;
 import dev.hopmail.cli.cluster.HostsCommand;
 import dev.hopmail.cli.cluster.InitCommand;
@@ -90,6 +91,7 @@ public final class Main {
             Orders.Retire.class,
             Orders.Resolve.class,
             Orders.Withdraw.class,
+            HoldCommand.class,
             LocksCommand.class,
             UnlockCommand.class,
             AuditCommand.class,

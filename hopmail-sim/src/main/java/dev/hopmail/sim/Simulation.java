@@ -16,6 +16,7 @@ import dev.hopmail.sim.fault.Suspensions;
 import dev.hopmail.sim.load.Backups;
 import dev.hopmail.sim.load.Devices;
 import dev.hopmail.sim.load.Disaster;
+import dev.hopmail.sim.load.Dispatcher;
 import dev.hopmail.sim.load.Extras;
 import dev.hopmail.sim.load.FeedReaders;
 import dev.hopmail.sim.load.Load;
@@ -92,6 +93,7 @@ public final class Simulation {
         SpillTrouble spills = new SpillTrouble(cluster, seed);
         spills.start(plan.faultGapNanos());
         suspensions.start(8 * plan.faultGapNanos());
+        new Dispatcher(stage, cluster, seed).start();
         disaster.strike();
         Backups backups = new Backups(stage, cluster, seed);
         backups.start();

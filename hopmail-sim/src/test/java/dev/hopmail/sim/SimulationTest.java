@@ -41,6 +41,8 @@ class SimulationTest {
                         "arrival DIVERTED",
                         "arrival DRAINED",
                         "arrival RECOVERED",
+                        "a hold was in force",
+                        "a hold was pending",
                         "effect EXPIRED",
                         "effect UNKNOWN",
                         "mail returned",

@@ -47,7 +47,13 @@ import picocli.CommandLine.Parameters;
 public final class RestoreCommand implements Callable<Integer> {
     /** What {@code --json} prints. */
     public record Report(
-            long era, long agents, List<String> servers, List<String> leftOut, Losses losses, boolean clientsHeld) {}
+            long era,
+            long agents,
+            List<String> servers,
+            List<String> leftOut,
+            Losses losses,
+            boolean clientsHeld,
+            boolean switchingStopped) {}
 
     @Mixin
     private final Connection connection = new Connection();
@@ -179,8 +185,16 @@ public final class RestoreCommand implements Callable<Integer> {
                 map.servers().stream().map(ClusterMap.Server::name).toList(),
                 plan.shutOut(),
                 plan.losses(),
-                new Admissions(map.revoked()).holdsAny());
+                new Admissions(map.revoked()).holdsAny(),
+                plan.stopsSwitching());
         output.print(report, () -> describe(report, map.trial()));
+        if (!plan.stopsSwitching()) {
+            plan.holds()
+                    .forEach(hold -> output.progress(
+                            "The restored level has no holds, so only the hosts that have synced it still obey "
+                                    + hold.label()
+                                    + ". Run \"hopmail upgrade finalize\" before you unlock any device."));
+        }
     }
 
     private ClusterMap layout(ClusterMap site) {
@@ -226,6 +240,11 @@ public final class RestoreCommand implements Callable<Integer> {
                             + (trial ? "" : ", and so are hosts")
                             + ". Repeat each revocation"
                             + " since the backup, and each removal of a server or a grant, and then run: hopmail credentials admit --all");
+        }
+        if (report.switchingStopped()) {
+            output.line(
+                    "All switching is stopped. Review \"hopmail hold list\", add the holds that it lacks, and then run:"
+                            + " hopmail hold release restore");
         }
         output.line("Each server keeps its old data in before-" + report.era()
                 + " in its data folder, until you delete that.");

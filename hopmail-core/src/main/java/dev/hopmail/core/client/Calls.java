@@ -179,6 +179,10 @@ final class Calls {
     }
 
     /** Only once a server has answered. */
+    boolean isClosed() {
+        return closed;
+    }
+
     Topology knownTopology() {
         return Objects.requireNonNull(lines.topology());
     }

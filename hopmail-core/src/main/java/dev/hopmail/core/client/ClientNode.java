@@ -12,6 +12,8 @@ import dev.hopmail.client.Failure;
 import dev.hopmail.client.FeedInfo;
 import dev.hopmail.client.FeedPage;
 import dev.hopmail.client.FeedQuery;
+import dev.hopmail.client.HoldScope;
+import dev.hopmail.client.HoldStatus;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Lane;
 import dev.hopmail.client.Location;
@@ -32,6 +34,7 @@ import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.feed.Feed;
+import dev.hopmail.core.hold.HoldRequest;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
@@ -331,6 +334,35 @@ public final class ClientNode implements Node, Client {
     @Override
     public CompletableFuture<Broadcast> broadcastStatus(String id) {
         return submit(() -> Broadcaster.progress(this, id));
+    }
+
+    @Override
+    public CompletableFuture<HoldStatus> hold(HoldScope scope, String person, String reason) {
+        return hold(null, scope, person, reason, HoldCalls.USUAL_WAIT);
+    }
+
+    /** The same, with another wait. A repeat with the same key and words is the same hold, and null makes a new one. */
+    public CompletableFuture<HoldStatus> hold(
+            @Nullable String key, HoldScope scope, String person, String reason, Duration wait) {
+        return submit(() -> HoldCalls.place(
+                env,
+                calls,
+                new HoldRequest.Place(
+                        key == null ? Long.toHexString(env.random().nextLong()) : Limits.checkText("a key's", key),
+                        scope,
+                        person,
+                        reason),
+                wait));
+    }
+
+    @Override
+    public CompletableFuture<List<HoldStatus>> holds() {
+        return submit(() -> HoldCalls.list(env, calls));
+    }
+
+    @Override
+    public CompletableFuture<List<Integer>> releaseHold(String id) {
+        return submit(() -> HoldCalls.release(env, calls, id));
     }
 
     /** Operators' latest actions, oldest first. */

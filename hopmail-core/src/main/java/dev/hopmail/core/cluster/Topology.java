@@ -1,5 +1,6 @@
 package dev.hopmail.core.cluster;
 
+import dev.hopmail.client.HoldScope;
 import dev.hopmail.core.node.FeedAddress;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.store.Footprint;
@@ -167,6 +168,17 @@ public final class Topology {
 
     public ClusterMap.@Nullable Host host(String name) {
         return hosts.host(name);
+    }
+
+    /** Empty if it has no such host. */
+    public String regionOfHost(String name) {
+        ClusterMap.Host host = host(name);
+        return host == null ? "" : host.region();
+    }
+
+    /** Whether a hold with that scope covers some command of that host. An empty name stands for any host. */
+    public boolean mayCover(HoldScope scope, String host) {
+        return host.isEmpty() || scope.coversHost(regionOfHost(host), host);
     }
 
     public boolean revokes(Identity identity) {

@@ -22,6 +22,7 @@ import dev.hopmail.core.group.EntryHeader;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.RecordLayout;
 import dev.hopmail.core.group.Service;
+import dev.hopmail.core.hold.HoldAnswer;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.FrameBytes;
 import dev.hopmail.core.node.Identity;
@@ -317,6 +318,11 @@ public final class Depot implements Service<DepotRecord> {
     @Override
     public Grant grant(Grant usual) {
         return Objects.requireNonNull(leader).grant(usual);
+    }
+
+    @Override
+    public HoldAnswer.Known holds() {
+        return HoldAnswer.Known.in(state().holds.book);
     }
 
     @Override

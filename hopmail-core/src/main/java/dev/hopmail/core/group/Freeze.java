@@ -3,6 +3,8 @@ package dev.hopmail.core.group;
 import dev.hopmail.core.call.BackupAnswer;
 import dev.hopmail.core.call.BackupRequest;
 import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.call.Request;
+import dev.hopmail.core.hold.HoldRequest;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.core.log.ReplicatedLog;
@@ -71,13 +73,16 @@ final class Freeze {
     /** Whether the member must not hear that frame. */
     boolean drops(Link link, Frame frame) {
         if ((!holds() && !unheard.contains(link))
-                || (frame instanceof CallFrame.Call call
-                        && call.request() instanceof BackupRequest request
-                        && !(request instanceof BackupRequest.RaiseCut))) {
+                || (frame instanceof CallFrame.Call call && onlyReads(call.request()))) {
             return false;
         }
         unheard.add(link);
         return true;
+    }
+
+    private static boolean onlyReads(Request request) {
+        return request instanceof HoldRequest.Recall
+                || (request instanceof BackupRequest && !(request instanceof BackupRequest.RaiseCut));
     }
 
     void closed(Link link) {

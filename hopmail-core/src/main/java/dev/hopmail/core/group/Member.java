@@ -16,6 +16,7 @@ import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.flow.Credits;
 import dev.hopmail.core.flow.Grant;
+import dev.hopmail.core.hold.HoldRequest;
 import dev.hopmail.core.log.Landmark;
 import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.log.LogStatus;
@@ -406,6 +407,8 @@ public final class Member<R> implements Node, GroupContext<R> {
         } else if (request instanceof BackupRequest backup && backups.canAnswer(backup)) {
             backups.answer(link, call.id(), backup);
 
+        } else if (request instanceof HoldRequest.Recall) {
+            link.send(CallFrame.Return.of(call.id(), service.holds()));
         } else if (request instanceof ServerRequest.TrustDisk(long boot, boolean acceptLoss)) {
             link.send(CallFrame.Return.of(call.id(), trustDisk(boot, acceptLoss)));
         } else if (leading) {

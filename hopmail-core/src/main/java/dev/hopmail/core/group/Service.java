@@ -5,6 +5,7 @@ import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.codec.In;
 import dev.hopmail.core.flow.Grant;
+import dev.hopmail.core.hold.HoldAnswer;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
@@ -150,6 +151,11 @@ public interface Service<R> {
     /** Whether its disk has refused mail that it would spill. */
     default boolean cannotSpill() {
         return false;
+    }
+
+    /** For a restore, whether leading or not. */
+    default HoldAnswer.Known holds() {
+        return HoldAnswer.Known.NOTHING;
     }
 
     /** For status. */

@@ -12,6 +12,7 @@ import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.feed.FeedRequest;
 import dev.hopmail.core.flow.Credits;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.hold.HoldFrame;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Lanes;
 import dev.hopmail.core.mail.Spawn;
@@ -269,6 +270,7 @@ final class HomeLeader {
                         RetiredAnswers.to(query.op(), agent, sender -> names.lastLanes(name, sender)),
                         Place.UNKNOWN);
             case Body.Bar bar -> barredWhole(envelope, bar);
+            case Body.AskResolved ask -> context.send(ask.depot(), new HoldFrame.Resolved(ask.id()));
             case Body.Response _, Body.Mark _, Body.Barred _, Body.SlowDown _, Body.Crashed _ -> {}
         }
     }

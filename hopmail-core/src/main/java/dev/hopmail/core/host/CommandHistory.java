@@ -58,6 +58,7 @@ final class CommandHistory {
 
     private @Nullable Moment unwritten;
     private @Nullable Clearance clearance;
+    private CommandStore.@Nullable Held held;
 
     /** {@code token} tells this process from every other that has had the host's name. */
     CommandHistory(String host, List<CommandStore.Line> stored, long token) {
@@ -67,6 +68,7 @@ final class CommandHistory {
             switch (line) {
                 case Sent sent -> add(sent);
                 case CommandStore.Cleared cleared -> clearance = cleared.clearance();
+                case CommandStore.Held holds -> held = holds;
                 case CommandStore.Since _ -> {}
             }
         }
@@ -118,6 +120,14 @@ final class CommandHistory {
 
     void keep(Clearance latest) {
         clearance = latest;
+    }
+
+    CommandStore.@Nullable Held held() {
+        return held;
+    }
+
+    void keepHolds(CommandStore.@Nullable Held latest) {
+        held = latest;
     }
 
     int lines() {

@@ -1,5 +1,6 @@
 package dev.hopmail.core.host;
 
+import dev.hopmail.client.Hold;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.uplink.Lease;
 import java.util.ArrayDeque;
@@ -18,6 +19,7 @@ final class CommandLeases {
     final class Mandate implements BooleanSupplier {
         private volatile long givenIn = session;
         private volatile @Nullable String calledOff;
+        private volatile @Nullable Hold stoppedBy;
         private final long leaseNanos;
 
         private Mandate(long leaseNanos) {
@@ -31,6 +33,16 @@ final class CommandLeases {
 
         void callOff() {
             calledOff = " had lost touch with its depot, or its line is too slow";
+        }
+
+        void stop(Hold hold) {
+            stoppedBy = hold;
+        }
+
+        /** The hold that came while the attempt was under way, or null. */
+        @Nullable
+        Hold stoppedBy() {
+            return stoppedBy;
         }
 
         /** Why it was called off, to follow its host's name, or null. */
@@ -50,7 +62,7 @@ final class CommandLeases {
             if (!leased() || givenIn != session) {
                 callOff();
             }
-            return calledOff != null;
+            return calledOff != null || stoppedBy != null;
         }
     }
 

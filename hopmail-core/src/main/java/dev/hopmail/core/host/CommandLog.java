@@ -6,6 +6,8 @@ import dev.hopmail.core.lock.Moment;
 import dev.hopmail.core.node.Env;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,6 +56,15 @@ final class CommandLog {
         }
     }
 
+    /** Runs the task once those holds, or that there are none, is synced, or once the disk has failed. */
+    void keep(CommandStore.@Nullable Held latest, Runnable then) {
+        if (!Objects.equals(latest, history.held())) {
+            history.keepHolds(latest);
+            rewrite = true;
+        }
+        whenSynced(then);
+    }
+
     /** Writes the line soon, with nobody waiting for it. */
     void note(CommandStore.Sent sent) {
         add(sent);
@@ -70,6 +81,10 @@ final class CommandLog {
     /** Runs the task once the line is synced, or once the disk has failed. */
     void record(CommandStore.Sent sent, Runnable then) {
         add(sent);
+        whenSynced(then);
+    }
+
+    private void whenSynced(Runnable then) {
         if (broken || (writing == null && unwritten.isEmpty() && !rewrite)) {
             then.run();
         } else {
@@ -103,6 +118,7 @@ final class CommandLog {
         if (clearance != null) {
             lines.add(new CommandStore.Cleared(clearance));
         }
+        Optional.ofNullable(history.held()).ifPresent(lines::add);
         return lines;
     }
 

@@ -1,5 +1,6 @@
 package dev.hopmail.core.host;
 
+import dev.hopmail.client.Hold;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.lock.Clearance;
 import dev.hopmail.core.lock.CommandNote;
@@ -41,6 +42,11 @@ public abstract class CommandStore {
     /** The roster's latest word, so that a host that starts again does not need the roster. */
     @Tag(3)
     public record Cleared(Clearance clearance) implements Line {}
+
+    /** The holds that covered the host when it last heard from a depot, in that era. */
+    @Tag(4)
+    @dev.hopmail.core.codec.Since(8)
+    public record Held(long era, List<Hold> holds) implements Line {}
 
     /** The same one for the process's host of each era. Its token is the first one's boot. */
     final synchronized CommandHistory history(String host, long boot) {

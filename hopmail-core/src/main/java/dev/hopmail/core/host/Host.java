@@ -9,6 +9,7 @@ import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.BytePool;
 import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Link;
@@ -205,6 +206,7 @@ public final class Host implements Node {
                     scheduler.checkHandlers();
                     loader.beat();
                     tellOfCanary();
+                    offerHoldsIfOwed();
                     tellOfCrash();
                 }));
     }
@@ -283,7 +285,7 @@ public final class Host implements Node {
             stopGuests(from, Math.min(from + OFFERED_AT_ONCE, offered.size()), pairs);
         }
         offeredNanos = commandLeases.ask();
-        link.send(new HostFrame.Offer(newTerm, pairs));
+        link.send(interlock.holds.offer(newTerm, pairs, env.eras().own().number(), link.level()));
     }
 
     private void stopGuests(int from, int to, long[] pairs) {
@@ -336,12 +338,25 @@ public final class Host implements Node {
                     scheduler.wake(guest);
                 }
             }
-            case DepotFrame.Time time -> commandLeases.answered(time.askedNanos());
+            case DepotFrame.Time time -> {
+                // This answer may have passed a hold on its way here.
+                if (time.holds() == interlock.holds.digest()) {
+                    commandLeases.answered(time.askedNanos());
+                }
+            }
+            case DepotFrame.HoldsChanged change -> {
+                interlock.holds.change(change);
+                performer.obeyHolds();
+                syncHolds();
+            }
             case DepotFrame.Keep keep -> {
+                interlock.holds.begin(keep.holds());
+                performer.obeyHolds();
                 commandLeases.answered(offeredNanos);
                 commandLeases.heardLeader();
                 keep(BitSet.valueOf(keep.bits()));
                 interlock.sessionBegan(keep.cut());
+                syncHolds();
             }
             case DepotFrame.Load load -> loader.take(load);
             case DepotFrame.Evict(long attachment) -> {
@@ -376,6 +391,22 @@ public final class Host implements Node {
             }
             case DepotFrame.AskAttempts question -> performer.answer(question);
             case DepotFrame.Welcome _, DepotFrame.Farewell _, DepotFrame.Redistricted _, DepotFrame.Prefetch _ -> {}
+        }
+    }
+
+    private void syncHolds() {
+        interlock.holds.sync(digest -> {
+            if (digest != 0 && Feature.HOLDS.existsAt(level())) {
+                send(new HostFrame.HoldsSynced(digest));
+            }
+        });
+    }
+
+    private void offerHoldsIfOwed() {
+        Link link = uplink;
+        if (link != null && inSession && interlock.holds.owesOffer(link.level())) {
+            link.close();
+            closed(link);
         }
     }
 

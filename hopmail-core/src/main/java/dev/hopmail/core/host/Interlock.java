@@ -1,5 +1,6 @@
 package dev.hopmail.core.host;
 
+import dev.hopmail.client.Hold;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.lock.Clearance;
 import dev.hopmail.core.lock.CommandNote;
@@ -20,8 +21,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands between a released command and its connector, so that no device is operated twice after a restore. It records
- * each command first, and holds back those for devices that were commanded in a future that the cluster has forgotten.
+ * The one gate between a released command and its connector. It refuses those that a hold covers. So that no device is
+ * operated twice after a restore, it records each command first, and withholds those for devices that were commanded in a
+ * future that the cluster has forgotten.
  *
  * <p>The roster has the locks, but is asked only about a command that its last word does not allow. So a cluster that was
  * never restored never waits for it, and an unlocking takes effect with the next command. The roster is also told of each
@@ -40,6 +42,8 @@ final class Interlock {
 
     record Withhold(String why) implements Verdict {}
 
+    record Refuse(Hold hold) implements Verdict {}
+
     /** Nothing is known yet, so it is to be released again. */
     record Wait() implements Verdict {}
 
@@ -55,6 +59,7 @@ final class Interlock {
 
     private final CommandHistory history;
     private final CommandLog log;
+    final HostHolds holds;
     private final List<Waiting> waiting = new ArrayList<>();
     private Era era;
     private boolean neverWentBack;
@@ -77,6 +82,7 @@ final class Interlock {
         this.history = store.history(host, context.salt());
         this.bare = context.connectors().isEmpty() && history.lines() == 0;
         this.log = new CommandLog(env, store, history);
+        this.holds = new HostHolds(log, history.held());
     }
 
     private static List<String> connectors(HostContext context, boolean shared) {
@@ -140,7 +146,13 @@ final class Interlock {
         return kept != null && kept.era() == era.number() ? kept : null;
     }
 
+    /** Every way past the locks leads here, the shortcut of a cluster that was never restored too. */
     private void send(Waiting entry) {
+        Hold hold = holds.on(entry.command().device());
+        if (hold != null) {
+            entry.then().accept(new Refuse(hold));
+            return;
+        }
         CommandStore.Sent line = new CommandStore.Sent(new Moment(era.number(), entry.cut()), entry.command());
         // A host that has left the era may have reported already.
         Runnable go = () -> entry.then().accept(env.eras().own().equals(era) ? new Send() : new Wait());

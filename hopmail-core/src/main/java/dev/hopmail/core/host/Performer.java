@@ -6,6 +6,7 @@ import dev.hopmail.api.Connector;
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
+import dev.hopmail.client.Hold;
 import dev.hopmail.core.lock.CommandNote;
 import dev.hopmail.core.mail.Causes;
 import dev.hopmail.core.mail.Digests;
@@ -48,6 +49,10 @@ final class Performer {
 
         boolean settled() {
             return reach != Reach.UNCERTAIN || result == Result.REFUSED || result == Result.LATE;
+        }
+
+        static Ending stoppedBy(Hold hold) {
+            return new Ending(Result.FAILED, Reach.NOT_SENT, "stopped by " + hold.label(), NEVER_AGAIN, Payload.EMPTY);
         }
 
         static Ending notSent(String reason) {
@@ -126,6 +131,17 @@ final class Performer {
             settled &= known == null || known.ending().settled();
         }
         uplink.accept(new HostFrame.AttemptsEnded(question, acted, settled));
+    }
+
+    /** Calls off the commands that have passed the gate and that a hold covers now. Some may have been sent already. */
+    void obeyHolds() {
+        for (Running running : underWay.values()) {
+            Action.Act effect = running.order().effect();
+            Hold hold = effect.read() ? null : interlock.holds.on(effect.device());
+            if (hold != null) {
+                running.mandate().stop(hold);
+            }
+        }
     }
 
     boolean busy() {
@@ -244,6 +260,7 @@ final class Performer {
             // The device may have had just this command from the future that was lost.
             case Interlock.Withhold(String why) ->
                 finish(attempt, command, new Ending(Result.FAILED, Reach.UNCERTAIN, why, NEVER_AGAIN, Payload.EMPTY));
+            case Interlock.Refuse(Hold hold) -> finish(attempt, command, Ending.stoppedBy(hold));
             case Interlock.Wait _ ->
                 finish(
                         attempt,
@@ -338,11 +355,13 @@ final class Performer {
                 Payload.EMPTY);
     }
 
-    private void finish(Attempt attempt, Connector.Command command, Ending ending) {
+    private void finish(Attempt attempt, Connector.Command command, Ending reported) {
         Running running = Objects.requireNonNull(underWay.remove(attempt));
         DepotFrame.Perform order = running.order();
         String calledOff = running.mandate().calledOff();
-        if (ending.reach() == Reach.NOT_SENT && calledOff != null) {
+        Hold hold = running.mandate().stoppedBy();
+        Ending ending = hold != null && reported.reach() == Reach.NOT_SENT ? Ending.stoppedBy(hold) : reported;
+        if (hold == null && ending.reach() == Reach.NOT_SENT && calledOff != null) {
             putOff(attempt, order, calledOff);
             return;
         }

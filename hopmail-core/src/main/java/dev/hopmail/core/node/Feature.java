@@ -23,6 +23,9 @@ public enum Feature {
     /** Servers dial each other afresh, and tell each other of stuck members. */
     HEALTH_CHECKS(8),
 
+    /** Operators and unknown outcomes hold devices against every agent. */
+    HOLDS(8),
+
     /** A group grants credit to the groups that send to it. */
     RECEIVER_CREDIT(8);
 

@@ -1,5 +1,6 @@
 package dev.hopmail.core.restore;
 
+import dev.hopmail.client.Hold;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AuditEntry;
@@ -11,7 +12,9 @@ import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Reseating;
 import dev.hopmail.core.cluster.Restore;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.hold.HoldAnswer;
 import dev.hopmail.core.node.Era;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.roster.RosterRewrite;
@@ -50,6 +53,7 @@ public final class Plan {
     private final ClusterMap map;
     private final Exclusion exclusion;
     private final Rewrite rewrite;
+    private final HoldAnswer.Known holds;
 
     /** Replays every group. Throws a {@link HopmailException} if the data or the servers will not do. */
     public Plan(Remains remains, Site site, Order order, Consumer<String> progress) {
@@ -80,6 +84,10 @@ public final class Plan {
         }
         losses = Losses.of(contents, remains, census, site.silent());
         rewrite = new Rewrite(remains, census, map, order.micros());
+        holds = site.holds();
+        if (stopsSwitching()) {
+            roster.keepHolds(holds, order.operator(), order.micros());
+        }
     }
 
     private ClusterMap place(ClusterMap contents, ClusterMap wanted) {
@@ -201,6 +209,16 @@ public final class Plan {
     /** The level at which the new era begins. */
     public int level() {
         return remains.level();
+    }
+
+    /** Whether the new era has holds. Otherwise only the hosts keep theirs, until the upgrade is finalised again. */
+    public boolean stopsSwitching() {
+        return Feature.HOLDS.existsAt(level());
+    }
+
+    /** Those that the running servers have. */
+    public List<Hold> holds() {
+        return holds.holds();
     }
 
     public Losses losses() {

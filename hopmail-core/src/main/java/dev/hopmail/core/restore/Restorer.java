@@ -1,5 +1,6 @@
 package dev.hopmail.core.restore;
 
+import dev.hopmail.client.Hold;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -69,6 +71,7 @@ public final class Restorer {
                 await(call(bound, new StagingRequest.Promise(era)));
                 // Only now does the roster stand still.
                 requireNoNews();
+                requireNoNewHolds();
             });
             staged = true;
         } catch (HopmailException e) {
@@ -139,6 +142,13 @@ public final class Restorer {
                             Problem.CONFLICT, server.name() + " has been added since the restore began");
                 }
             }
+        }
+    }
+
+    private void requireNoNewHolds() {
+        Set<String> kept = plan.holds().stream().map(Hold::id).collect(Collectors.toSet());
+        if (!plan.site().holds().holds().stream().map(Hold::id).allMatch(kept::contains)) {
+            throw new HopmailException(Problem.CONFLICT, "a hold has been placed since the restore began");
         }
     }
 

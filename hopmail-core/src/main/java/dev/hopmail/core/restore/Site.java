@@ -7,6 +7,7 @@ import dev.hopmail.core.call.BackupAnswer;
 import dev.hopmail.core.call.BackupRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.hold.HoldAnswer;
 import dev.hopmail.core.log.Pedigree;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
@@ -118,6 +119,11 @@ public final class Site {
     /** What any map that it has heard revokes. Versions do not say which knows more, since emptied servers count anew. */
     List<String> revoked() {
         return List.copyOf(revoked);
+    }
+
+    /** As the running servers have them now. */
+    HoldAnswer.Known holds() {
+        return KnownHolds.recall(connection, this);
     }
 
     List<String> shunned() {

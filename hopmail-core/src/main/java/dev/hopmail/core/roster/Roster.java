@@ -16,6 +16,9 @@ import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.group.RecordLayout;
 import dev.hopmail.core.group.Service;
+import dev.hopmail.core.hold.HoldAnswer;
+import dev.hopmail.core.hold.HoldFrame;
+import dev.hopmail.core.hold.HoldRequest;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
@@ -76,6 +79,7 @@ public final class Roster implements Service<RosterRecord> {
     private final CanaryDesk canaries;
     private Watchers watchers;
     private Balancer balancer;
+    private HoldDesk holds;
     private HostReports reports = new HostReports(0);
     private @Nullable Rollout rollout;
     /** By host, the versions of the moves that may end. They share a change of the map. */
@@ -107,6 +111,7 @@ public final class Roster implements Service<RosterRecord> {
         this.context = context;
         this.watchers = new Watchers(context.env());
         this.balancer = new Balancer(context.env());
+        this.holds = new HoldDesk(context);
         this.upgrades = new UpgradeDesk(context);
         this.canaries = new CanaryDesk(context);
         this.weak = new WeakServers(context.env());
@@ -128,6 +133,11 @@ public final class Roster implements Service<RosterRecord> {
     }
 
     @Override
+    public HoldAnswer.Known holds() {
+        return HoldAnswer.Known.in(state.holds.book);
+    }
+
+    @Override
     public long footprint() {
         return state.footprint() + state.locks.footprint();
     }
@@ -146,6 +156,7 @@ public final class Roster implements Service<RosterRecord> {
     public void lead() {
         watchers = new Watchers(context.env());
         balancer = new Balancer(context.env());
+        holds = new HoldDesk(context);
         reports = new HostReports(context.env().random().nextLong() | 1);
         upgrades.lead(state);
         long own = context.env().eras().own().number();
@@ -324,6 +335,7 @@ public final class Roster implements Service<RosterRecord> {
             case RosterRequest.CountOrders _ -> constant(new RosterAnswer.Count(state.orders.count()));
             case SupervisorRequest.ReadVersion _ -> () -> new RosterAnswer.Version(state.version());
             case RosterRequest.SwapBridgeNote swap -> constant(BridgeDesk.swap(decision, swap));
+            case HoldRequest ofHolds -> HoldDesk.decide(decision, ofHolds);
             case RosterRequest.ListLocks query -> () -> LockDesk.list(state, query);
             case RosterRequest.ListBundles _ -> () -> canaries.bundles(state);
             case RosterRequest.ListDevices list -> () -> state.directory.list(list, state.map());
@@ -406,7 +418,7 @@ public final class Roster implements Service<RosterRecord> {
         if (link.peer().role() != Identity.Role.SERVER) {
             return;
         }
-        if (frame instanceof DistrictFrame) {
+        if (frame instanceof DistrictFrame || frame instanceof HoldFrame) {
             link.send(new DistrictFrame.Noted());
         }
         if (frame instanceof RosterFrame.Watch watch) {
@@ -432,11 +444,31 @@ public final class Roster implements Service<RosterRecord> {
             balancer.heard(link.peerGroup(), report);
         } else if (frame instanceof DistrictFrame.Stuck stuck && context.leading() && state.founded()) {
             decideAlone(decision -> balancer.callOff(decision, watchers.working(), stuck));
+        } else if (frame instanceof HoldFrame.Ask ask && context.leading() && state.founded()) {
+            exchangeHolds(link, ask);
         } else if (frame instanceof RosterFrame.Relay relay && context.leading()) {
             relayed(
                     relay.caller().name(),
                     relay.request(),
                     answer -> link.send(CallFrame.Return.of(relay.id(), answer)));
+        }
+    }
+
+    private void exchangeHolds(Link link, HoldFrame.Ask ask) {
+        if (holds.asked(state, link.peerGroup(), ask)) {
+            enqueue(new Task(
+                    SELF,
+                    decision -> {
+                        HoldDesk.adopt(decision, ask.unlisted());
+                        return () -> DONE;
+                    },
+                    answer -> {
+                        // A refusal comes without a quorum's word that this member still leads.
+                        if (answer.equals(DONE)) {
+                            link.send(HoldDesk.book(state, ask));
+                        }
+                    },
+                    false));
         }
     }
 
@@ -572,6 +604,7 @@ public final class Roster implements Service<RosterRecord> {
         weak.addAlerts(state.map(), status.alerts());
         UpgradeDesk.addAlerts(state, status.alerts());
         canaries.addAlerts(state, status.alerts());
+        HoldDesk.addAlerts(state, status.alerts());
         return NewestBackup.addTo(status, state, context.env().micros());
     }
 
@@ -604,6 +637,7 @@ public final class Roster implements Service<RosterRecord> {
         }
         answerMeetings();
         rollOut();
+        holds.tick(state);
         canaries.tick(state).ifPresent(verdict -> decideAlone(decision -> new CanaryChanges(decision).follow(verdict)));
         runErrands();
         watchers.push(state.maps());

@@ -1,14 +1,19 @@
 package dev.hopmail.core.roster;
 
 import dev.hopmail.client.CanaryStatus;
+import dev.hopmail.client.Hold;
+import dev.hopmail.client.HoldScope;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.hold.HoldAnswer;
 import dev.hopmail.core.lock.CommandNote;
 import dev.hopmail.core.roster.state.DeviceLocks;
 import dev.hopmail.core.roster.state.LockRecord;
 import dev.hopmail.core.roster.state.RosterChunks;
 import dev.hopmail.core.roster.state.RosterRecord;
 import dev.hopmail.core.roster.state.RosterState;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -32,6 +37,20 @@ public final class RosterRewrite {
     public boolean hasDevices(String host) {
         return state.register.countOf(host) > 0
                 || !state.directory.profile(host).devices().isEmpty();
+    }
+
+    /** Adds what the servers know of holds, and stops all switching. Each depot gets this book before it releases a command. */
+    public void keepHolds(HoldAnswer.Known later, String operator, long micros) {
+        Hold stop = new Hold(
+                Hold.RESTORE,
+                HoldScope.EVERYTHING,
+                operator,
+                "the cluster was restored, and its holds are yet to be reviewed",
+                operator,
+                Instant.EPOCH.plus(micros, ChronoUnit.MICROS));
+        state.holds.book.forgetRestore();
+        state.apply(state.holds.next(later.holds(), later.released()), 0);
+        state.apply(state.holds.next(List.of(stop), List.of()), 0);
     }
 
     /**

@@ -147,4 +147,9 @@ public sealed interface Body {
     @Tag(25)
     @Since(Crash.LEVEL)
     record Crashed(String host, Crash crash) implements Body {}
+
+    /** That depot keeps the addressee's command as unknown, and is to hear if it has been resolved. */
+    @Tag(30)
+    @Since(8)
+    record AskResolved(int depot, long number, String id) implements Body {}
 }

@@ -37,7 +37,7 @@ public record Envelope(String to, long seek, Via via, int legs, int forwards, bo
 
     @Override
     public boolean expendable() {
-        return body instanceof Body.Query || body instanceof Body.Crashed;
+        return body instanceof Body.Query || body instanceof Body.Crashed || body instanceof Body.AskResolved;
     }
 
     /** Mail that has been passed on is late already, and may be chasing its receiver. */
@@ -51,7 +51,12 @@ public record Envelope(String to, long seek, Via via, int legs, int forwards, bo
         return switch (body) {
             case Body.Response response -> response.verdict() == Body.Verdict.SAVED;
             case Body.AskMark _, Body.Mark _, Body.Bar _, Body.Barred _ -> true;
-            case Body.Awaited _, Body.Query _, Body.RoomRequest _, Body.SlowDown _, Body.Crashed _ -> false;
+            case Body.Awaited _,
+                    Body.Query _,
+                    Body.RoomRequest _,
+                    Body.SlowDown _,
+                    Body.Crashed _,
+                    Body.AskResolved _ -> false;
         };
     }
 

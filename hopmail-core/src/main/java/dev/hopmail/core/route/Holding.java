@@ -58,7 +58,7 @@ public final class Holding {
                     case Body.Query(var _, AgentRequest.Post post) ->
                         post.payload().bytes().length;
                     case Body.Query(var _, AgentRequest.Ingest ingest) -> NAMES_BYTES + ingest.bytes();
-                    case Body.Crashed _ -> NAMES_BYTES;
+                    case Body.Crashed _, Body.AskResolved _ -> NAMES_BYTES;
                     default -> 0;
                 };
     }

@@ -1,11 +1,13 @@
 package dev.hopmail.core.uplink;
 
+import dev.hopmail.client.Hold;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.node.Frame;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** From a member of a depot to a host. */
@@ -38,9 +40,16 @@ public sealed interface DepotFrame extends Frame {
         }
     }
 
-    /** A member's wall clock, in answer to the beat that carried {@code askedNanos}, and whether the host shares it. */
+    /**
+     * A member's wall clock, in answer to the beat that carried {@code askedNanos}, and whether the host shares it.
+     * It renews a lease only at a host whose holds have the digest {@code holds}.
+     */
     @Tag(147)
-    record Time(long askedNanos, long micros, boolean sameMachine) implements DepotFrame, Control {}
+    record Time(
+            long askedNanos,
+            long micros,
+            boolean sameMachine,
+            @Since(8) long holds) implements DepotFrame, Control {}
 
     /** Whether the agent's timers must wait, because too much of its mail cannot be sent yet. */
     @Tag(100)
@@ -96,9 +105,15 @@ public sealed interface DepotFrame extends Frame {
      * mailbox's head.
      *
      * @param cut no command has been released under a higher cut number
+     * @param holds all that cover the host, or null if its offer has their digest
      */
     @Tag(83)
-    record Keep(byte[] bits, long cut) implements DepotFrame, Barrier {}
+    record Keep(byte[] bits, long cut, @Since(8) @Nullable List<Hold> holds) implements DepotFrame, Barrier {}
+
+    /** A change of the holds that cover the host. Answered with {@link HostFrame.HoldsSynced}. */
+    @Tag(107)
+    @Since(8)
+    record HoldsChanged(List<Hold> placed, List<String> released) implements DepotFrame {}
 
     /** The next piece of an encoded {@link WorkingCopy}. An attachment is loaded at most once, ever. */
     @Tag(84)

@@ -2,6 +2,7 @@ package dev.hopmail.core.uplink;
 
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Payload;
+import dev.hopmail.client.Hold;
 import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
@@ -81,9 +82,28 @@ public sealed interface HostFrame extends Frame {
     @Tag(78)
     record Ping(long nanos) implements HostFrame {}
 
-    /** Answers a welcome with the copies that the host would like to keep: pairs of an attachment and its last turn. */
+    /** The host obeys the holds with that digest, and its disk has them unless it has failed. */
+    @Tag(108)
+    @Since(8)
+    record HoldsSynced(long digest) implements HostFrame, Control {}
+
+    /**
+     * Answers a welcome with the copies that the host would like to keep: pairs of an attachment and its last turn.
+     *
+     * @param holds the digest of those that it has
+     * @param earlierHolds those that it has from before a restore
+     */
     @Tag(71)
-    record Offer(long term, long[] pairs) implements HostFrame, Barrier {
+    record Offer(
+            long term,
+            long[] pairs,
+            @Since(8) long holds,
+            @Since(8) List<Hold> earlierHolds) implements HostFrame, Barrier {
+        /** Of a host with no holds. */
+        public Offer(long term, long[] pairs) {
+            this(term, pairs, 0, List.of());
+        }
+
         public int copies() {
             return pairs.length / 2;
         }

@@ -15,6 +15,9 @@ import dev.hopmail.core.feed.FeedAnswer;
 import dev.hopmail.core.feed.FeedRequest;
 import dev.hopmail.core.group.ClaimFrame;
 import dev.hopmail.core.group.GroupFrame;
+import dev.hopmail.core.hold.HoldAnswer;
+import dev.hopmail.core.hold.HoldFrame;
+import dev.hopmail.core.hold.HoldRequest;
 import dev.hopmail.core.link.TrunkFrame;
 import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.node.Frame;
@@ -47,6 +50,7 @@ public final class WireTypes implements Unions {
                                 ClaimFrame.class,
                                 RosterFrame.class,
                                 DistrictFrame.class,
+                                HoldFrame.class,
                                 RouteFrame.class,
                                 ParcelFrame.class,
                                 HostFrame.class,
@@ -61,6 +65,7 @@ public final class WireTypes implements Unions {
                                 RosterRequest.class,
                                 SupervisorRequest.class,
                                 StagingRequest.class,
+                                HoldRequest.class,
                                 AgentRequest.class,
                                 FeedRequest.class),
                 Answer.class,
@@ -68,6 +73,7 @@ public final class WireTypes implements Unions {
                                 ServerAnswer.class,
                                 BackupAnswer.class,
                                 RosterAnswer.class,
+                                HoldAnswer.class,
                                 AgentAnswer.class,
                                 FeedAnswer.class),
                 Cargo.class, List.of(Newborn.class, AgentImage.class));

@@ -1,5 +1,7 @@
 package dev.hopmail.runtime.operate;
 
+import dev.hopmail.client.HoldScope;
+import dev.hopmail.client.HoldStatus;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
@@ -195,6 +197,33 @@ public final class Operator {
     }
 
     /** Starts moving agents off those hosts, or lets the hosts take agents again. */
+    /** Gives where the hold stands once it is in force, or after that wait. */
+    public HoldStatus hold(HoldScope scope, String person, String reason, Duration wait) {
+        return await(client.hold(null, scope, person, reason, wait));
+    }
+
+    public List<HoldStatus> holds() {
+        return await(client.holds());
+    }
+
+    /** Gives the depots that have yet to confirm it. */
+    public List<Integer> releaseHold(String id) {
+        return await(client.releaseHold(id));
+    }
+
+    /** False only if the roster says that no host is assigned that device or reports it. */
+    public boolean knowsDevice(String name) {
+        String before = name.substring(0, name.offsetByCodePoints(name.length(), -1));
+        try {
+            RosterAnswer.Devices page = (RosterAnswer.Devices) await(client.call(
+                    ClusterMap.ROSTER, new RosterRequest.ListDevices(before, RosterRequest.ListDevices.MOST)));
+            return page.devices().stream().anyMatch(device -> device.name().equals(name))
+                    || (page.more() && page.devices().getLast().name().compareTo(name) < 0);
+        } catch (HopmailException silent) {
+            return true;
+        }
+    }
+
     public void drain(List<String> hosts, boolean draining) {
         ask(new RosterRequest.Drain(hosts, draining));
     }

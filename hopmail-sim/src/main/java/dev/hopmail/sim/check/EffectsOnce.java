@@ -16,6 +16,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +87,8 @@ public final class EffectsOnce extends Checker implements Observer {
         }
     }
 
+    private static final Pattern HOLD = Pattern.compile("(?:stopped|withdrawn) by hold \\S+ on (?:device (\\S+))?");
+
     private record Key(String agent, @Nullable String place, String device) {}
 
     private final Map<String, Entry> effects = new HashMap<>();
@@ -153,6 +157,16 @@ public final class EffectsOnce extends Checker implements Observer {
         if (outcome.detail().contains("since a restore has locked")) {
             withheld.add(outcome.id());
         }
+        Entry entry = effects.get(outcome.id());
+        if (entry != null && blamesHold(outcome)) {
+            entry.withdrawn = true;
+        }
+    }
+
+    /** Whether the detail names a hold that covers that device at some host. */
+    private static boolean blamesHold(Outcome outcome) {
+        Matcher hold = HOLD.matcher(outcome.detail());
+        return hold.find() && (hold.group(1) == null || hold.group(1).equals(outcome.device()));
     }
 
     private void heard(String agent, String id, Outcome.Status status) {

@@ -1,5 +1,6 @@
 package dev.hopmail.sim.cluster;
 
+import dev.hopmail.client.Hold;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.Answer;
@@ -11,6 +12,7 @@ import dev.hopmail.core.cluster.Admissions;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Reshaper;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.hold.HoldRequest;
 import dev.hopmail.core.lock.Target;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.core.roster.protocol.RosterRequest;
@@ -89,6 +91,11 @@ public final class Administrator {
     /** Ends the locks that there are now. */
     public void unlockAll() {
         order(new RosterRequest.Unlock(Target.ALL, true), _ -> true);
+    }
+
+    /** Releases the stop that a restore has left, if there is one. */
+    public void reviewHolds() {
+        order(new HoldRequest.Release(Hold.RESTORE), _ -> true);
     }
 
     /** Adds a server, moves the old one's groups to it, and switches the old one off once it has left the map. */
@@ -188,8 +195,10 @@ public final class Administrator {
     private static boolean refusedForGood(Order order, Throwable error) {
         return error.getCause() instanceof HopmailException refusal
                 && switch (order.request) {
-                    case RosterRequest.Drain _, RosterRequest.Unlock _, RosterRequest.Finalize _ ->
-                        refusal.problem() == Problem.CONFLICT;
+                    case RosterRequest.Drain _,
+                            RosterRequest.Unlock _,
+                            RosterRequest.Finalize _,
+                            HoldRequest.Release _ -> refusal.problem() == Problem.CONFLICT;
                     case RosterRequest.SetNear _ -> refusal.problem() == Problem.INVALID;
                     // A restore may have taken the depot back.
                     case RosterRequest.MoveHosts _ ->

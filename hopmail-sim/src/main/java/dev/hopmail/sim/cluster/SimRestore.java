@@ -78,12 +78,21 @@ public final class SimRestore implements Connection {
         return new Restorer(this, plan, _ -> {});
     }
 
-    /** Takes every step, and waits until each group of the new era has a leader. Held hosts and servers are then admitted. */
+    /** Takes every step, and waits until each group of the new era has a leader. Held hosts and servers are then admitted, and the stop is released. */
     public Plan run(Remains remains) {
         return run(plan(remains));
     }
 
     public Plan run(Plan plan) {
+        runUnreviewed(plan);
+        if (plan.stopsSwitching()) {
+            cluster.administrator().reviewHolds();
+        }
+        return plan;
+    }
+
+    /** The same, but switching stays stopped. */
+    public Plan runUnreviewed(Plan plan) {
         Restorer restorer = restorer(plan);
         restorer.stage();
         restorer.announce();

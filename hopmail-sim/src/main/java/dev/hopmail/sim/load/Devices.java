@@ -126,6 +126,8 @@ public final class Devices {
             }
             String place = host.machine().name();
             stage.locks.handed(command, kind.shared);
+            stage.holds.handed(command);
+            stage.lastDevice = command.device();
             if (!inLostFuture(command)) {
                 stage.ledger
                         .effectsOnce()
@@ -151,6 +153,7 @@ public final class Devices {
         }
 
         private void write(Command command, CompletableFuture<Result> answer) {
+            stage.holds.sent(command);
             if (inLostFuture(command)) {
                 stage.ledger.effectsOnce().sentInLostFuture(command.id());
             } else {

@@ -111,6 +111,7 @@ public final class Disaster {
 
     private void restore(Cut cut) {
         cluster.administrator().suspend();
+        stage.restoring = true;
         // A server that lost its staged folder would be a bad disk of the new era, however well it had caught up in the
         // old.
         nemesis.spareDisks(true);
@@ -126,6 +127,7 @@ public final class Disaster {
         }
         world.reach("a cut was restored");
         stage.eraChanges++;
+        stage.restoring = false;
         nemesis.spareDisks(false);
         cluster.administrator().resume(map);
         load.operator.catchUp();
@@ -134,6 +136,8 @@ public final class Disaster {
             if (stage.era == era) {
                 stage.locks.unlocking(era);
                 cluster.administrator().unlockAll();
+                stage.holds.reviewed(era);
+                cluster.administrator().reviewHolds();
             }
         });
     }
@@ -160,6 +164,9 @@ public final class Disaster {
         ClusterMap map = plan.map();
         world.trace(() -> "announcing era " + map.era());
         rewind(cut, map.era());
+        if (plan.stopsSwitching()) {
+            stage.holds.restoring(map.era());
+        }
         try {
             restorer.announce();
         } catch (HopmailException e) {

@@ -2,6 +2,7 @@ package dev.hopmail.sim.load;
 
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
+import dev.hopmail.sim.check.HoldsStop;
 import dev.hopmail.sim.check.Ledger;
 import dev.hopmail.sim.check.Letter;
 import dev.hopmail.sim.check.LocksHold;
@@ -22,6 +23,7 @@ public final class Stage {
     final Dice dice;
     final Ledger ledger;
     final LocksHold locks;
+    final HoldsStop holds;
     final Habits habits;
     final Extras extras;
     final List<String> hosts;
@@ -30,6 +32,12 @@ public final class Stage {
 
     /** How likely a worker is to emit in a turn. */
     double emit;
+    /** The device that a host was last given a command for. */
+    String lastDevice = "none";
+
+    /** Whether an operator is running a restore. */
+    boolean restoring;
+
     /** The latest that a restore has announced. */
     long era;
     /** Rises as a restore announces its era, and again once no earlier era can answer. So it is odd in between. */
@@ -40,6 +48,7 @@ public final class Stage {
         this.dice = world.dice();
         this.ledger = ledger;
         this.locks = new LocksHold(world);
+        this.holds = new HoldsStop(world);
         this.habits = habits;
         this.extras = extras;
         this.hosts = hosts;

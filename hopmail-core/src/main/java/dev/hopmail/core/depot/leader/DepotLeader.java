@@ -1,6 +1,7 @@
 package dev.hopmail.core.depot.leader;
 
 import dev.hopmail.api.Arrival;
+import dev.hopmail.client.Hold;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AgentRequest;
@@ -18,7 +19,10 @@ import dev.hopmail.core.depot.leader.admission.LargeRoom;
 import dev.hopmail.core.depot.leader.admission.MemoryGuard;
 import dev.hopmail.core.depot.leader.admission.WindDown;
 import dev.hopmail.core.depot.leader.effect.EffectDispatcher;
+import dev.hopmail.core.depot.leader.effect.OffLimits;
 import dev.hopmail.core.depot.leader.effect.OpenAttempts;
+import dev.hopmail.core.depot.leader.hold.HoldKeeper;
+import dev.hopmail.core.depot.leader.hold.UnknownOutcomeWatch;
 import dev.hopmail.core.depot.leader.hop.Departures;
 import dev.hopmail.core.depot.leader.hop.HopWaits;
 import dev.hopmail.core.depot.leader.hop.JoiningHosts;
@@ -67,6 +71,9 @@ import dev.hopmail.core.depot.state.Lookahead;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.hold.HoldFrame;
+import dev.hopmail.core.hold.HoldRequest;
+import dev.hopmail.core.hold.UnknownOutcome;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.mail.StoredEntry;
@@ -140,6 +147,8 @@ public final class DepotLeader implements DepotEvents {
     private final WorkReports workReports;
     private final OpenAttempts openAttempts;
     private final EffectDispatcher effects;
+    private final HoldKeeper holds;
+    private final UnknownOutcomeWatch unknownOutcomes;
     private final ClientRequests clientRequests;
     private final Sweeper sweeper;
     private final Recalls recalls;
@@ -196,7 +205,9 @@ public final class DepotLeader implements DepotEvents {
         leavingHosts = new LeavingHosts(context, state, uplinks, hosts, departures, shipper);
         rescue = new Rescue(context, state, uplinks, hosts, departures, shipper, joiningHosts);
         openAttempts = new OpenAttempts(context, state, hosts);
-        effects = new EffectDispatcher(context, departures::goBack, openAttempts, uplinks, this::wake);
+        effects = new EffectDispatcher(
+                context, departures::goBack, openAttempts, new OffLimits(context, state), uplinks, this::wake);
+        unknownOutcomes = new UnknownOutcomeWatch(context, state, router);
         recalls = new Recalls(context, router, this::wake);
         clientRequests = new ClientRequests(context, router, desk, departures, memory, copies, mapCheck, recalls);
         heldCommands = new HeldCommands(context.env(), state.outbound);
@@ -208,8 +219,9 @@ public final class DepotLeader implements DepotEvents {
         // The hop comes first, or the next effect of an agent that always has one would hold it again.
         reviews = new Reviews(
                 context.env(),
-                List.of(departures, effects, alertEvents),
+                List.of(departures, effects, unknownOutcomes, alertEvents),
                 List.of(new HopWaits(context.env()), new Rests(context), recalls, roomRequests, clientRequests));
+        holds = new HoldKeeper(context, state, hosts, reviews::mark);
         rounds = new AgentScan(context.env(), state, survey, this::heldUp);
         revokedLanes = new RevokedLanes(context, state.totals.directory);
     }
@@ -287,6 +299,8 @@ public final class DepotLeader implements DepotEvents {
                                 state.outbound.agents(),
                                 state.outbound.departures(),
                                 List.copyOf(state.outbound.issued().keySet())))));
+            case HoldRequest ofHolds ->
+                holds.call(caller, ofHolds, answer -> link.send(CallFrame.Return.of(id, answer)));
             case ServerRequest.ReadPage page -> link.send(CallFrame.Return.of(id, copies.page(page)));
             case ServerRequest.GetAudit _ ->
                 context.confirm(
@@ -322,7 +336,17 @@ public final class DepotLeader implements DepotEvents {
                 openAttempts.answered(host, answer);
             case DistrictFrame.Claim claim -> leavingHosts.claimed(group, claim);
             case DistrictFrame.NotYet answer -> joiningHosts.notYet(answer);
-            case DistrictFrame.Ceded answer -> joiningHosts.ceded(answer);
+            case DistrictFrame.Ceded answer -> {
+                // First, since the host's session begins only once they have committed.
+                holds.adopt(answer.holds());
+                unknownOutcomes.adopt(answer.unknown());
+                joiningHosts.ceded(answer);
+            }
+            case HoldFrame.Changed _ -> holds.ask();
+            case HoldFrame.Book book -> holds.learn(book);
+            case HoldFrame.Spread spread -> holds.adopt(spread.holds());
+            case HoldFrame.Unknown word -> unknownOutcomes.adopt(word.outcomes());
+            case HoldFrame.Resolved(String id) -> unknownOutcomes.forget(id);
             case ParcelFrame.Probe probe -> context.afterCommit(() -> answerProbe(group, probe));
             case ParcelFrame.Missing missing -> shipper.missing(group, missing);
             case ParcelFrame.Have have -> shipper.acknowledged(group, have);
@@ -414,6 +438,7 @@ public final class DepotLeader implements DepotEvents {
                     context.propose(new DepotRecord.Accept(envelope));
                 }
             }
+            case Body.AskResolved question -> unknownOutcomes.asked(agent, question);
             case Body.Bar _, Body.Barred _ -> context.propose(new DepotRecord.Accept(envelope));
             case Body.Query query -> takeQuery(agent, envelope, query);
         }
@@ -455,9 +480,11 @@ public final class DepotLeader implements DepotEvents {
                 if (offer.term() == context.term()) {
                     // The commit confirms this leader, as a lease needs.
                     session.leases.asked(session.boot());
+                    holds.offered(offer);
                     context.afterCommit(() -> hosts.offered(session, uplink, offer, this::sessionBegan));
                 }
             }
+            case HostFrame.HoldsSynced(long digest) -> session.holds.synced(digest);
             case HostFrame.Turned _ -> throw new IllegalStateException("a turn is read in place");
             case HostFrame.Failed failure -> {
                 if (hosts.seatedAt(session, failure.attachment()) != null) {
@@ -602,6 +629,8 @@ public final class DepotLeader implements DepotEvents {
         }
         deploys.tick();
         canaries.tick();
+        holds.tick();
+        unknownOutcomes.tick();
         departures.tick();
         joiningHosts.tick();
         leavingHosts.tick();
@@ -790,6 +819,7 @@ public final class DepotLeader implements DepotEvents {
     private void ship(Resident agent, Parcel parcel, Observer.@Nullable Hop hop) {
         shipper.ship(parcel, hop);
         heldCommands.shipped(parcel);
+        holds.shipped(parcel);
         router.learn(agent.name, new Place(parcel.id().group(), agent.incarnation));
         buried(agent);
     }
@@ -972,5 +1002,20 @@ public final class DepotLeader implements DepotEvents {
     public void effectEnded(Resident agent, long number) {
         effects.ended(agent, number);
         reviews.mark(agent);
+    }
+
+    @Override
+    public void holdsChanged(List<Hold> placed, List<Hold> released) {
+        holds.changed(placed, released);
+    }
+
+    @Override
+    public void outcomeUnknown(UnknownOutcome outcome) {
+        unknownOutcomes.noted(outcome);
+    }
+
+    @Override
+    public void outcomeResolved(UnknownOutcome outcome) {
+        unknownOutcomes.resolved(outcome);
     }
 }

@@ -1,6 +1,8 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.client.Hold;
 import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.hold.UnknownOutcome;
 import dev.hopmail.core.mail.ReceiverQueue;
 import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.parcel.Parcel;
@@ -9,6 +11,7 @@ import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.route.Ticket;
 import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.Input;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What applying a record did. Only a leader listens, so all that leaves a depot is computed from committed state. A {@link Name} or a {@link StoredEntry} is valid only during the call. */
@@ -109,4 +112,13 @@ public interface DepotEvents {
     default void attemptEnded(Resident agent, long number) {}
 
     default void effectEnded(Resident agent, long number) {}
+
+    /** A record about holds has been applied. Both lists may be empty. */
+    default void holdsChanged(List<Hold> placed, List<Hold> released) {}
+
+    /** From now on it holds its device here. */
+    default void outcomeUnknown(UnknownOutcome outcome) {}
+
+    /** An operator has resolved it. */
+    default void outcomeResolved(UnknownOutcome outcome) {}
 }

@@ -1,10 +1,12 @@
 package dev.hopmail.core.depot.state;
 
+import dev.hopmail.client.Hold;
 import dev.hopmail.client.Location;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.hold.UnknownOutcome;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.mail.Entry;
@@ -105,4 +107,12 @@ public sealed interface DepotItem {
     /** The depot's last restore. Work from before {@code stamp} may have been done already, in the future that was lost. */
     @Tag(10)
     record Restore(long stamp, long quietUntilMicros) implements DepotItem {}
+
+    @Tag(120)
+    @Since(8)
+    record Holds(long version, List<Hold> holds, List<String> unlisted, List<String> released) implements DepotItem {}
+
+    @Tag(121)
+    @Since(8)
+    record Unknown(UnknownOutcome outcome) implements DepotItem {}
 }

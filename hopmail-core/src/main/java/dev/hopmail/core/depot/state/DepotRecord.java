@@ -3,9 +3,11 @@ package dev.hopmail.core.depot.state;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.HopFailure;
 import dev.hopmail.api.Outcome;
+import dev.hopmail.client.Hold;
 import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.hold.UnknownOutcome;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.parcel.OldPieces;
 import dev.hopmail.core.parcel.Parcel;
@@ -13,6 +15,7 @@ import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.uplink.Crash;
 import dev.hopmail.core.uplink.HostFrame;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -206,4 +209,29 @@ public sealed interface DepotRecord {
     /** Gives an agent its place in a ring that is to drain, or ends that. */
     @Tag(57)
     record SetRing(String agent, long incarnation, @Nullable Ring ring) implements DepotRecord {}
+
+    /** Holds that the depot takes on its own authority. */
+    @Tag(120)
+    @Since(8)
+    record PlaceHolds(List<Hold> holds) implements DepotRecord {}
+
+    /** How that version of the roster's book differs from the depot's. */
+    @Tag(121)
+    @Since(8)
+    record LearnHolds(long version, List<Hold> listed, List<String> released) implements DepotRecord {}
+
+    /** The attempt under way is that command's last, even if the hold that {@code by} names is released meanwhile. */
+    @Tag(122)
+    @Since(8)
+    record Withdraw(String agent, long incarnation, long effect, String by) implements DepotRecord {}
+
+    /** Outcomes that became unknown elsewhere, or before level 8. */
+    @Tag(123)
+    @Since(8)
+    record NoteUnknown(List<UnknownOutcome> outcomes) implements DepotRecord {}
+
+    /** That command has been resolved elsewhere. */
+    @Tag(124)
+    @Since(8)
+    record ForgetUnknown(String id) implements DepotRecord {}
 }

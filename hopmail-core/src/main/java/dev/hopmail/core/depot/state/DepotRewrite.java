@@ -78,6 +78,8 @@ public final class DepotRewrite {
      */
     public Iterator<byte[]> finish(long leastEpoch, int chunkBytes) {
         EffectRules effects = new EffectRules(rules);
+        // Some may be of agents that are not restored. Leaders find the others again among their residents.
+        state.unknownOutcomes.clear();
         for (Resident agent : state.agents()) {
             rules.detach(agent);
             agent.chain = 0;

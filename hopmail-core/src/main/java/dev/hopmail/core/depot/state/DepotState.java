@@ -47,6 +47,8 @@ public final class DepotState {
 
     public final Totals totals;
     public final CanaryHarm harm = new CanaryHarm();
+    public final DepotHolds holds = new DepotHolds();
+    public final UnknownOutcomes unknownOutcomes = new UnknownOutcomes();
     /** By host, the newest version of the map by which this depot has let it go to another. */
     public final Map<String, Long> cededHosts = new TreeMap<>();
 
@@ -242,7 +244,13 @@ public final class DepotState {
 
     /** The heap that all of it takes, as {@link Footprint} estimates it. */
     public long footprint() {
-        return totals.footprint() + pointersFootprint + auditFootprint + outbound.footprint() + inbound.footprint();
+        return totals.footprint()
+                + pointersFootprint
+                + auditFootprint
+                + outbound.footprint()
+                + inbound.footprint()
+                + holds.book.footprint()
+                + unknownOutcomes.footprint();
     }
 
     void remove(Resident agent) {
@@ -270,6 +278,7 @@ public final class DepotState {
         heard.clear();
         retirements.clear();
         harm.clear();
+        holds.unlistAll();
         restore = null;
     }
 
@@ -332,6 +341,8 @@ public final class DepotState {
         fixed.add(new DepotItem.CededHosts(new TreeMap<>(cededHosts)));
         fixed.add(new DepotItem.Retirements(new TreeMap<>(retirements)));
         fixed.addAll(harm.all());
+        holds.asItem().ifPresent(fixed::add);
+        unknownOutcomes.after("").forEach(outcome -> fixed.add(new DepotItem.Unknown(outcome)));
         if (restore != null) {
             fixed.add(restore);
         }
@@ -415,6 +426,8 @@ public final class DepotState {
             case DepotItem.Heard kept -> heard.putAll(kept.positions());
             case DepotItem.Retirements kept -> retirements.putAll(kept.positions());
             case DepotItem.Harm kept -> harm.put(kept);
+            case DepotItem.Holds kept -> holds.restore(kept);
+            case DepotItem.Unknown kept -> unknownOutcomes.add(kept.outcome(), DepotEvents.NONE);
             case DepotItem.Restore last -> restore = last;
             case DepotItem.Pointer pointer -> addPointer(pointer);
             case DepotItem.Shipping shipping -> outbound.restore(refrozen(shipping.parcel()));

@@ -7,7 +7,9 @@ import dev.hopmail.api.Outcome.Status;
 import dev.hopmail.api.Payload;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.depot.state.compat.OldRule;
+import dev.hopmail.core.hold.UnknownOutcome;
 import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.uplink.HostFrame;
 import org.jspecify.annotations.Nullable;
 
@@ -160,12 +162,24 @@ final class EffectRules {
         } else if (effect.unknown()) {
             return id + " may have acted, and is no longer tried; look at the device and resolve it";
         }
-        if (effect.released()) {
-            agent.effects.replace(effect.with(true, effect.attempts().withdrawal(operator)));
-        } else {
-            withdrawn(agent, effect, operator);
-        }
+        withdraw(agent, effect, operator);
         return null;
+    }
+
+    void withdraw(DepotRecord.Withdraw order) {
+        Resident agent = rules.state.edit(order.agent(), order.incarnation());
+        Effects.Pending effect = open(agent, order.effect());
+        if (agent != null && effect != null) {
+            withdraw(agent, effect, order.by());
+        }
+    }
+
+    private void withdraw(Resident agent, Effects.Pending effect, String by) {
+        if (effect.released()) {
+            agent.effects.replace(effect.with(true, effect.attempts().withdrawal(by)));
+        } else {
+            withdrawn(agent, effect, by);
+        }
     }
 
     private void withdrawn(Resident agent, Effects.Pending effect, String operator) {
@@ -221,6 +235,13 @@ final class EffectRules {
             agent.effects.replace(effect.asUnknown());
         } else {
             agent.effects.remove(effect);
+        }
+        if (Feature.HOLDS.existsAt(rules.format) && status == Status.UNKNOWN) {
+            rules.state.unknownOutcomes.add(UnknownOutcomes.of(agent, effect), rules.events);
+        } else if (Feature.HOLDS.existsAt(rules.format) && effect.unknown()) {
+            UnknownOutcome resolved = UnknownOutcomes.of(agent, effect);
+            rules.state.unknownOutcomes.remove(resolved.id());
+            rules.events.outcomeResolved(resolved);
         }
         String id = effect.act().id(agent.name, effect.number());
         String device = effect.act().device();

@@ -137,6 +137,11 @@ public final class Effects {
             return !act.read() && (released || uncertain());
         }
 
+        /** Whether some attempt may be at a host, or on its way to the device. */
+        public boolean mayStillLand() {
+            return (released && !unknown) || (uncertain() && !attempts.holders().pathIsClear());
+        }
+
         /** Whether an attempt before the one under way may have acted. */
         public boolean uncertain() {
             // Older formats kept no record of attempts at an effect that could be retried for ever.
@@ -297,6 +302,13 @@ public final class Effects {
         return queues.values().stream()
                 .map(queue -> Objects.requireNonNull(get(queue.getFirst())))
                 .filter(oldest -> !waits(oldest));
+    }
+
+    /** Those whose outcome is unknown and which are first in line for their device. */
+    public Stream<Pending> unknownStream() {
+        return queues.values().stream()
+                .map(queue -> Objects.requireNonNull(get(queue.getFirst())))
+                .filter(Pending::unknown);
     }
 
     /** A connector's settings can change, so an older effect with a host or without may be for this very device. */

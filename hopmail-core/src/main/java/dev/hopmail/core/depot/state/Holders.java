@@ -24,7 +24,7 @@ public record Holders(
     static final Holders NONE = new Holders(null, List.of(), "", false);
 
     /** Stands for whichever were given it in the future that a restore took back. No host answers for it. */
-    static final Holder UNRECORDED = new Holder("a host from before the restore", 0);
+    public static final Holder UNRECORDED = new Holder("a host from before the restore", 0);
 
     /** One process of a host, by the number in its beats. */
     public record Holder(String host, long boot) {}

@@ -45,7 +45,7 @@ final class MailRules {
                 rules.events.recalled(agent, barred);
             }
             case Body.Crashed word -> BlameRules.crashed(rules, agent, word.crash());
-            case Body.AskMark _, Body.Probe _, Body.RoomRequest _, Body.SlowDown _ -> {}
+            case Body.AskMark _, Body.Probe _, Body.RoomRequest _, Body.SlowDown _, Body.AskResolved _ -> {}
         }
         rules.state.recount(agent);
     }

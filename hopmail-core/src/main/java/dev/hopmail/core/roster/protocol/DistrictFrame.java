@@ -1,7 +1,11 @@
 package dev.hopmail.core.roster.protocol;
 
+import dev.hopmail.client.Hold;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.hold.UnknownOutcome;
 import dev.hopmail.core.node.Frame;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -21,9 +25,17 @@ public sealed interface DistrictFrame extends Frame {
      * The answer once it does not, and has committed all that it ever told the host.
      *
      * @param emptied all the host's agents have landed, too
+     * @param holds those that cover the host, which the new depot commits before it serves it
+     * @param unknown likewise, the unknown outcomes at its devices
      */
     @Tag(192)
-    record Ceded(String host, long version, boolean emptied) implements DistrictFrame, Control {}
+    record Ceded(
+            String host,
+            long version,
+            boolean emptied,
+            @Since(8) List<Hold> holds,
+            @Since(8) List<UnknownOutcome> unknown)
+            implements DistrictFrame, Control {}
 
     /** From the new depot to the roster: the move may end. */
     @Tag(193)

@@ -1,6 +1,7 @@
 package dev.hopmail.core.roster.state;
 
 import dev.hopmail.client.CanaryStatus;
+import dev.hopmail.client.Hold;
 import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -192,4 +193,9 @@ public sealed interface RosterRecord {
     /** What a server or a host was last seen to run. */
     @Tag(251)
     record Runs(Identity process, Release release) implements RosterRecord {}
+
+    /** {@code changes} counts those to the book of holds, with this one. */
+    @Tag(200)
+    @Since(8)
+    record HoldsChanged(long changes, List<Hold> placed, List<String> released) implements RosterRecord {}
 }

@@ -38,6 +38,7 @@ public final class RosterState {
     public final AuditTrail audit = new AuditTrail();
     public final AdminRequests orders = new AdminRequests();
     public final DeviceLocks locks = new DeviceLocks();
+    public final RosterHolds holds = new RosterHolds();
     public RosterRecord.@Nullable BackedUp newestBackup;
     long tokensFootprint;
 
@@ -58,6 +59,7 @@ public final class RosterState {
                     + directory.footprint()
                     + register.footprint()
                     + bridges.footprint()
+                    + holds.book.footprint()
                     + audit.footprint()
                     + orders.footprint();
         }
@@ -168,6 +170,7 @@ public final class RosterState {
             case RosterRecord.Stopping hosts ->
                 hosts.hosts().forEach(hosts.stopping() ? stopping::add : stopping::remove);
             case RosterRecord.DepotsMet(List<Integer> depots) -> met.addAll(depots);
+            case RosterRecord.HoldsChanged change -> holds.apply(change);
             case RosterRecord.BridgeNoted noted -> bridges.apply(noted);
             case RosterRecord.Balancing balancing -> balance.on = balancing.on();
             case RosterRecord.Filling filling -> balance.apply(filling);
@@ -294,6 +297,7 @@ public final class RosterState {
         directory.asRecords().forEach(records::add);
         register.asRecords().forEach(records::add);
         bridges.asRecords().forEach(records::add);
+        holds.asRecords().forEach(records::add);
         releases.asRecords().forEach(records::add);
         audit.asRecords().forEach(records::add);
         records.addAll(orders.asRecords());

@@ -136,7 +136,7 @@ public final class Admission {
         if (uplink.mayRenewLease(beat)) {
             context.confirm(() -> {
                 if (uplink.open) {
-                    uplink.link.send(uplinks.timeFor(uplink, beat.askedNanos()));
+                    uplink.link.send(uplinks.timeFor(uplink, beat.askedNanos(), session.holds.digest()));
                     uplink.link.send(pulse(session));
                 }
             });

@@ -3,6 +3,7 @@ package dev.hopmail.core.depot.leader.effect;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
+import dev.hopmail.client.Hold;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.HostSession;
@@ -60,16 +61,19 @@ public final class EffectDispatcher implements Reviewer {
     private final WayBack wayBack;
     private final Consumer<Resident> wake;
     private final OpenAttempts openAttempts;
+    private final OffLimits offLimits;
     private final Uplinks uplinks;
 
     public EffectDispatcher(
             GroupContext<DepotRecord> context,
             WayBack wayBack,
             OpenAttempts openAttempts,
+            OffLimits offLimits,
             Uplinks uplinks,
             Consumer<Resident> wake) {
         this.uplinks = uplinks;
         this.openAttempts = openAttempts;
+        this.offLimits = offLimits;
         this.context = context;
         this.wayBack = wayBack;
         this.wake = wake;
@@ -110,6 +114,7 @@ public final class EffectDispatcher implements Reviewer {
         progress.recordedSeen = agent.effects.recorded();
         expire(agent, progress);
         refuseStranded(agent, progress);
+        refuseOffLimits(agent, progress);
         boolean away = false;
         Map<String, Optional<String>> obstacles = new HashMap<>();
         List<Effects.Pending> heads = agent.effects.heads();
@@ -280,6 +285,23 @@ public final class EffectDispatcher implements Reviewer {
         }
     }
 
+    /** All that wait, so that a release fires nothing stale. For the same reason, an attempt under way is its command's last. */
+    private void refuseOffLimits(Resident agent, Progress progress) {
+        if (!offLimits.any()) {
+            return;
+        }
+        for (Effects.Pending effect : agent.effects.newestWhile(queued ->
+                !queued.released() && !progress.busy(queued.number()) && offLimits.why(agent, queued) != null)) {
+            abandon(agent, effect, false, Objects.requireNonNull(offLimits.why(agent, effect)));
+        }
+        for (Effects.Pending effect : agent.effects.heads()) {
+            Hold hold = effect.released() && !effect.unknown() ? offLimits.holdOn(agent, effect) : null;
+            if (hold != null && effect.attempts().withdrawnBy().isEmpty()) {
+                context.propose(new DepotRecord.Withdraw(agent.name, agent.incarnation, effect.number(), hold.label()));
+            }
+        }
+    }
+
     /** {@code obstacles} keeps what this review has heard of the way back, since asking looks at every device. */
     private void awaitHost(
             Resident agent, Progress progress, Effects.Pending effect, Map<String, Optional<String>> obstacles) {
@@ -330,13 +352,17 @@ public final class EffectDispatcher implements Reviewer {
             }
             return;
         }
-        if (effect.act().read() && agent.mailbox().full() && agent.awaitsHop()) {
+        String forbidden = offLimits.why(agent, effect);
+        if (forbidden != null) {
+            abandon(agent, effect, false, forbidden);
+            return;
+        } else if (effect.act().read() && agent.mailbox().full() && agent.awaitsHop()) {
             abandon(agent, effect, false, "its agent's mailbox is full, and is not emptied before its hop ends");
             return;
         }
         boolean noRoom = effect.act().read()
                 && (progress.reads() >= READS_AT_ONCE || agent.mailbox().full());
-        long wait = noRoom || heldByPause(agent, effect) || heldByDrain(agent, effect)
+        long wait = noRoom || offLimits.awaitsHolds(effect) || heldByPause(agent, effect) || heldByDrain(agent, effect)
                 ? POLL_NANOS
                 : nanosUntilRetry(progress, effect);
         if (wait > 0) {
@@ -406,7 +432,10 @@ public final class EffectDispatcher implements Reviewer {
     public void released(Resident agent, Effects.Pending effect) {
         long deadline = effect.act().deadlineMicros();
         Holders.Holder holder = effect.attempts().holders().latest();
-        if (deadline != 0 && micros(agent, effect) > deadline) {
+        String forbidden = offLimits.why(agent, effect);
+        if (forbidden != null) {
+            unsent(agent, effect, HostFrame.Performed.Result.FAILED, forbidden);
+        } else if (deadline != 0 && micros(agent, effect) > deadline) {
             unsent(agent, effect, HostFrame.Performed.Result.LATE, HostFrame.Performed.DEADLINE_PASSED);
         } else if (!inSession(agent) || (holder != null && holder.boot() != boot(agent))) {
             unsent(agent, effect, HostFrame.Performed.Result.PUT_OFF, agent.host + " was out of reach");
@@ -426,7 +455,7 @@ public final class EffectDispatcher implements Reviewer {
                         effect.attempts().made(),
                         result,
                         AttemptException.Reach.NOT_SENT,
-                        true,
+                        result != HostFrame.Performed.Result.FAILED,
                         0,
                         reason,
                         Payload.EMPTY));

@@ -69,6 +69,7 @@ public final class LeavingHosts {
     }
 
     private final GroupContext<DepotRecord> context;
+    private final DepotState state;
     private final Outbound outbound;
     private final Uplinks uplinks;
     private final HostSessions hosts;
@@ -88,6 +89,7 @@ public final class LeavingHosts {
             Departures departures,
             Shipper shipper) {
         this.context = context;
+        this.state = state;
         this.outbound = state.outbound;
         this.uplinks = uplinks;
         this.hosts = hosts;
@@ -284,7 +286,17 @@ public final class LeavingHosts {
 
     private void tellCeded(ClusterMap.Host host, Leaver leaver) {
         if (leaver.claim != null) {
-            context.send(host.depot(), new DistrictFrame.Ceded(host.name(), leaver.version, leaver.emptied));
+            context.send(
+                    host.depot(),
+                    new DistrictFrame.Ceded(
+                            host.name(),
+                            leaver.version,
+                            leaver.emptied,
+                            state.holds.book.active().at(host.region(), host.name()),
+                            state.unknownOutcomes
+                                    .after("")
+                                    .filter(outcome -> outcome.host().equals(host.name()))
+                                    .toList()));
         }
     }
 

@@ -2,7 +2,9 @@ package dev.hopmail.core.depot.leader.host;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
+import dev.hopmail.client.Hold;
 import dev.hopmail.core.depot.state.Totals;
+import dev.hopmail.core.hold.HoldRequest;
 import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.uplink.Action;
@@ -11,6 +13,7 @@ import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
 import dev.hopmail.core.uplink.TurnLimits;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps whatever is past a limit or the cluster's level out of the log, whatever a host sends. */
@@ -62,6 +65,7 @@ public final class HostFrameGuard {
                                 && (crash.input() == null || possible(crash.input()))
                         ? frame
                         : null;
+            case HostFrame.Offer offer -> possible(offer.earlierHolds()) ? frame : null;
             // Nothing of the rest is logged.
             default -> frame;
         };
@@ -79,6 +83,17 @@ public final class HostFrameGuard {
             return turn;
         } catch (IllegalArgumentException breach) {
             return turn.refused(breach);
+        }
+    }
+
+    private static boolean possible(List<Hold> holds) {
+        try {
+            holds.forEach(HoldRequest::checked);
+            return holds.size() <= 2 * Hold.MOST
+                    && holds.stream()
+                            .noneMatch(hold -> hold.id().isEmpty() || hold.id().equals(Hold.RESTORE));
+        } catch (IllegalArgumentException breach) {
+            return false;
         }
     }
 

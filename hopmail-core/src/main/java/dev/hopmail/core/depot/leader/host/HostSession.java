@@ -57,6 +57,7 @@ public final class HostSession {
     public long unknownAt = Integer.MIN_VALUE;
 
     public final Leases leases;
+    public final SessionHolds holds = new SessionHolds(this);
 
     final DeliveryWindow window = new DeliveryWindow();
 

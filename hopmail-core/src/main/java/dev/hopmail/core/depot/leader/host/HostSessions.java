@@ -57,6 +57,10 @@ public final class HostSessions {
         return sessions.computeIfAbsent(host, _ -> new HostSession(host, delivery, context, state.totals.traits));
     }
 
+    public @Nullable HostSession find(String host) {
+        return sessions.get(host);
+    }
+
     public Collection<HostSession> sessions() {
         return sessions.values();
     }
@@ -161,7 +165,8 @@ public final class HostSessions {
         }
         KeptCopies kept = new KeptCopies(state, session, offer, first, context::progressed);
         // At once, since other hosts' offers may be judged in this same step.
-        uplink.link.sendNow(new DepotFrame.Keep(kept.bits(), context.appliedCut()));
+        uplink.link.sendNow(new DepotFrame.Keep(
+                kept.bits(), context.appliedCut(), session.holds.begin(state.holds.book.active(), offer.holds())));
         for (Resident agent : kept.toResume()) {
             context.progressed();
             loaded(agent);

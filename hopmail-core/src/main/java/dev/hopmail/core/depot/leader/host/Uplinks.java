@@ -194,7 +194,7 @@ public final class Uplinks {
                 clocks.put(name, HostClock.of(beat, context.env(), sharesMachine(name)));
             }
             if (beat.askedNanos() != 0 && !(context.leading() && uplink.mayRenewLease(beat))) {
-                link.send(timeFor(uplink, beat.askedNanos()));
+                link.send(timeFor(uplink, beat.askedNanos(), 0));
             }
             if (context.topology().hasNewsFor(name, beat.version())) {
                 sendDistrict(uplink.link);
@@ -207,8 +207,8 @@ public final class Uplinks {
         return uplink.open ? uplink : null;
     }
 
-    public DepotFrame.Time timeFor(Uplink uplink, long askedNanos) {
-        return new DepotFrame.Time(askedNanos, context.env().micros(), sharesMachine(uplink.host));
+    public DepotFrame.Time timeFor(Uplink uplink, long askedNanos, long holds) {
+        return new DepotFrame.Time(askedNanos, context.env().micros(), sharesMachine(uplink.host), holds);
     }
 
     private boolean sharesMachine(String name) {

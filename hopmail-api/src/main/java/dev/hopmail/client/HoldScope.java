@@ -1,0 +1,69 @@
+package dev.hopmail.client;
+
+import dev.hopmail.api.Limits;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The commands that a {@link Hold} stops. A command is covered if it matches each name, and an empty name matches any.
+ *
+ * @param region that of the host which would send the command
+ * @param host the one that would send it
+ * @param device its device's name, under any connector
+ */
+public record HoldScope(String region, String host, String device) {
+    /** An emergency stop. */
+    public static final HoldScope EVERYTHING = new HoldScope("", "", "");
+
+    /** With null for each name that is not given. An empty one is refused, since it would widen the hold unawares. */
+    public static HoldScope of(@Nullable String region, @Nullable String host, @Nullable String device) {
+        return new HoldScope(given("a region's", region), given("a host's", host), given("a device's", device));
+    }
+
+    private static String given(String what, @Nullable String name) {
+        return name == null ? "" : Limits.checkText(what, name);
+    }
+
+    /** The device of that name, at whichever host has it now or later. */
+    public static HoldScope ofDevice(String device) {
+        return of(null, null, Objects.requireNonNull(device));
+    }
+
+    /** Every command that the host would send. */
+    public static HoldScope ofHost(String host) {
+        return of(null, Objects.requireNonNull(host), null);
+    }
+
+    /** Every command that a host of that region would send. */
+    public static HoldScope ofRegion(String region) {
+        return of(Objects.requireNonNull(region), null, null);
+    }
+
+    /** Whether it covers any command of that host. A region that is not known is given as empty, and counts as any. */
+    public boolean coversHost(String itsRegion, String itsName) {
+        return (region.isEmpty() || itsRegion.isEmpty() || region.equals(itsRegion))
+                && (host.isEmpty() || host.equals(itsName));
+    }
+
+    /** Whether it is limited to a host or a region. */
+    public boolean namesPlace() {
+        return !region.isEmpty() || !host.isEmpty();
+    }
+
+    public boolean coversDevice(String name) {
+        return device.isEmpty() || device.equals(name);
+    }
+
+    /** Its name for people, such as "device tie in region east". */
+    public String label() {
+        String label = Stream.of(
+                        device.isEmpty() ? "" : "device " + device,
+                        host.isEmpty() ? "" : "host " + host,
+                        region.isEmpty() ? "" : "region " + region)
+                .filter(part -> !part.isEmpty())
+                .collect(Collectors.joining(" in "));
+        return label.isEmpty() ? "everything" : label;
+    }
+}

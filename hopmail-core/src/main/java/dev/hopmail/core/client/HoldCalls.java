@@ -1,0 +1,193 @@
+package dev.hopmail.core.client;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.client.HoldScope;
+import dev.hopmail.client.HoldStatus;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.hold.HoldAnswer;
+import dev.hopmail.core.hold.HoldRequest;
+import dev.hopmail.core.node.Env;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/**
+ * One call about holds. It asks the roster and every depot at once, so that none of them delays the others, and answers
+ * with what it has heard when its wait is over.
+ */
+final class HoldCalls {
+    static final Duration USUAL_WAIT = Duration.ofSeconds(5);
+
+    /** How long groups are waited for whose word cannot change whether a hold is in force. */
+    private static final long COURTESY_NANOS = 1_000_000_000;
+
+    private static final long LISTING_NANOS = 3_000_000_000L;
+    private static final long POLL_NANOS = 50_000_000;
+
+    private final Env env;
+    private final Calls calls;
+    private final HoldRequest request;
+    private final Predicate<HoldAnswer.Standing> settled;
+    private final long beganNanos;
+    private final long era;
+    private final Set<Integer> asked = new TreeSet<>();
+    private final Set<Integer> busy = new HashSet<>();
+    private final Map<Integer, HoldAnswer.Standing> answers = new TreeMap<>();
+    private final Map<Integer, HopmailException> refusals = new TreeMap<>();
+    private final CompletableFuture<HoldCalls> done = new CompletableFuture<>();
+    private boolean refreshing;
+
+    /** A depot is asked again until its answer is {@code settled}. */
+    private HoldCalls(Env env, Calls calls, HoldRequest request, Predicate<HoldAnswer.Standing> settled) {
+        this.env = env;
+        this.calls = calls;
+        this.request = request;
+        this.settled = settled;
+        this.beganNanos = env.nanos();
+        this.era = calls.era();
+    }
+
+    static CompletableFuture<HoldStatus> place(Env env, Calls calls, HoldRequest.Place place, Duration wait) {
+        var _ = place.hold("caller", 0);
+        return calls.topology().thenCompose(topology -> {
+            requireHosts(topology, place.scope());
+            HoldCalls call =
+                    new HoldCalls(env, calls, place, standing -> HoldTally.isSettled(standing, calls.knownTopology()));
+            return call.run(wait.toNanos(), call::isPlaced).thenApply(HoldCalls::placed);
+        });
+    }
+
+    /** A hold on a misspelt name would be in force at once, and protect nobody. */
+    private static void requireHosts(Topology topology, HoldScope scope) {
+        if (scope.namesPlace()
+                && topology.map().hosts().stream().noneMatch(host -> scope.coversHost(host.region(), host.name()))) {
+            throw new HopmailException(
+                    Problem.UNKNOWN_HOST,
+                    "nothing is held, since there is no host"
+                            + (scope.host().isEmpty() ? "" : " named " + scope.host())
+                            + (scope.region().isEmpty() ? "" : " in region " + scope.region()));
+        }
+    }
+
+    private boolean isPlaced() {
+        List<HoldStatus> statuses = tally().statuses();
+        boolean heardEnough = allHeard() || env.nanos() - beganNanos >= COURTESY_NANOS;
+        return heardEnough
+                && (statuses.isEmpty()
+                        ? !refusals.isEmpty()
+                        : statuses.getFirst().inForce() || (allHeard() && !refusals.isEmpty()));
+    }
+
+    private HoldStatus placed() {
+        return tally().statuses().stream()
+                .findFirst()
+                .orElseThrow(() -> failure("the hold may or may not be placed, and is not in force"));
+    }
+
+    static CompletableFuture<List<HoldStatus>> list(Env env, Calls calls) {
+        return calls.topology().thenCompose(_ -> {
+            HoldCalls call = new HoldCalls(env, calls, new HoldRequest.Read(""), _ -> true);
+            return call.run(LISTING_NANOS, () -> call.allHeard() && !call.refreshing)
+                    .thenApply(HoldCalls::listed);
+        });
+    }
+
+    private List<HoldStatus> listed() {
+        if (answers.isEmpty()) {
+            throw failure("the holds are not known");
+        }
+        return tally().statuses();
+    }
+
+    /** Gives the depots that may still have it. */
+    static CompletableFuture<List<Integer>> release(Env env, Calls calls, String id) {
+        HoldRequest release = new HoldRequest.Release(Limits.checkText("a hold's", id));
+        return calls.start(calls.to(new Attempt.Leader(ClusterMap.ROSTER), release))
+                .thenCompose(_ -> {
+                    HoldCalls call = new HoldCalls(
+                            env,
+                            calls,
+                            new HoldRequest.Read(id),
+                            standing -> standing.holds().isEmpty());
+                    return call.run(LISTING_NANOS, () -> call.unsettledDepots().isEmpty());
+                })
+                .thenApply(HoldCalls::unsettledDepots);
+    }
+
+    private CompletableFuture<HoldCalls> run(long waitNanos, BooleanSupplier finished) {
+        asked.add(ClusterMap.ROSTER);
+        asked.addAll(calls.knownTopology().usedDepots());
+        poll(waitNanos, finished);
+        return done;
+    }
+
+    private void poll(long waitNanos, BooleanSupplier finished) {
+        if (calls.era() != era) {
+            done.completeExceptionally(Calls.restored());
+            return;
+        }
+        boolean late = env.nanos() - beganNanos >= Math.max(waitNanos, COURTESY_NANOS);
+        if (late || finished.getAsBoolean() || calls.isClosed()) {
+            done.complete(this);
+            return;
+        }
+        List.copyOf(asked).stream()
+                .filter(group -> !busy.contains(group) && !refusals.containsKey(group) && !isSettled(group))
+                .forEach(this::ask);
+        if (!refreshing && !tally().mapIsCurrent()) {
+            refreshing = true;
+            var _ = calls.topology().whenComplete((_, _) -> refreshing = false);
+        }
+        env.schedule(POLL_NANOS, () -> poll(waitNanos, finished));
+    }
+
+    private void ask(int group) {
+        busy.add(group);
+        var _ = calls.start(calls.to(new Attempt.Leader(group), request)).whenComplete((answer, thrown) -> {
+            busy.remove(group);
+            if (answer instanceof HoldAnswer.Standing standing) {
+                answers.put(group, standing);
+                asked.addAll(standing.depots());
+            } else if (Calls.cause(thrown).problem() != Problem.TIMEOUT) {
+                answers.remove(group);
+                refusals.put(group, Calls.cause(thrown));
+            }
+        });
+    }
+
+    private boolean isSettled(int group) {
+        HoldAnswer.Standing standing = answers.get(group);
+        return standing != null && settled.test(standing);
+    }
+
+    private List<Integer> unsettledDepots() {
+        return asked.stream()
+                .filter(group -> group != ClusterMap.ROSTER && !isSettled(group))
+                .toList();
+    }
+
+    private boolean allHeard() {
+        return answers.size() + refusals.size() == asked.size();
+    }
+
+    private HoldTally tally() {
+        return new HoldTally(calls.knownTopology(), asked, answers);
+    }
+
+    private HopmailException failure(String consequence) {
+        return refusals.values().stream()
+                .findFirst()
+                .orElseGet(() -> new HopmailException(
+                        Problem.TIMEOUT, "neither the roster nor any depot answered, so " + consequence));
+    }
+}

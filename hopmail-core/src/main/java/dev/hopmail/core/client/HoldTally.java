@@ -1,0 +1,96 @@
+package dev.hopmail.core.client;
+
+import dev.hopmail.client.Hold;
+import dev.hopmail.client.HoldScope;
+import dev.hopmail.client.HoldStatus;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.hold.HoldAnswer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Works out from the groups' answers where each hold is in force. Silence counts as lacking it. */
+final class HoldTally {
+    private final Topology topology;
+    private final Set<Integer> depots;
+    private final Map<Integer, HoldAnswer.Standing> answers;
+
+    /** By group and id. */
+    private final Map<Integer, Map<String, HoldAnswer.Aged>> held = new HashMap<>();
+
+    private final Map<String, Hold> holds = new LinkedHashMap<>();
+
+    HoldTally(Topology topology, Set<Integer> groups, Map<Integer, HoldAnswer.Standing> answers) {
+        this.topology = topology;
+        this.answers = answers;
+        this.depots = new TreeSet<>(groups);
+        depots.addAll(topology.usedDepots());
+        depots.remove(ClusterMap.ROSTER);
+        answers.forEach((group, standing) -> standing.holds().forEach(aged -> {
+            held.computeIfAbsent(group, _ -> new HashMap<>()).put(aged.hold().id(), aged);
+            holds.putIfAbsent(aged.hold().id(), aged.hold());
+        }));
+    }
+
+    /** Whether that depot has every hold of its answer in force. */
+    static boolean isSettled(HoldAnswer.Standing standing, Topology topology) {
+        return !standing.holds().isEmpty()
+                && standing.holds().stream()
+                        .allMatch(aged ->
+                                waitedFor(standing, aged, topology).findAny().isEmpty());
+    }
+
+    private static Stream<String> waitedFor(HoldAnswer.Standing standing, HoldAnswer.Aged aged, Topology topology) {
+        return standing.waitMicros().entrySet().stream()
+                .filter(wait -> aged.ageMicros() <= wait.getValue()
+                        && topology.mayCover(aged.hold().scope(), wait.getKey()))
+                .map(Map.Entry::getKey);
+    }
+
+    /** If not, a covered host may have moved to any depot. */
+    boolean mapIsCurrent() {
+        return answers.values().stream()
+                .allMatch(standing -> standing.mapVersion() <= topology.map().version());
+    }
+
+    List<HoldStatus> statuses() {
+        return holds.values().stream().map(this::statusOf).toList();
+    }
+
+    private HoldStatus statusOf(Hold hold) {
+        HoldScope scope = hold.scope();
+        Set<String> pending = new TreeSet<>();
+        List<Integer> lacking = new ArrayList<>();
+        Set<HoldStatus.OpenAttempt> attempts = new LinkedHashSet<>();
+        for (int depot : depots) {
+            HoldAnswer.Aged aged = held.getOrDefault(depot, Map.of()).get(hold.id());
+            if (aged == null) {
+                lacking.add(depot);
+                topology.districtAndLeavers(depot).stream()
+                        .filter(host -> scope.coversHost(host.region(), host.name()))
+                        .forEach(host -> pending.add(host.name()));
+                continue;
+            }
+            HoldAnswer.Standing standing = Objects.requireNonNull(answers.get(depot));
+            waitedFor(standing, aged, topology).forEach(pending::add);
+            standing.attempts().stream()
+                    .filter(attempt -> scope.coversDevice(attempt.device()) && topology.mayCover(scope, attempt.host()))
+                    .forEach(attempts::add);
+        }
+        return new HoldStatus(
+                hold,
+                pending.isEmpty() && (lacking.isEmpty() || mapIsCurrent()),
+                List.copyOf(pending),
+                lacking,
+                held.getOrDefault(ClusterMap.ROSTER, Map.of()).containsKey(hold.id()),
+                List.copyOf(attempts));
+    }
+}

@@ -1,0 +1,175 @@
+package dev.hopmail.core.depot.leader.hold;
+
+import dev.hopmail.client.Hold;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.depot.leader.host.HostSessions;
+import dev.hopmail.core.depot.state.DepotHolds;
+import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.hold.HoldFrame;
+import dev.hopmail.core.hold.HoldRequest;
+import dev.hopmail.core.node.Feature;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.parcel.Parcel;
+import dev.hopmail.core.uplink.HostFrame;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Commits holds on the depot's own authority, whoever brings them, and passes them on until the roster has them. Only the
+ * roster's book ends one.
+ */
+public final class HoldKeeper {
+    private static final int ASK_TICKS = 20;
+    private static final int FIRST_SPREAD_TICKS = 50;
+    private static final int SPREAD_TICKS = 200;
+
+    private final GroupContext<DepotRecord> context;
+    private final DepotState state;
+    private final DepotHolds holds;
+    private final HostSessions hosts;
+    private final HoldReports reports;
+    private final Consumer<Resident> review;
+    private boolean learning;
+    private boolean reviewedAll;
+    private long ticks;
+    private long askAt;
+    private long spreadAt = FIRST_SPREAD_TICKS;
+
+    /** {@code review} has an agent's commands looked at once the present record has been applied. */
+    public HoldKeeper(
+            GroupContext<DepotRecord> context, DepotState state, HostSessions hosts, Consumer<Resident> review) {
+        this.context = context;
+        this.state = state;
+        this.holds = state.holds;
+        this.hosts = hosts;
+        this.review = review;
+        this.reports = new HoldReports(context, state, hosts);
+        this.reviewedAll = holds.version() != 0;
+    }
+
+    public void call(Identity caller, HoldRequest request, Consumer<Answer> reply) {
+        try {
+            switch (request) {
+                case HoldRequest.Place place ->
+                    place(place.hold(caller.name(), context.env().micros()), reply);
+                case HoldRequest.Read(String id) -> context.confirm(() -> reply.accept(reports.standing(id)));
+                case HoldRequest.Release _, HoldRequest.Recall _ ->
+                    throw new IllegalArgumentException("only the roster releases a hold");
+            }
+        } catch (HopmailException refusal) {
+            reply.accept(new ServerAnswer.Refused(refusal.problem(), String.valueOf(refusal.getMessage())));
+        } catch (IllegalArgumentException breach) {
+            reply.accept(new ServerAnswer.Refused(Problem.INVALID, String.valueOf(breach.getMessage())));
+        }
+    }
+
+    private void place(Hold hold, Consumer<Answer> reply) {
+        holds.book.admit(hold);
+        Runnable answer = () -> reply.accept(reports.standing(hold.id()));
+        if (holds.book.lacks(hold)) {
+            adopt(List.of(hold));
+            context.afterCommit(answer);
+        } else {
+            context.confirm(answer);
+        }
+    }
+
+    /** Proposes those that are new to it. */
+    public void adopt(List<Hold> heard) {
+        List<Hold> news = heard.stream().filter(holds.book::lacks).toList();
+        if (!news.isEmpty()) {
+            context.propose(new DepotRecord.PlaceHolds(news));
+        }
+    }
+
+    /** A backup may be older than the holds that a host has kept. In any other era a host's word adds none. */
+    public void offered(HostFrame.Offer offer) {
+        if (context.topology().map().statedEra().restored()) {
+            adopt(offer.earlierHolds());
+        }
+    }
+
+    public void learn(HoldFrame.Book book) {
+        if (learning || book.version() < holds.version()) {
+            return;
+        }
+        Set<String> ids = book.holds().stream().map(Hold::id).collect(Collectors.toSet());
+        Stream<String> gone = holds.book.active().all().stream()
+                .filter(hold -> holds.isListed(hold) && !ids.contains(hold.id()))
+                .map(Hold::id);
+        List<String> released = Stream.concat(gone, book.released().stream())
+                .filter(id -> !holds.book.wasReleased(id))
+                .distinct()
+                .toList();
+        List<Hold> listed =
+                book.holds().stream().filter(hold -> !holds.isListed(hold)).toList();
+        if (book.version() > holds.version() || !released.isEmpty() || !listed.isEmpty()) {
+            learning = true;
+            context.propose(new DepotRecord.LearnHolds(book.version(), listed, released));
+            context.afterCommit(() -> {
+                learning = false;
+                ask();
+            });
+        }
+    }
+
+    public void ask() {
+        askAt = ticks + ASK_TICKS;
+        if (!learning && isInUse()) {
+            context.tellRoster(new HoldFrame.Ask(holds.version(), holds.unlisted()));
+        }
+    }
+
+    /** A book from before that would lack the holds that were placed while no client asked this depot. */
+    private boolean isInUse() {
+        ClusterMap.Group own = context.topology().group(context.group());
+        return own != null && !own.unused();
+    }
+
+    /** A record has been applied. */
+    public void changed(List<Hold> placed, List<Hold> released) {
+        if (!placed.isEmpty() || !released.isEmpty()) {
+            reports.changed(placed, released);
+            hosts.sessions().forEach(session -> session.holds.changed(placed, released));
+        }
+        if (!placed.isEmpty() || !reviewedAll) {
+            reviewedAll = holds.version() != 0;
+            for (Resident agent : state.totals.directory.unusual()) {
+                if (agent.effects.size() > 0) {
+                    review.accept(agent);
+                }
+            }
+        }
+    }
+
+    public void shipped(Parcel parcel) {
+        reports.shipped(parcel);
+    }
+
+    public void tick() {
+        ticks++;
+        boolean unheard = holds.version() == 0 && context.env().levels().has(Feature.HOLDS);
+        if ((unheard || holds.hasUnlisted()) && ticks >= askAt) {
+            ask();
+        }
+        if (!holds.hasUnlisted()) {
+            spreadAt = ticks + FIRST_SPREAD_TICKS;
+        } else if (ticks >= spreadAt) {
+            spreadAt = ticks + SPREAD_TICKS;
+            HoldFrame spread = new HoldFrame.Spread(holds.unlisted());
+            context.topology().usedDepots().stream()
+                    .filter(depot -> depot != context.group() && context.hasRoom(depot))
+                    .forEach(depot -> context.send(depot, spread));
+        }
+    }
+}

@@ -1,0 +1,183 @@
+package dev.hopmail.core.depot.leader.hold;
+
+import dev.hopmail.client.Hold;
+import dev.hopmail.client.HoldStatus;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.depot.leader.host.AgentSession;
+import dev.hopmail.core.depot.leader.host.HostSession;
+import dev.hopmail.core.depot.leader.host.HostSessions;
+import dev.hopmail.core.depot.state.AgentImage;
+import dev.hopmail.core.depot.state.DepotRecord;
+import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.depot.state.Effects;
+import dev.hopmail.core.depot.state.Holders;
+import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.hold.HoldAnswer;
+import dev.hopmail.core.hold.HoldSet;
+import dev.hopmail.core.parcel.Parcel;
+import dev.hopmail.core.uplink.Action;
+import dev.hopmail.core.uplink.Lease;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Says where a depot has put its holds in force. It speaks for the leases that the depot has given: each one from before a
+ * hold's commit began before this leader knew of that commit, and no later one is taken without the hold.
+ */
+final class HoldReports {
+    private static final long LONGEST_LEASE_NANOS = Lease.outlastedNanos(Lease.MOST_EXTENSIONS);
+
+    /** A command with an attempt that may still land, whose agent came to this leader or left it at that time. */
+    private record Open(String agent, Effects.Pending effect, long sinceNanos) {
+        static Stream<Open> among(String agent, Stream<Effects.Pending> effects, long sinceNanos) {
+            return effects.filter(effect -> !effect.act().read() && effect.mayStillLand())
+                    .map(effect -> new Open(agent, effect, sinceNanos));
+        }
+
+        static Stream<Open> in(Parcel parcel, long sinceNanos) {
+            return parcel.cargo() instanceof AgentImage agent
+                    ? among(agent.name(), agent.effects().pending().stream(), sinceNanos)
+                    : Stream.empty();
+        }
+
+        String id() {
+            return effect.act().id(agent, effect.number());
+        }
+    }
+
+    private final GroupContext<DepotRecord> context;
+    private final DepotState state;
+    private final HostSessions hosts;
+    private final long ledNanos;
+    private final Map<String, Long> committedNanos = new HashMap<>();
+
+    /** By id, oldest first. Depots are asked at different moments, so an agent on the move could be seen by neither. */
+    private final SequencedMap<String, Open> departed = new LinkedHashMap<>();
+
+    HoldReports(GroupContext<DepotRecord> context, DepotState state, HostSessions hosts) {
+        this.context = context;
+        this.state = state;
+        this.hosts = hosts;
+        this.ledNanos = context.env().nanos();
+    }
+
+    void changed(List<Hold> placed, List<Hold> released) {
+        released.forEach(hold -> committedNanos.remove(hold.id()));
+        placed.forEach(hold -> committedNanos.put(hold.id(), context.env().nanos()));
+    }
+
+    void shipped(Parcel parcel) {
+        forgetDeparted();
+        Open.in(parcel, context.env().nanos()).forEach(open -> departed.putLast(open.id(), open));
+    }
+
+    private void forgetDeparted() {
+        while (!departed.isEmpty()
+                && context.env().nanos() - departed.firstEntry().getValue().sinceNanos() > LONGEST_LEASE_NANOS) {
+            departed.pollFirstEntry();
+        }
+    }
+
+    /** About that hold, or about all for an empty id. */
+    HoldAnswer.Standing standing(String id) {
+        HoldSet asked = state.holds.book.active().only(id);
+        List<Open> open = asked.isEmpty() ? List.of() : open();
+        long now = context.env().nanos();
+        Topology topology = context.topology();
+        long newestMap =
+                state.cededHosts.values().stream().reduce(topology.map().version(), Math::max);
+        return new HoldAnswer.Standing(
+                asked.all().stream()
+                        .map(hold -> new HoldAnswer.Aged(
+                                hold, (now - committedNanos.getOrDefault(hold.id(), ledNanos)) / 1_000))
+                        .toList(),
+                asked.isEmpty() ? Map.of() : waitMicros(asked, open),
+                open.stream()
+                        .flatMap(HoldReports::attemptsOf)
+                        .filter(attempt -> covers(asked, attempt.host(), attempt.device()))
+                        .distinct()
+                        .toList(),
+                newestMap,
+                topology.usedDepots());
+    }
+
+    private List<Open> open() {
+        forgetDeparted();
+        List<Open> open = new ArrayList<>();
+        for (Resident agent : state.totals.directory.unusual()) {
+            Open.among(agent.name, agent.effects.all(), AgentSession.of(agent).sinceNanos)
+                    .forEach(open::add);
+        }
+        state.outbound.parcels().forEach(parcel -> Open.in(parcel, ledNanos).forEach(open::add));
+        departed.values().stream()
+                .filter(each -> state.agent(each.agent()) == null)
+                .forEach(open::add);
+        return open;
+    }
+
+    private boolean covers(HoldSet holds, String host, String device) {
+        return holds.on(device).anyMatch(hold -> context.topology().mayCover(hold.scope(), host));
+    }
+
+    private Map<String, Long> waitMicros(HoldSet asked, List<Open> open) {
+        Map<String, Long> waits = new TreeMap<>();
+        for (ClusterMap.Host host : context.topology().districtAndLeavers(context.group())) {
+            HostSession session = hosts.find(host.name());
+            if (session == null || !session.holds.inStep()) {
+                waits.put(host.name(), Lease.outlastedNanos(0) / 1_000);
+            }
+        }
+        for (Open each : open) {
+            Effects.Attempts attempts = each.effect().attempts();
+            Holders.Holder holder = attempts.holders().latest();
+            if (holder != null
+                    && covers(asked, holder.host(), each.effect().act().device())
+                    && !hasSynced(holder)) {
+                long lease = Lease.outlastedNanos(attempts.putOffBefore());
+                // Its lease may be from another depot, which had the agent until then.
+                boolean inherited = context.env().nanos() - each.sinceNanos() <= lease;
+                waits.merge(holder.host(), inherited ? Long.MAX_VALUE : lease / 1_000, Math::max);
+            }
+        }
+        return waits;
+    }
+
+    /** Another process under its host's name cannot speak for it. */
+    private boolean hasSynced(Holders.Holder holder) {
+        HostSession session = hosts.find(holder.host());
+        return session != null && session.holds.inStep() && session.boot() == holder.boot();
+    }
+
+    private static Stream<HoldStatus.OpenAttempt> attemptsOf(Open open) {
+        Holders holders = open.effect().attempts().holders();
+        Holders.Holder latest = holders.latest();
+        List<HoldStatus.OpenAttempt> attempts = new ArrayList<>();
+        if (latest != null) {
+            attempts.add(attempt(open, latest.host(), "it is under way"));
+        }
+        for (Holders.Holder lost : holders.open()) {
+            attempts.add(attempt(
+                    open,
+                    lost.equals(Holders.UNRECORDED) ? open.effect().act().host() : lost.host(),
+                    "its host never answered, and may only be frozen"));
+        }
+        if (attempts.isEmpty() || (holders.open().isEmpty() && open.effect().uncertain())) {
+            attempts.add(attempt(
+                    open, open.effect().act().host(), "it got no final answer, and may wait in a proxy or gateway"));
+        }
+        return attempts.stream();
+    }
+
+    private static HoldStatus.OpenAttempt attempt(Open open, String host, String why) {
+        Action.Act act = open.effect().act();
+        return new HoldStatus.OpenAttempt(open.agent(), open.id(), host, act.connector(), act.device(), why);
+    }
+}

@@ -1,0 +1,45 @@
+package dev.hopmail.core.hold;
+
+import dev.hopmail.client.Hold;
+import dev.hopmail.core.codec.Since;
+import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.node.Frame;
+import java.util.List;
+
+/** What the roster's and the depots' leaders say to each other about holds. Each may be lost, repeated or late. */
+public sealed interface HoldFrame extends Frame {
+    /**
+     * From a depot to the roster, which takes the holds that are new to it and answers with a {@link Book}.
+     *
+     * @param version that of the last book that the depot has committed, or 0
+     * @param unlisted its holds that no book has had
+     */
+    @Tag(200)
+    @Since(8)
+    record Ask(long version, List<Hold> unlisted) implements HoldFrame {}
+
+    /** All the roster's holds. {@code released} has the latest ids, and any that the depot has asked about. */
+    @Tag(201)
+    @Since(8)
+    record Book(long version, List<Hold> holds, List<String> released) implements HoldFrame {}
+
+    /** From the roster, until the depot has asked with the present version. */
+    @Tag(202)
+    @Since(8)
+    record Changed() implements HoldFrame, Control {}
+
+    /** From a depot to the others, while the roster has not taken those holds. */
+    @Tag(203)
+    @Since(8)
+    record Spread(List<Hold> holds) implements HoldFrame {}
+
+    /** From their agents' depot, to each that may release another command to one of their devices. */
+    @Tag(204)
+    @Since(8)
+    record Unknown(List<UnknownOutcome> outcomes) implements HoldFrame {}
+
+    /** The command with that id has a known outcome now. */
+    @Tag(205)
+    @Since(8)
+    record Resolved(String id) implements HoldFrame, Control {}
+}

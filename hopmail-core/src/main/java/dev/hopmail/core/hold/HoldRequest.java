@@ -1,0 +1,90 @@
+package dev.hopmail.core.hold;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.api.Payload;
+import dev.hopmail.client.Hold;
+import dev.hopmail.client.HoldScope;
+import dev.hopmail.core.call.Request;
+import dev.hopmail.core.codec.Since;
+import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.mail.Digests;
+import dev.hopmail.core.node.Identity;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** What clients ask about holds. Each is safe to repeat, and is answered with {@link HoldAnswer.Standing}. */
+public sealed interface HoldRequest extends Request {
+    /** The one place that says who may place, release and list holds. */
+    @Override
+    default Identity.Role needs() {
+        return switch (this) {
+            case Place _, Release _, Recall _ -> Identity.Role.ADMIN;
+            case Read _ -> Identity.Role.READ;
+        };
+    }
+
+    /**
+     * To the roster and to each depot, which commits it by itself.
+     *
+     * @param key makes the hold's id, with the rest. So every group gives it the same one, and no id has two meanings
+     * @param person empty for the caller
+     */
+    @Tag(200)
+    @Since(8)
+    record Place(String key, HoldScope scope, String person, String reason) implements HoldRequest {
+        /** Throws {@link IllegalArgumentException} if it is past a limit. */
+        public Hold hold(String caller, long micros) {
+            return checked(new Hold(
+                    id(),
+                    scope,
+                    person.isEmpty() ? caller : person,
+                    reason,
+                    caller,
+                    Instant.EPOCH.plus(micros, ChronoUnit.MICROS)));
+        }
+
+        public String id() {
+            String all = String.join("\n", key, scope.region(), scope.host(), scope.device(), person, reason);
+            long digest = Digests.ofBytes(new Payload("", all.getBytes(StandardCharsets.UTF_8)));
+            return "h-" + HexFormat.of().toHexDigits(digest, 12);
+        }
+    }
+
+    /** To the roster. */
+    @Tag(201)
+    @Since(8)
+    record Release(String id) implements HoldRequest {}
+
+    /** To the roster or a depot, about one hold, or about all for an empty id. */
+    @Tag(202)
+    @Since(8)
+    record Read(String id) implements HoldRequest {}
+
+    /** From a restore to any member, which needs no leader to say what it has. Answered with {@link HoldAnswer.Known}. */
+    @Tag(203)
+    @Since(8)
+    record Recall() implements HoldRequest {}
+
+    /** Gives it back, or throws {@link IllegalArgumentException} if it is past a limit. */
+    static Hold checked(Hold hold) {
+        HoldScope scope = hold.scope();
+        Stream.of(hold.id(), hold.caller(), scope.region(), scope.host(), scope.device())
+                .filter(name -> !name.isEmpty())
+                .forEach(name -> Limits.checkText("a hold's device, host or region", name));
+        for (String text : List.of(hold.person(), hold.reason())) {
+            if (text.isBlank()
+                    || text.length() > Hold.TEXT_CHARS
+                    || text.codePoints()
+                            .anyMatch(point ->
+                                    Character.isISOControl(point) || Character.getType(point) == Character.SURROGATE)) {
+                throw new IllegalArgumentException(
+                        "a hold needs a person and a reason, each one line of 1 to " + Hold.TEXT_CHARS + " characters");
+            }
+        }
+        return hold;
+    }
+}

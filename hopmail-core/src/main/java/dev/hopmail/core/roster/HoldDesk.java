@@ -1,0 +1,161 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.client.Hold;
+import dev.hopmail.client.HoldScope;
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.Answer;
+import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.hold.HoldAnswer;
+import dev.hopmail.core.hold.HoldBook;
+import dev.hopmail.core.hold.HoldFrame;
+import dev.hopmail.core.hold.HoldRequest;
+import dev.hopmail.core.roster.state.RosterHolds;
+import dev.hopmail.core.roster.state.RosterRecord;
+import dev.hopmail.core.roster.state.RosterState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** What the roster's leader does about holds: it takes them from clients and depots, releases them, and tells the depots. */
+final class HoldDesk {
+    private static final long REMIND_NANOS = 250_000_000;
+    private static final int RELEASES_TOLD = 256;
+
+    private final GroupContext<RosterRecord> context;
+
+    /** By depot, the version that it has committed. */
+    private final Map<Integer, Long> copied = new HashMap<>();
+
+    private long toldVersion;
+    private long toldNanos;
+
+    HoldDesk(GroupContext<RosterRecord> context) {
+        this.context = context;
+    }
+
+    static Supplier<Answer> decide(Decision decision, HoldRequest request) {
+        String id = switch (request) {
+            case HoldRequest.Place place -> {
+                Hold hold = place.hold(decision.caller, decision.micros);
+                decision.state.holds.book.admit(hold);
+                adopt(decision, List.of(hold));
+                yield hold.id();
+            }
+            case HoldRequest.Release release -> {
+                release(decision, release.id());
+                yield release.id();
+            }
+            case HoldRequest.Read read -> read.id();
+            case HoldRequest.Recall _ -> throw new IllegalStateException("each member answers for itself");
+        };
+        RosterState state = decision.state;
+        return () -> new HoldAnswer.Standing(
+                state.holds.book.active().only(id).all().stream()
+                        .map(hold -> new HoldAnswer.Aged(hold, 0))
+                        .toList(),
+                Map.of(),
+                List.of(),
+                state.version(),
+                state.founded() ? state.topology().usedDepots() : List.of());
+    }
+
+    /** Takes those that are new to it. The audit trail names whoever placed each, wherever that was. */
+    static void adopt(Decision decision, List<Hold> heard) {
+        RosterHolds holds = decision.state.holds;
+        List<Hold> news = heard.stream().filter(holds.book::lacks).toList();
+        if (!news.isEmpty()) {
+            decision.records.add(holds.next(news, List.of()));
+        }
+        for (Hold hold : news) {
+            Decision own = decision.forCaller(hold.caller());
+            own.audit("hold", hold.id(), describe(hold));
+            decision.records.addAll(own.records);
+        }
+    }
+
+    private static void release(Decision decision, String id) {
+        RosterHolds holds = decision.state.holds;
+        Hold hold = holds.book.active().get(Limits.checkText("a hold's", id));
+        if (hold != null) {
+            decision.records.add(holds.next(List.of(), List.of(id)));
+            decision.audit("release hold", id, describe(hold));
+        } else if (!holds.book.wasReleased(id)) {
+            throw new HopmailException(
+                    Problem.CONFLICT, "the roster has no hold " + id + "; \"hopmail hold list\" shows those there are");
+        }
+    }
+
+    private static String describe(Hold hold) {
+        return "on " + hold.scope().label() + ", for " + hold.person() + ": " + hold.reason();
+    }
+
+    /** A hold on a host or region stays where it is, so a device must not be rewired from under one. */
+    static void requireStillHeld(RosterState state, String device, String from, String to) {
+        Topology topology = state.topology();
+        Optional<Hold> left = state.holds
+                .book
+                .active()
+                .on(device)
+                .filter(hold -> !from.isEmpty() && topology.mayCover(hold.scope(), from))
+                .filter(hold -> to.isEmpty() ? hold.scope().namesPlace() : !topology.mayCover(hold.scope(), to))
+                .findFirst();
+        if (left.isPresent()
+                && state.holds
+                        .book
+                        .active()
+                        .on(device)
+                        .allMatch(hold -> hold.scope().namesPlace())) {
+            throw new HopmailException(
+                    Problem.CONFLICT,
+                    left.get().label() + " covers " + device + " only while " + from
+                            + " has it. Hold the device itself first: hopmail hold add --device " + device);
+        }
+    }
+
+    /** Says whether the depot needs a {@link #book}. */
+    boolean asked(RosterState state, int depot, HoldFrame.Ask ask) {
+        copied.put(depot, ask.version());
+        return ask.version() != state.holds.version() || !ask.unlisted().isEmpty();
+    }
+
+    static HoldFrame.Book book(RosterState state, HoldFrame.Ask ask) {
+        HoldBook book = state.holds.book;
+        Stream<String> ended = ask.unlisted().stream().map(Hold::id).filter(book::wasReleased);
+        return new HoldFrame.Book(
+                state.holds.version(),
+                book.active().all(),
+                Stream.concat(ended, book.lastReleased(RELEASES_TOLD).stream()).toList());
+    }
+
+    static void addAlerts(RosterState state, List<DepotStatus.Alert> alerts) {
+        state.holds
+                .book
+                .active()
+                .on("")
+                .filter(hold -> hold.scope().equals(HoldScope.EVERYTHING))
+                .findFirst()
+                .ifPresent(stop -> alerts.add(new DepotStatus.Alert(
+                        "switching-stopped",
+                        stop.id(),
+                        "no command is sent, because of " + stop.label() + ". See: hopmail hold list")));
+    }
+
+    void tick(RosterState state) {
+        long version = state.holds.version();
+        long now = context.env().nanos();
+        if (state.holds.everChanged() && (version != toldVersion || now - toldNanos >= REMIND_NANOS)) {
+            toldVersion = version;
+            toldNanos = now;
+            state.topology().usedDepots().stream()
+                    .filter(depot -> copied.getOrDefault(depot, 0L) != version)
+                    .forEach(depot -> context.tellMembers(depot, new HoldFrame.Changed()));
+        }
+    }
+}

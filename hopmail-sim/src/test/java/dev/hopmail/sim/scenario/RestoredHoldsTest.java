@@ -1,0 +1,98 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.api.Outcome;
+import dev.hopmail.client.Hold;
+import dev.hopmail.client.HoldScope;
+import dev.hopmail.client.HoldStatus;
+import dev.hopmail.core.lock.Lock;
+import dev.hopmail.core.lock.Target;
+import dev.hopmail.core.restore.Plan;
+import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.sim.cluster.SimRestore;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A backup may be older than a hold. */
+class RestoredHoldsTest extends HeldGrid {
+    private void restoreUnreviewed(Backup backup) {
+        SimRestore restore = new SimRestore(grid.cluster);
+        Backup.tellClients(grid.cluster, restore.runUnreviewed(restore.plan(backup.remains())));
+        settle();
+    }
+
+    private List<String> ids() {
+        return holds().stream().map(status -> status.hold().id()).toList();
+    }
+
+    private void review() {
+        grid.await(grid.client.releaseHold(Hold.RESTORE));
+    }
+
+    @Test
+    void eachRestoreStopsAllSwitchingUntilItIsReviewed() {
+        for (int restores = 0; restores < 2; restores++) {
+            restoreUnreviewed(new Backup(grid.cluster));
+
+            assertStopped(closeAt("host-1"), Hold.RESTORE);
+            review();
+            assertThat(closeAt("host-1").status()).isEqualTo(Outcome.Status.CONFIRMED);
+        }
+    }
+
+    @Test
+    void aLockStillWithholdsAndCountsARepeatUnderTheStop() {
+        restoreUnreviewed(loseATrip());
+        grid.outcomes.clear();
+
+        tripAgain();
+
+        assertThat(grid.statuses()).containsExactly(Outcome.Status.UNKNOWN);
+        assertThat(listing().locks()).singleElement().matches(Lock::balanced);
+    }
+
+    @Test
+    void itKeepsWhatOnlyTheServersKnow() {
+        HoldStatus ended = hold(HoldScope.ofHost("host-2"));
+        Backup backup = new Backup(grid.cluster);
+        release(ended);
+        var _ = drop(frame -> frame instanceof DepotFrame.HoldsChanged);
+        HoldStatus later = hold(TIE);
+        grid.cluster.hosts().forEach(host -> host.machine().kill());
+
+        restoreUnreviewed(backup);
+
+        assertThat(ids()).containsExactly(later.hold().id(), Hold.RESTORE);
+    }
+
+    @Test
+    void itKeepsWhatOnlyTheDiskOfAHostKnowsThoughThatReturnsAfterTheReview() {
+        Backup backup = new Backup(grid.cluster);
+        HoldStatus later = hold(HoldScope.ofHost("host-2"));
+        grid.kill("host-2");
+        emptyServers();
+
+        restoreUnreviewed(backup);
+        grid.await(grid.client.releaseHold(Hold.RESTORE));
+        assertThat(ids()).isEmpty();
+        grid.restart("host-2");
+        grid.runSeconds(8);
+        unlock(Target.ALL, true);
+
+        assertThat(ids()).containsExactly(later.hold().id());
+        assertStopped(closeAt("host-2"), later.hold().id());
+    }
+
+    @Test
+    void itGivesUpIfAHoldIsPlacedMeanwhile() {
+        SimRestore restore = new SimRestore(grid.cluster);
+        Plan plan = restore.plan(new Backup(grid.cluster).remains());
+        HoldStatus later = hold(TIE);
+
+        assertThatThrownBy(restore.restorer(plan)::stage).hasMessageContaining("a hold has been placed");
+        grid.runSeconds(8);
+        assertStopped(closeAt("host-1"), later.hold().id());
+    }
+}
