@@ -4,6 +4,7 @@ from .client import Broadcast, Client
 from .errors import DeadLetters, FeedBreak, HopmailError, Unsettled
 from .feeds import FeedPage, FeedRecord
 from .filters import Filter
+from .holds import Hold
 from .messages import Json, Message
 from .sender import Receipt, Sender
 from .source import Gap, Record, Source
@@ -17,6 +18,7 @@ __all__ = [
     "FeedRecord",
     "Filter",
     "Gap",
+    "Hold",
     "HopmailError",
     "Json",
     "Message",

@@ -11,6 +11,7 @@ from typing import Any
 from .errors import FeedBreak, HopmailError
 from .feeds import FeedPage, page_of
 from .filters import Filter, conditions, require_filled
+from .holds import Hold, hold_of
 from .messages import Json, encode, fields_of, value_in
 from .sender import Sender
 from .source import Source
@@ -19,6 +20,7 @@ from .transport import Transport, quote, with_query
 NAME_CHARS = 200
 POLL_SECONDS = 0.2
 FOLLOW_WAIT_SECONDS = 10
+HOLD_WAIT_SECONDS = 5
 # A cursor grows with each restore, and proxies refuse a URL of over 8 KiB.
 URL_CURSOR_CHARS = 4_000
 
@@ -125,6 +127,24 @@ class Client:
 
     def broadcast_status(self, id: str) -> Broadcast:
         return _broadcast(self._transport.call("GET", f"/v1/broadcasts/{quote(id)}"))
+
+    def hold(self, reason: str, *, device: str | None = None, host: str | None = None, region: str | None = None,
+             everything: bool = False, person: str | None = None) -> Hold:
+        """Has the commands that match each name refused, until the hold is released. It needs the admin role.
+
+        It returns once the hold is in force, or after 5 s, so look at `in_force`.
+        """
+        body = {"device": device, "host": host, "region": region, "all": everything, "person": person, "reason": reason}
+        return hold_of(self._transport.call(
+            "POST", "/v1/holds", encode(body), {"Idempotency-Key": uuid.uuid4().hex}, wait=HOLD_WAIT_SECONDS))
+
+    def holds(self) -> list[Hold]:
+        return [hold_of(status) for status in self._transport.call("GET", "/v1/holds")["holds"]]
+
+    def release_hold(self, id: str) -> list[int]:
+        """Ends a hold. Gives the depots that have yet to confirm that, and may refuse commands meanwhile."""
+        require_filled({"id": id})
+        return list(self._transport.call("DELETE", f"/v1/holds/{quote(id)}")["depotsUnconfirmed"])
 
     def feed(self, name: str, after: str = "start", *, topic: str | None = None, agent: str | None = None,
              prefix: str | None = None, device: str | None = None, limit: int = 1_000, wait: int = 0) -> FeedPage:

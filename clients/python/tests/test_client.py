@@ -120,6 +120,21 @@ class ClientTest(unittest.TestCase):
         self.assertIsNot(self.requests[1].server, self.requests[2].server)
         self.assertIsNot(self.requests[2].server, self.requests[3].server)
 
+    def test_a_hold_is_repeated_under_one_key_and_says_that_it_is_pending(self):
+        scope = {"device": "tie", "host": "", "region": ""}
+        pending = {"hold": {"id": "h-1", "scope": scope, "person": "Ana", "reason": "work", "placed": "now"},
+                   "inForce": False, "pendingHosts": ["sub-7"], "depotsLacking": [], "rosterHasIt": True,
+                   "attempts": []}
+        self.answers = [HANG_UP, (202, pending), (200, {"holds": [pending]}), (200, {"depotsUnconfirmed": [3]})]
+
+        hold = self.client.hold("work", device="tie", person="Ana")
+
+        self.assertEqual((hold.device, hold.in_force, hold.pending_hosts), ("tie", False, ["sub-7"]))
+        self.assertEqual(len({request.headers["Idempotency-Key"] for request in self.requests}), 1)
+        self.assertEqual(self.client.holds(), [hold])
+        self.assertEqual(self.client.release_hold(hold.id), [3])
+        self.assertEqual((self.requests[-1].command, self.requests[-1].path), ("DELETE", "/v1/holds/h-1"))
+
     def test_an_opening_takes_a_lane_over_under_one_key(self):
         self.answers = [refusal(428, "tag-required", etag='"old"'), HANG_UP, OPENED]
 

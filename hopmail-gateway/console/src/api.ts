@@ -46,7 +46,7 @@ export async function call<T>(
   method: string,
   path: string,
   body?: object | string,
-  { tag = "", patienceMillis = PATIENCE_MILLIS } = {},
+  { tag = "", key = "", patienceMillis = PATIENCE_MILLIS } = {},
 ): Promise<T> {
   const token = localStorage.getItem(TOKEN);
   const read = method === "GET";
@@ -56,7 +56,11 @@ export async function call<T>(
   };
   const response = await fetch(path, {
     method,
-    headers: { ...(token && { Authorization: `Bearer ${token}` }), ...(tag && { "If-Match": tag }) },
+    headers: {
+      ...(token && { Authorization: `Bearer ${token}` }),
+      ...(tag && { "If-Match": tag }),
+      ...(key && { "Idempotency-Key": key }),
+    },
     body: typeof body === "object" ? JSON.stringify(body) : body,
     signal: AbortSignal.timeout(patienceMillis),
   }).catch(unanswered);

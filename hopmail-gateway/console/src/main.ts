@@ -9,6 +9,7 @@ import { agentsPage } from "./pages/agents";
 import { clusterPage } from "./pages/cluster";
 import { feedsPage } from "./pages/feeds";
 import { auditPage, eventsPage } from "./pages/history";
+import { holdsPage, stopButton } from "./pages/holds";
 import { hostsPage } from "./pages/hosts";
 import { locksPage } from "./pages/locks";
 import { overviewPage } from "./pages/overview";
@@ -19,12 +20,13 @@ const PAGES = new Map<string, Page>([
   ["agent", agentPage],
   ["cluster", clusterPage],
   ["hosts", hostsPage],
+  ["holds", holdsPage],
   ["locks", locksPage],
   ["history", feedsPage],
   ["events", eventsPage],
   ["audit", auditPage],
 ]);
-const TABS = ["overview", "agents", "hosts", "cluster", "locks", "history", "events", "audit"];
+const TABS = ["overview", "agents", "hosts", "cluster", "holds", "locks", "history", "events", "audit"];
 const CAUSES: Record<Cause, { badge: string; banner: string }> = {
   "sign-in": { badge: "Signed out", banner: "You are signed out" },
   connection: { badge: "Not connected", banner: "This page has lost its connection" },
@@ -65,7 +67,7 @@ function start(caller: Caller): void {
   const banner = el("div", { className: "banner", role: "alert" });
   const main = el("main");
   const who = el("div", "caller", caller.name, badge("role", caller.role));
-  fill(document.body, el("header", "", brand(), cluster, tabs, searchBox(), who), banner, main);
+  fill(document.body, el("header", "", brand(), cluster, tabs, searchBox(), stopButton(caller), who), banner, main);
 
   const feed: Feed = new Feed((trouble) => {
     banner.textContent = trouble && `${CAUSES[feed.cause].banner}, so what you see is out of date. ${trouble}`;

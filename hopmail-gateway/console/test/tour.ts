@@ -563,6 +563,39 @@ async function neverTakesANewMessageForAnOldOne(): Promise<void> {
   await see(/\[\s*1,\s*2,\s*1,\s*3,\s*2,\s*3\s*]/, card("State"));
 }
 
+async function stopsEverythingWithOneConfirmedClick(): Promise<void> {
+  await tab("overview");
+  await button("Emergency stop").click();
+  await dialog.getByRole("button", { name: "Cancel" }).click();
+  await tab("holds");
+  await see("Nothing is held");
+
+  await act("Emergency stop", {}, "The hold on everything is in force");
+  await see("In force", "main");
+  await see("emergency stop", "main");
+  await act("Release");
+  await see("Nothing is held");
+}
+
+async function holdsADevice(): Promise<void> {
+  await tab("holds");
+  await act("Add a hold", { Reason: "no scope" }, "Name a device, a host or a region. To hold everything");
+  await act("Add a hold", { Host: "nowhere", Reason: "a slip" }, "no host named nowhere");
+  await act("Add a hold", { Device: "tie", Person: "Ana", Reason: "<b>permit</b>" }, "device tie is in force");
+  await see("<b>permit</b>", "main");
+  await alter<{ holds: { inForce: boolean; pendingHosts: string[] }[] }>("**/v1/holds", ({ holds }) => {
+    for (const hold of holds) {
+      Object.assign(hold, { inForce: false, pendingHosts: ["host-2"] });
+    }
+  });
+  await see("It waits for 1 host: host-2.");
+  await see("Pending", "main");
+  await shoot("holds");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await act("Release");
+  await see("Nothing is held");
+}
+
 async function neverCallsALockedClusterFree(): Promise<void> {
   await tab("locks");
   await see("Nothing is locked");
@@ -693,6 +726,8 @@ try {
     givesOneVerdictOnAnUnsentMessage,
     neverTakesANewMessageForAnOldOne,
     keepsANoteForEachBrokenFeed,
+    stopsEverythingWithOneConfirmedClick,
+    holdsADevice,
     neverCallsALockedClusterFree,
     showsWhatIsKeptAfterAGap,
     keepsAndForgivesSearches,

@@ -71,6 +71,9 @@ function alertList({ alerts, alertCount, servers }: Status): HTMLElement[] {
 }
 
 function subjectLink({ kind, subject }: Alert, servers: Server[]): HTMLElement {
+  if (kind === "switching-stopped") {
+    return el("a", { href: href("holds") }, subject);
+  }
   if (kind === "device-locked") {
     return el("a", { href: href("locks") }, subject);
   }

@@ -15,6 +15,9 @@ import dev.hopmail.client.Client;
 import dev.hopmail.client.FeedPage;
 import dev.hopmail.client.FeedQuery;
 import dev.hopmail.client.FeedRecord;
+import dev.hopmail.client.Hold;
+import dev.hopmail.client.HoldScope;
+import dev.hopmail.client.HoldStatus;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.client.Sender;
 import dev.hopmail.client.Source;
@@ -224,6 +227,21 @@ public final class TestCluster {
             records.addAll(page.records());
         }
         return records;
+    }
+
+    /** Puts devices off limits, and returns once that is in force. */
+    public Hold hold(HoldScope scope, String reason) {
+        HoldStatus status = await(client().hold(scope, "", reason));
+        if (!status.inForce()) {
+            throw new AssertionError("the hold is still pending at " + status.pendingHosts());
+        }
+        settle();
+        return status.hold();
+    }
+
+    public void release(Hold hold) {
+        await(client().releaseHold(hold.id()));
+        settle();
     }
 
     public AgentState read(String agent) {

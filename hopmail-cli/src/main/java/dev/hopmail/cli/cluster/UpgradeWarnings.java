@@ -12,10 +12,15 @@ final class UpgradeWarnings {
 
     static List<String> of(Operator operator) {
         List<String> warnings = new ArrayList<>();
-        operator.status().alerts().stream()
+        var alerts = operator.status().alerts();
+        alerts.stream()
                 .filter(alert -> alert.kind().equals("clock-skew"))
                 .forEach(alert -> warnings.add("Mend the clock of " + alert.subject() + ": " + alert.detail()
                         + ". Until you finalise, a fast host ends every command's deadline early"));
+        alerts.stream()
+                .filter(alert -> alert.kind().equals("unknown-effect"))
+                .forEach(alert -> warnings.add("Resolve the unknown outcome of " + alert.subject()
+                        + ". Once you finalise, other agents' commands to its device are refused until you do"));
         try {
             warnings.addAll(Bundles.warningsOfActive(operator));
         } catch (HopmailException e) {

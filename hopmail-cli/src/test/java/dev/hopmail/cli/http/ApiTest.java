@@ -305,6 +305,34 @@ class ApiTest {
     }
 
     @Test
+    void anAdminPlacesListsAndReleasesAHold() throws Exception {
+        String body = "{'device':'tie','person':'Ana','reason':'permit 4711'}";
+        Caller.Answer placed =
+                admin.call("POST", "/v1/holds", body, "Idempotency-Key", "a").expect(200);
+        String id = placed.at("/hold/id");
+        admin.call("POST", "/v1/holds", body, "Idempotency-Key", "a").expect(200);
+        assertThat(placed.at("/inForce")).isEqualTo("true");
+        for (String slip : List.of(
+                "{'reason':'r'}",
+                "{'device':'','reason':'r'}",
+                "{'all':true,'device':'d','reason':'r'}",
+                "{'all':true}",
+                "{'all':true,'reason':''}")) {
+            admin.post("/v1/holds", slip).expect(400, "invalid");
+        }
+        admin.post("/v1/holds", "{'host':'nowhere','reason':'r'}").expect(422, "unknown-host");
+
+        Caller sender = as(Identity.Role.SEND, "no-holder");
+        sender.post("/v1/holds", body).expect(403);
+        sender.call("DELETE", "/v1/holds/" + id, "").expect(403);
+        assertThat(sender.get("/v1/holds").expect(200).json().findValuesAsString("id"))
+                .containsExactly(id);
+
+        admin.call("DELETE", "/v1/holds/" + id, "").expect(200);
+        assertThat(admin.get("/v1/holds").at("/holds")).isEqualTo("[]");
+    }
+
+    @Test
     void listingsArePagedInNameOrder() {
         List<String> names = List.of("page-a", "page-b", "page-c", "page-d");
         names.forEach(admin::meter);

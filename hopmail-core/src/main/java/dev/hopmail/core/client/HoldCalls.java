@@ -80,12 +80,11 @@ final class HoldCalls {
     }
 
     private boolean isPlaced() {
-        List<HoldStatus> statuses = tally().statuses();
-        boolean heardEnough = allHeard() || env.nanos() - beganNanos >= COURTESY_NANOS;
-        return heardEnough
-                && (statuses.isEmpty()
-                        ? !refusals.isEmpty()
-                        : statuses.getFirst().inForce() || (allHeard() && !refusals.isEmpty()));
+        if (allHeard() && !refusals.isEmpty() && answers.keySet().stream().allMatch(this::isSettled)) {
+            return true;
+        }
+        return (allHeard() || env.nanos() - beganNanos >= COURTESY_NANOS)
+                && tally().statuses().stream().anyMatch(HoldStatus::inForce);
     }
 
     private HoldStatus placed() {
@@ -185,7 +184,9 @@ final class HoldCalls {
     }
 
     private HopmailException failure(String consequence) {
+        // A halted group's refusal says nothing of what the silent ones have done.
         return refusals.values().stream()
+                .filter(refusal -> allHeard() || refusal.problem() != Problem.HALTED)
                 .findFirst()
                 .orElseGet(() -> new HopmailException(
                         Problem.TIMEOUT, "neither the roster nor any depot answered, so " + consequence));

@@ -26,6 +26,8 @@ import java.util.stream.Stream;
 /** What the roster's leader does about holds: it takes them from clients and depots, releases them, and tells the depots. */
 final class HoldDesk {
     private static final long REMIND_NANOS = 250_000_000;
+    // A depot whose disks were trusted after a loss has an older book than it once said.
+    private static final long RECHECK_NANOS = 10_000_000_000L;
     private static final int RELEASES_TOLD = 256;
 
     private final GroupContext<RosterRecord> context;
@@ -35,9 +37,12 @@ final class HoldDesk {
 
     private long toldVersion;
     private long toldNanos;
+    private long recheckedNanos;
 
     HoldDesk(GroupContext<RosterRecord> context) {
         this.context = context;
+        this.toldNanos = context.env().nanos();
+        this.recheckedNanos = toldNanos;
     }
 
     static Supplier<Answer> decide(Decision decision, HoldRequest request) {
@@ -99,19 +104,12 @@ final class HoldDesk {
     /** A hold on a host or region stays where it is, so a device must not be rewired from under one. */
     static void requireStillHeld(RosterState state, String device, String from, String to) {
         Topology topology = state.topology();
-        Optional<Hold> left = state.holds
-                .book
-                .active()
-                .on(device)
-                .filter(hold -> !from.isEmpty() && topology.mayCover(hold.scope(), from))
-                .filter(hold -> to.isEmpty() ? hold.scope().namesPlace() : !topology.mayCover(hold.scope(), to))
+        List<Hold> holds = state.holds.book.active().on(device).toList();
+        Optional<Hold> left = holds.stream()
+                .filter(hold -> hold.scope().namesPlace() && !from.isEmpty() && topology.mayCover(hold.scope(), from))
+                .filter(hold -> to.isEmpty() || !topology.mayCover(hold.scope(), to))
                 .findFirst();
-        if (left.isPresent()
-                && state.holds
-                        .book
-                        .active()
-                        .on(device)
-                        .allMatch(hold -> hold.scope().namesPlace())) {
+        if (left.isPresent() && holds.stream().noneMatch(hold -> hold.scope().equals(HoldScope.ofDevice(device)))) {
             throw new HopmailException(
                     Problem.CONFLICT,
                     left.get().label() + " covers " + device + " only while " + from
@@ -150,6 +148,10 @@ final class HoldDesk {
     void tick(RosterState state) {
         long version = state.holds.version();
         long now = context.env().nanos();
+        if (now - recheckedNanos >= RECHECK_NANOS) {
+            recheckedNanos = now;
+            copied.clear();
+        }
         if (state.holds.everChanged() && (version != toldVersion || now - toldNanos >= REMIND_NANOS)) {
             toldVersion = version;
             toldNanos = now;

@@ -41,6 +41,7 @@ public final class Api {
                         BroadcastRoutes.ALL,
                         FailureRoutes.ALL,
                         FeedRoutes.ALL,
+                        HoldRoutes.ALL,
                         LockRoutes.ALL,
                         MailRoutes.ALL,
                         SourceRoutes.ALL,

@@ -44,7 +44,7 @@ record StatusView(
 
     /** The gravest first. Other kinds follow, and then single hosts, which fail as a matter of routine. */
     private static final List<String> GRAVE =
-            List.of("halted", "group-stalled", "device-locked", "unknown-effect", "server-down");
+            List.of("halted", "group-stalled", "switching-stopped", "device-locked", "unknown-effect", "server-down");
 
     /** Like every count here, each is null while it is unknown. */
     record Totals(

@@ -324,6 +324,11 @@ public final class EffectsOnce extends Checker implements Observer {
         }
     }
 
+    public boolean hasActed(String id) {
+        Entry entry = effects.get(id);
+        return entry != null && entry.acted;
+    }
+
     /** The device did what the command says. */
     public void acted(String id) {
         Entry entry = effects.get(id);
@@ -346,8 +351,7 @@ public final class EffectsOnce extends Checker implements Observer {
     /** An operator looks at the device, in order to resolve an unknown outcome. Returns whether it has acted. */
     public boolean inspect(String id) {
         resolving.add(id);
-        Entry entry = effects.get(id);
-        return entry != null && entry.acted;
+        return hasActed(id);
     }
 
     @Override

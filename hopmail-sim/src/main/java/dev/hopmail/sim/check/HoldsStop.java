@@ -74,7 +74,7 @@ public final class HoldsStop extends Checker {
                         + word.status().hold().label() + ", which is in force there"));
     }
 
-    /** A connector has sent that command, perhaps long after it was handed it. */
+    /** A connector has sent that command, which has yet to act, perhaps long after it was handed it. */
     public void sent(Connector.Command command) {
         covering(command).filter(word -> word.status().inForce()).forEach(word -> {
             world.reach("a listed attempt was sent under a hold");

@@ -153,7 +153,9 @@ public final class Devices {
         }
 
         private void write(Command command, CompletableFuture<Result> answer) {
-            stage.holds.sent(command);
+            if (!stage.ledger.effectsOnce().hasActed(command.id())) {
+                stage.holds.sent(command);
+            }
             if (inLostFuture(command)) {
                 stage.ledger.effectsOnce().sentInLostFuture(command.id());
             } else {

@@ -27,7 +27,7 @@ class EmergencyStopTest {
 
     @Test
     void atRestAndUnderOverload() {
-        fleet.team("all", HOSTS, fleet.hosts).rate(2, RATE);
+        fleet.team("all", HOSTS, fleet.hosts).rate(2, RATE).rate(12, 0);
         fleet.start(8 * World.SECOND);
         assertStopsInTime();
 

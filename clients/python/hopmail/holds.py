@@ -1,0 +1,34 @@
+"""Devices that an operator has put off limits."""
+
+import dataclasses
+
+from .messages import Json
+
+
+@dataclasses.dataclass(frozen=True)
+class Hold:
+    """A hold, and how far it has got. An empty `device`, `host` or `region` stands for any.
+
+    Until `in_force`, the `pending_hosts` may still start commands. `attempts` began earlier, and may still land.
+    """
+
+    id: str
+    device: str
+    host: str
+    region: str
+    person: str
+    reason: str
+    placed: str
+    in_force: bool
+    pending_hosts: list[str]
+    depots_lacking: list[int]
+    roster_has_it: bool
+    attempts: list[Json]
+
+
+def hold_of(status: Json) -> Hold:
+    hold = status["hold"]
+    scope = hold["scope"]
+    return Hold(hold["id"], scope["device"], scope["host"], scope["region"], hold["person"], hold["reason"],
+                hold["placed"], status["inForce"], status["pendingHosts"], status["depotsLacking"],
+                status["rosterHasIt"], status["attempts"])

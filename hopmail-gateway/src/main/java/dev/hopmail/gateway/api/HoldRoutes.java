@@ -1,0 +1,52 @@
+package dev.hopmail.gateway.api;
+
+import dev.hopmail.client.HoldScope;
+import dev.hopmail.client.HoldStatus;
+import dev.hopmail.gateway.http.Fields;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+
+/** Devices that operators have put off limits. None of these needs a tag, so an emergency stop needs no roster. */
+final class HoldRoutes {
+    private static final Duration WAIT = Duration.ofSeconds(5);
+
+    static final List<Route> ALL = List.of(
+            Route.get("/v1/holds", HoldRoutes::list),
+            Route.post("/v1/holds", HoldRoutes::place),
+            Route.delete("/v1/holds/{id}", HoldRoutes::release));
+
+    record Holds(List<HoldStatus> holds) {}
+
+    record Released(List<Integer> depotsUnconfirmed) {}
+
+    private HoldRoutes() {}
+
+    private static void list(Call call) {
+        call.answer(new Holds(call.await(call.client().holds())));
+    }
+
+    private static void place(Call call) {
+        Fields body = call.body("device", "host", "region", "all", "person", "reason");
+        HoldScope scope =
+                HoldScope.of(body.optionalText("region"), body.optionalText("host"), body.optionalText("device"));
+        body.require(
+                (body.has("all") && body.bool("all")) == scope.equals(HoldScope.EVERYTHING),
+                "all",
+                "true if, and only if, no device, host or region is given");
+        HoldStatus status = call.client()
+                .hold(
+                        Long.toHexString(call.token("hold")),
+                        scope,
+                        Objects.requireNonNullElse(body.optionalText("person"), ""),
+                        body.text("reason"),
+                        WAIT)
+                .join();
+        call.answer(status.inForce() ? 200 : 202, status);
+    }
+
+    private static void release(Call call) {
+        call.answer(new Released(
+                call.client().releaseHold(call.context().pathParam("id")).join()));
+    }
+}

@@ -1,0 +1,66 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.api.Outcome;
+import dev.hopmail.client.HoldStatus;
+import dev.hopmail.core.lock.Target;
+import dev.hopmail.core.node.Release;
+import dev.hopmail.core.roster.protocol.RosterRequest;
+import dev.hopmail.sim.cluster.SimHost;
+import dev.hopmail.sim.fault.RollingUpgrade;
+import dev.hopmail.sim.world.SimMachine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Holds begin with level 8. Each test starts with the new release installed, and not finalised. */
+class HoldUpgradeTest extends HeldGrid {
+    HoldUpgradeTest() {
+        super(cluster -> {
+            cluster.machines().forEach(machine -> machine.install(RollingUpgrade.PREVIOUS));
+            cluster.hosts().forEach(SimHost::reportRelease);
+        });
+        for (SimMachine machine : grid.cluster.machines()) {
+            if (!grid.cluster.clientMachines().contains(machine)) {
+                machine.kill();
+                machine.install(Release.CURRENT);
+                grid.cluster.restart(machine);
+                grid.runSeconds(4);
+            }
+        }
+    }
+
+    private void finalise() {
+        change(new RosterRequest.Finalize(Release.CURRENT.newest(), List.of()));
+        grid.runSeconds(3);
+    }
+
+    @Test
+    void aHoldIsRefusedUntilTheUpgradeIsFinalised() {
+        assertThatThrownBy(() -> hold(TIE)).hasMessageContaining("hopmail upgrade finalize");
+        assertThat(closeAt("host-1").status()).isEqualTo(Outcome.Status.CONFIRMED);
+
+        finalise();
+
+        String id = hold(TIE).hold().id();
+        assertStopped(closeAt("host-1"), id);
+    }
+
+    @Test
+    void hostsKeepTheirHoldsThroughARestoreToTheLevelBefore() {
+        Backup backup = new Backup(grid.cluster);
+        finalise();
+        HoldStatus held = hold(TIE);
+
+        restore(backup);
+        restartHost(() -> {});
+        unlock(Target.ALL, true);
+        assertStopped(closeAt("host-1"), held.hold().id());
+
+        finalise();
+        assertThat(holds()).singleElement().matches(HoldStatus::inForce);
+        release(held);
+        assertThat(closeAt("host-1").status()).isEqualTo(Outcome.Status.CONFIRMED);
+    }
+}
