@@ -179,7 +179,10 @@ class ProcessesTest {
             Run.in(folder, "spawn", "lost", "Tally", "--timeout", "2m").succeeded();
 
             assertThat(Run.in(folder, "restore", backup, "--timeout", "2m").succeeded())
-                    .contains("Restored 1 agents");
+                    .contains("Restored 1 agents", "hopmail hold release restore");
+            assertThat(Run.in(folder, "hold", "list").succeeded()).contains("restore", "everything");
+            Run.in(folder, "hold", "release", "restore").succeeded();
+            assertThat(Run.in(folder, "hold", "list").succeeded()).contains("Nothing is held");
 
             assertThat(Run.in(folder, "agents").succeeded()).contains("copied").doesNotContain("lost");
             Run.in(folder, "spawn", "lost", "Tally", "--timeout", "2m").succeeded();

@@ -178,11 +178,11 @@ final class Calls {
         return era;
     }
 
-    /** Only once a server has answered. */
     boolean isClosed() {
         return closed;
     }
 
+    /** Only once a server has answered. */
     Topology knownTopology() {
         return Objects.requireNonNull(lines.topology());
     }

@@ -196,7 +196,6 @@ public final class Operator {
         ask(new RosterRequest.Unlock(target, writeOff));
     }
 
-    /** Starts moving agents off those hosts, or lets the hosts take agents again. */
     /** Gives where the hold stands once it is in force, or after that wait. */
     public HoldStatus hold(HoldScope scope, String person, String reason, Duration wait) {
         return await(client.hold(null, scope, person, reason, wait));
@@ -224,6 +223,7 @@ public final class Operator {
         }
     }
 
+    /** Starts moving agents off those hosts, or lets the hosts take agents again. */
     public void drain(List<String> hosts, boolean draining) {
         ask(new RosterRequest.Drain(hosts, draining));
     }
