@@ -106,7 +106,9 @@ public final class Director {
         Set<Integer> beheaded = action.stops() ? ledBy(leaders, target.servers()) : Set.of();
         // Beforehand, since a walk over millions of agents would count as part of the recovery.
         BitSet probed = drawProbes(beheaded, hosts, dice);
-        probed.or(struck);
+        if (action.stops()) {
+            draw(struck, occurrence.event().count(), dice).forEach(probed::set);
+        }
         long now = stage.board().now();
         if (now >= stage.workload().duration()) {
             throw new IllegalStateException("it could not land before the end of the run");
@@ -128,12 +130,15 @@ public final class Director {
         int[] depotOf =
                 IntStream.range(0, stage.workload().hosts()).map(stage::depotOf).toArray();
         for (int depot : depots) {
-            List<Integer> residents = agents(agent -> depotOf[hosts[agent]] == depot).stream()
-                    .boxed()
-                    .toList();
-            dice.shuffled(residents).stream().limit(PROBES_PER_DEPOT).forEach(drawn::set);
+            draw(agents(agent -> depotOf[hosts[agent]] == depot), PROBES_PER_DEPOT, dice)
+                    .forEach(drawn::set);
         }
         return drawn;
+    }
+
+    private static List<Integer> draw(BitSet agents, int most, KeyedRandom dice) {
+        List<Integer> all = agents.stream().boxed().toList();
+        return all.size() <= most ? all : dice.shuffled(all).subList(0, most);
     }
 
     /** An action that stops nothing may still have cost a group its leader. */

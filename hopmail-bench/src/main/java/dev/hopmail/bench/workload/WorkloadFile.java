@@ -212,7 +212,7 @@ public final class WorkloadFile {
         Action action = table.text("do", "kill", text -> Units.choice(Action.class, text));
         Selector on = selector(table, "on", "any:1");
         int group = groupIndex(table, "agents");
-        int size = action == Action.ADD_SERVER
+        int size = action == Action.ADD_SERVER || action.stops()
                 ? Integer.MAX_VALUE
                 : groups.get(group).agents().size();
         WorkloadEvent event = new WorkloadEvent(
@@ -231,7 +231,16 @@ public final class WorkloadFile {
                 table.number("frozen", USUALLY_FROZEN, 0.01, 0.99),
                 timing(table));
         table.finish();
-        onlyFor(table, event, "count", event.count() != size, Action.FAULT, Action.ADD_SERVER);
+        onlyFor(
+                table,
+                event,
+                "count",
+                event.count() != size,
+                Action.FAULT,
+                Action.ADD_SERVER,
+                Action.KILL,
+                Action.BLACKOUT,
+                Action.PAUSE);
         onlyFor(table, event, "disk", event.disk() != WorkloadEvent.Disk.INTACT, Action.KILL, Action.BLACKOUT);
         onlyFor(table, event, "peer", event.peer() != null, Action.PARTITION, Action.ONE_WAY, Action.LINK);
         onlyFor(table, event, "delay", event.delay() != 0, Action.LINK, Action.SLOW_DISK);
