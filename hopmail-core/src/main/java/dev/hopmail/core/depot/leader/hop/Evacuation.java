@@ -71,9 +71,9 @@ final class Evacuation {
         });
     }
 
-    /** As {@link MoveQueue#hurry}. */
+    /** It has got work, and so passes those that have none. */
     void hurry(Resident agent) {
-        queue.hurry(agent);
+        queue.add(agent);
     }
 
     void stop() {

@@ -12,6 +12,8 @@ enum MovePace {
      * and holding the rescue back would not shorten it.
      */
     RESCUE(2.0, 100_000_000, 256, 10_000_000),
+    /** Agents without a host that have nothing to do. It allows a shorter queue than timers do, so it yields to them. */
+    IDLE_RESCUE(1.25, 10_000_000, 32, 10_000_000),
     /** A draining host still runs its agents. */
     DRAIN(1.25, 2_000_000, 24, 50_000_000),
     /** A drain that is behind its schedule. Ordinary jitter keeps the gentler window too small for tens of thousands. */
@@ -35,7 +37,16 @@ enum MovePace {
 
     /** The pace that takes over while the moves are behind their schedule. */
     MovePace whenLate() {
-        return this == DRAIN ? LATE_DRAIN : this;
+        return switch (this) {
+            case IDLE_RESCUE -> RESCUE;
+            case DRAIN -> LATE_DRAIN;
+            case RESCUE, LATE_DRAIN, RETURN -> this;
+        };
+    }
+
+    /** All moves should have begun within this time, at an even rate. */
+    long scheduleNanos() {
+        return this == IDLE_RESCUE ? 15_000_000_000L : 3_000_000_000L;
     }
 
     DelayWindow newWindow(long now) {

@@ -5,7 +5,6 @@ import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Env;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -21,15 +20,11 @@ final class MoveQueue {
     /** A move that takes longer waits for something else than a queue, such as a dead depot or a slow handler. */
     private static final long LONGEST_MOVE_NANOS = 500_000_000;
 
-    /** All moves should have begun within this time, at an even rate. */
-    private static final long SCHEDULE_NANOS = 3_000_000_000L;
-
     /** No move through two logs takes less, so a smaller window than this asks for could never keep the schedule. */
     private static final long QUICKEST_MOVE_NANOS = 10_000_000;
 
     private static final int MISSES_AT_ONCE = 32;
     private static final int BYTES_PER_MOVE = 32 << 10;
-    private static final int LARGE_BYTES = 4 << 20;
 
     /** Begins one agent's move. */
     interface Mover {
@@ -44,8 +39,7 @@ final class MoveQueue {
     private final MovePace pace;
     private final Predicate<Resident> mustMove;
     private final Mover mover;
-    private final ArrayDeque<Resident> urgent = new ArrayDeque<>();
-    private final ArrayDeque<Resident> waiting = new ArrayDeque<>();
+    private final WaitingMoves waiting = new WaitingMoves();
     private final List<UnderWay> underWay = new ArrayList<>();
     private MoveWindow window;
     private MoveWindow lateWindow;
@@ -69,10 +63,10 @@ final class MoveQueue {
     }
 
     boolean isEmpty() {
-        return urgent.isEmpty() && waiting.isEmpty();
+        return waiting.size() == 0;
     }
 
-    /** Replaces those that wait. One that cannot move when its turn comes is dropped, to be offered again. */
+    /** Replaces those that wait. One that cannot move while no other is under way is dropped, to be offered again. */
     void offer(List<Resident> agents) {
         if (isEmpty() && underWay.isEmpty()) {
             window = new MoveWindow(pace, env.nanos());
@@ -81,27 +75,14 @@ final class MoveQueue {
             overdue = 0;
             advancedAt = env.nanos();
         }
-        urgent.clear();
         waiting.clear();
         agents.forEach(this::add);
     }
 
-    /** Adds one to those that wait. */
+    /** Adds one to those that wait. If it waits already, it takes the place that its work gives it now. */
     void add(Resident agent) {
-        // Large agents are longest on their way.
-        if (agent.stateAndMailFootprint() > LARGE_BYTES) {
-            urgent.addFirst(agent);
-        } else {
-            (agent.atRest() ? waiting : urgent).addLast(agent);
-        }
-        mostWaiting = Math.max(mostWaiting, urgent.size() + waiting.size());
-    }
-
-    /** Lets one that waits pass those that have nothing to do. Its old place is skipped when that comes up. */
-    void hurry(Resident agent) {
-        if (urgent.size() < waiting.size()) {
-            urgent.addLast(agent);
-        }
+        waiting.add(agent, env.micros());
+        mostWaiting = Math.max(mostWaiting, waiting.size());
     }
 
     void tick() {
@@ -130,22 +111,27 @@ final class MoveQueue {
         }
         long now = env.nanos();
         underWay.removeIf(each -> ends(each, now));
-        overdue += (double) mostWaiting * (now - advancedAt) / SCHEDULE_NANOS;
+        overdue += (double) mostWaiting * (now - advancedAt) / pace.scheduleNanos();
         advancedAt = now;
-        int misses = 0;
-        while (hasRoom() && misses < MISSES_AT_ONCE && !isEmpty()) {
-            Resident agent = (urgent.isEmpty() ? waiting : urgent).remove();
+        long micros = env.micros();
+        List<Resident> missed = new ArrayList<>();
+        while (hasRoom(micros) && missed.size() < MISSES_AT_ONCE && !isEmpty()) {
+            Resident agent = waiting.remove();
             if (agent.session != null && !AgentSession.of(agent).leaving && mustMove.test(agent)) {
                 Destinations.Move move = mover.begin(agent);
                 if (move == null) {
-                    misses++;
+                    missed.add(agent);
                 } else {
-                    long weight = Math.min(1 + agent.footprint() / BYTES_PER_MOVE, pace.leastMoves / 2);
+                    long weight = Math.min(1 + agent.footprint() / BYTES_PER_MOVE, pace.whenLate().leastMoves / 2);
                     underWay.add(new UnderWay(move, weight, now));
                     overdue--;
                     used += weight;
                 }
             }
+        }
+        if (!underWay.isEmpty()) {
+            // The end of those moves may make room for them.
+            missed.forEach(agent -> waiting.putBack(agent, micros));
         }
         window.used(used);
         lateWindow.used(used);
@@ -155,9 +141,10 @@ final class MoveQueue {
         }
     }
 
-    private boolean hasRoom() {
-        long leastForSchedule = mostWaiting * QUICKEST_MOVE_NANOS / SCHEDULE_NANOS;
-        return used < window.size() || (overdue >= 1 && used < Math.max(leastForSchedule, lateWindow.size()));
+    private boolean hasRoom(long micros) {
+        long leastForSchedule = mostWaiting * QUICKEST_MOVE_NANOS / pace.scheduleNanos();
+        boolean late = overdue >= 1 || (pace == MovePace.IDLE_RESCUE && waiting.nextHasWork(micros));
+        return used < window.size() || (late && used < Math.max(leastForSchedule, lateWindow.size()));
     }
 
     private boolean ends(UnderWay each, long now) {

@@ -70,7 +70,7 @@ public final class Rescue {
         rescues = new Evacuation(
                 context,
                 state,
-                MovePace.RESCUE,
+                MovePace.IDLE_RESCUE,
                 (agent, session) -> session.down && needsHelp(agent) && !Fencing.mustWait(agent),
                 this::move);
         drains = new Evacuation(
