@@ -38,8 +38,11 @@ public final class Jvm {
     }
 
     public static List<String> flags(Profile profile) {
-        String name = profile.name().toLowerCase(Locale.ROOT).replace('_', '-');
-        return Stream.concat(read("common.args"), read(name + ".args")).toList();
+        return Stream.concat(read("common.args"), read(stem(profile) + ".args")).toList();
+    }
+
+    private static String stem(Profile profile) {
+        return profile.name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 
     /** Refuses a release that was unpacked over another, since its classes would come from either. */
@@ -90,8 +93,8 @@ public final class Jvm {
             command.removeIf(Jvm::namesCollector);
         }
         List<String> cache = StartCache.of(profile).flags();
-        if (profile == Profile.HOST && !cache.isEmpty()) {
-            read("host.cached").forEach(command::add);
+        if (!cache.isEmpty()) {
+            read(stem(profile) + ".cached").forEach(command::add);
         }
         command.addAll(cache);
         command.addAll(extraFlags);
