@@ -60,6 +60,21 @@ class EvacuationTest {
     }
 
     @Test
+    void aRescueTakesAgentsWhoseTimersFallDueFirst() {
+        Fleet fleet = new Fleet(3);
+        fleet.team("idle", 8_000, List.of(FULL));
+        Team timed = fleet.team("timed", 10, List.of(FULL)).rate(0, 100).rate(3, 0);
+        timed.receivers = fleet.team("far", 10, List.of("host-3"));
+        fleet.start(SETUP_NANOS);
+        fleet.runTo(1);
+
+        fleet.cluster.host(FULL).machine().kill();
+
+        fleet.runTo(8);
+        assertThat(fleet.traffic.p99(timed, 1, 3)).isLessThan(300);
+    }
+
+    @Test
     void jitterDoesNotHoldALargeDrainBack() {
         Fleet fleet = new Fleet(3, 6, QUICK);
         Team all = fleet.team("all", 25_000, List.of(FULL));
@@ -94,7 +109,7 @@ class EvacuationTest {
             fleet.runTo(7);
             assertThat(millis).isLessThan(2_000);
             assertThat(spread(fleet, all).subList(2, 6)).allMatch(agents -> agents > 400 && agents < 900);
-            assertThat(fleet.traffic.p99(others, 3, 6)).isLessThan(200);
+            assertThat(fleet.traffic.p99(others, 3, 6)).isLessThan(100);
         }
 
         @Test
