@@ -84,6 +84,7 @@ final class DepotLinks {
     private long lastHeldMicros;
     private int nextSeed;
     private int seedBeats;
+    private int unansweredSeeds;
     private int lonelyBeats;
     private int leaderlessBeats;
     private int unservedBeats;
@@ -134,6 +135,7 @@ final class DepotLinks {
             seed.close();
         }
         seedBeats = 0;
+        unansweredSeeds++;
         // In turn, since after a restore onto new machines only one may answer.
         seed = env.connect("", seeds.get(Math.floorMod(nextSeed++, seeds.size())), Link.SUPERVISOR);
         seed.send(new CallFrame.Call(1, new ServerRequest.FindDistrict(), null));
@@ -142,6 +144,7 @@ final class DepotLinks {
     /** Takes any frame that concerns the links themselves. */
     void heard(Link link, Frame frame) {
         if (frame instanceof CallFrame.Return answer && link.equals(seed)) {
+            unansweredSeeds = 0;
             if (answer.answer() instanceof ServerAnswer.Depots found) {
                 testifyTo(found);
             } else if (answer.answer() instanceof ServerAnswer.YourDistrict yours) {
@@ -462,7 +465,9 @@ final class DepotLinks {
                 continue;
             }
             line.restBeats = rests ? HostFrame.Beat.RESTING_BEATS - 1 : 0;
-            if (++line.silentBeats > SILENT_BEATS) {
+            // Its handshake may wait behind a crowd's. To dial again would waste that one, and lengthen the queue.
+            line.silentBeats = line.link.opening() ? 1 : line.silentBeats + 1;
+            if (line.silentBeats > SILENT_BEATS) {
                 redial(line);
             } else if (district != null) {
                 line.link.send(
@@ -479,7 +484,9 @@ final class DepotLinks {
             formerDistricts.forEach((depot, former) -> FormerDepot.testify(env, former, seen.of(era(), depot)));
             lost |= !depotsSeenBut(district.depot()).isEmpty();
         }
-        if (lost && (seed == null || ++seedBeats > SILENT_BEATS || district != null)) {
+        // One server that leaves a handshake waiting may be frozen. If the next does too, a crowd is dialling.
+        boolean queued = seed != null && seed.opening() && unansweredSeeds > 1;
+        if (lost && !queued && (seed == null || ++seedBeats > SILENT_BEATS || district != null)) {
             askSeed();
         }
     }

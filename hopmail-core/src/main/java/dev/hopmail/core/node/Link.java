@@ -70,5 +70,10 @@ public interface Link {
         return false;
     }
 
+    /** Whether it was dialled and is not open yet. A dial that gets no answer ends by itself, so a node need not time it. */
+    default boolean opening() {
+        return false;
+    }
+
     void close();
 }

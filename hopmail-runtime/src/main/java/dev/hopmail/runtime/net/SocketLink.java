@@ -147,6 +147,11 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
         secondsSinceRead = 0;
     }
 
+    @Override
+    public boolean opening() {
+        return phase == Phase.DIALLING;
+    }
+
     /** Whether it was dialled and has been open. */
     boolean welcomed() {
         return welcomed;

@@ -30,6 +30,7 @@ public final class Network {
         }
     };
     private static final long CONNECT_TIMEOUT_NANOS = 2 * World.SECOND;
+    private static final long SETUP_TIMEOUT_NANOS = 10 * World.SECOND;
     private static final long CONNECT_RETRY_NANOS = 250 * World.MILLI;
 
     /**
@@ -197,9 +198,14 @@ public final class Network {
         SimLink link = new SimLink(world, this, caller, remote, expected, group);
         SimMachine local = caller.process().machine();
         long deadline = world.now() + CONNECT_TIMEOUT_NANOS;
-        world.after(
-                delay(local, remote) + delay(remote, local) + queueForHandshake(remote),
-                () -> handshake(link, local, remote, deadline));
+        long queuedNanos = queueForHandshake(remote);
+        if (queuedNanos > SETUP_TIMEOUT_NANOS) {
+            world.after(SETUP_TIMEOUT_NANOS, link::fail);
+        } else {
+            world.after(
+                    delay(local, remote) + delay(remote, local) + queuedNanos,
+                    () -> handshake(link, local, remote, deadline));
+        }
         return link;
     }
 

@@ -79,6 +79,11 @@ final class SimLink extends StreamLink {
     }
 
     @Override
+    public boolean opening() {
+        return open && far == null;
+    }
+
+    @Override
     protected void writeSoon() {
         if (!dirty) {
             dirty = true;

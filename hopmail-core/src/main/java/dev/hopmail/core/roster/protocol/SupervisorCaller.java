@@ -83,6 +83,10 @@ public final class SupervisorCaller implements Node {
                                 Problem.TIMEOUT, "no answer from the servers at " + String.join(", ", seeds)));
             }
         }
+        if (link != null && link.opening() && patienceNanos > FIRST_PATIENCE_NANOS) {
+            // One server that leaves a handshake waiting may be frozen. If the next does too, a crowd is dialling.
+            heardNanos = env.nanos();
+        }
         boolean silent = env.nanos() - heardNanos > patienceNanos;
         if (link != null && (silent || calls.isEmpty())) {
             link.close();
