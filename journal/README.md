@@ -83,6 +83,8 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [The compilers in a failure](compilers.md) |
 | | [Waits in a takeover, a rescue and a restart](takeover.md) |
 | | [The pace of a rescue or a drain](drain-pace.md) |
+| | [Whom to rescue first, and hosts that dial at once](rescue-order.md) |
+| | [Cold code](cold-code.md) |
 | | [Links that a server's groups share](shared-links.md) |
 | | [Why a slow machine fell behind](backlog.md) |
 | | [Flow control](flow-control.md) |

@@ -1,0 +1,56 @@
+# Whom to rescue first
+
+## The problem
+
+In a twentieth of the grid, 0.6.0 took 8.9 s to recover from a dark region, and bystanders' p99.9 was 1.7 s. The goals are 4 s for agents that have work, and 500 ms.
+
+A leader logged its rescue's queue five times a second, on real processes and in the simulator. That showed four things:
+
+- The rescue begins 2.4 to 2.5 s after the cut. A district that falls silent as a whole is given 2.25 s.
+- Agents with mail left first, but the idle ones followed at the same pace. Their window grew to 2,900 moves, and the queue that it built held up the mail of those that had just been rescued.
+- A timer that was due did not count as work.
+- Three agents in ten found no line with room when their turn came. They were dropped, and offered again only after all the others had gone.
+
+## The change
+
+Agents leave in the order in which their oldest mail was sent or their next timer falls due. Those whose work is over 300 ms away, or who have none, have a window of their own.
+It allows 10 ms of queue, which is less than timers allow, so it yields to them. It falls back on the full pace only if they would not all have begun within 15 s.
+An agent that finds no room keeps its rank among those with work, or among the idle.
+
+These are single simulated runs, which repeat exactly. The first four rows have ten servers, 100 hosts and 40,000 agents, on lines with a p99 of 70 ms. Two districts and their leaders' servers lose power.
+The others are from `EvacuationTest`.
+
+| ms | Before | After | Which part gains it |
+|---|---|---|---|
+| p99 of the messages that fell due in the dark's first second, worst stream | 4,162 | 3,119 | All together |
+| Bystanders' p99, in the rescue's worst second | 556 | 412 | All together |
+| The same, 5 s after the cut, when the roster has judged the receivers' load | 554 | 120 | All together |
+| Until the last idle agent has run | 4,500 | 5,500 | The price of the gentle window |
+| p99 of ten agents' timers, among 8,000 idle agents | 1,956 | 39 | The order |
+| Others' p99, while 3,000 idle agents are rescued | 136 | 50 | The gentle window |
+| Until 25,000 idle agents have run, on quick processors | 380 | 520 | Its price |
+
+## What did not help, or was left
+
+- A shorter queue for agents with work, of 1.25 times the path's delay and 40 ms, changed no simulated figure by more than 3%. The least window of 256 moves is what fills the queues.
+- Giving a silent district 1.5 s, like a single host, would gain 0.75 s. It was left, since a stall of a region's network for 2 s would then move all its agents.
+- Returns were left as they are. Their window stayed at 16 to 23 moves, and a move took 10 to 36 ms.
+
+## Hosts that dial at once
+
+A host that starts makes five handshakes: one to find its district, three to its depot's members, and one to ask about its devices. In a profile each cost a server about 2 ms, and the host 1.3 ms.
+Of the server's part, checking the certificate took 28%, and agreeing on a key 23%.
+
+A host gave up any link that had been silent for 2.8 s, also one whose handshake was still waiting. Once a server's queue was longer than that, it shook hands only with hosts that had left, and they kept the queue full.
+A host now waits until the link itself gives up, after 10 s. It still leaves the first seed after 2.8 s, since that server may be frozen.
+
+In the simulator, 150 hosts were killed and started again on three servers (`CrowdOfHostsTest`):
+
+| A handshake takes, ms | p99 of the first messages before, s | After |
+|---|---|---|
+| 40 | 6.7 | 7.4 |
+| 60 | 6.4 | 10.9 |
+| 80 | No message in 60 s | 15.1 |
+| 120 | No message in 60 s | 15.5 |
+
+Below the cliff the old way was quicker. The cause was not traced. A queue that stays over 10 s still wastes handshakes, and takes about 20,000 of them at one server.
