@@ -4,7 +4,7 @@
 
 A cold cluster should do 70% of its warm rate in its first 10 s, and a power cut of everything should be over in 8 s. **Both goals are missed.**
 
-A server's optimising compiler has about the same work to do after every start. In a log of its compilations, each server still optimised about 17 methods a second after 50 s of load.
+A server's optimising compiler has about the same work to do after every start. In a log of its compilations, each server still optimised about 17 methods a second after 20 s of load.
 Five in six were compiled for the first time, so wrong guesses are no longer the cause. During a rescue that compiler had two fifths of the servers' CPU.
 JDK 25's start cache holds classes and profiles, but no machine code, so none of this work can be done beforehand.
 
@@ -23,7 +23,7 @@ The first round tried a lower priority for the optimising compiler's threads, an
 | Nice 19, and eager | 31, 28, 41 | 7.3, 6.5, 6.2 | 1,343 |
 | The same, optimising after 2,048 calls | 25, 22, 31 | 6.3, 7.4, 8.4 | 879 |
 
-A starved compiler holds up its whole JVM at the next collection. Stalls of that length bring false elections, and one run had two. The gain is too small for that.
+A starved compiler holds up its whole JVM at the next collection. Stalls of that length can bring false elections, and the gain is too small for that.
 
 The second round made the optimising compiler wait. Each variant but the first and last also raised its thresholds for code that the cache has not seen optimised, about sixfold.
 
@@ -31,7 +31,7 @@ The second round made the optimising compiler wait. Each variant but the first a
 |---|---|---|---|---|
 | As it was: after 16,384 calls | 15, 18 | 28, 33 | 7.8, 6.9 | 18.2, 17.1 |
 | **After 65,536** | 26, 27 | 33, 35 | 7.3, 5.3 | 16.3, 12.7 |
-| After 262,144 | 26, 27 | 29, 34 | 7.1, 6.7 | 14.2, 13.1 |
+| After 262,144 | 27, 26 | 29, 34 | 7.1, 6.7 | 14.2, 13.1 |
 | After 65,536, and eager | 22, 28 | 30, 42 | 6.4, 6.7 | 20.9, 16.8 |
 | No optimising compiler | 34, 39 | 39, 46 | 6.0, 6.1 | 12.4, 10.1 |
 

@@ -51,7 +51,9 @@ class DepotLinksTest {
             public Link connect(String server, String address, int group) {
                 dialled.add(address);
                 return (Link) Proxy.newProxyInstance(
-                        getClass().getClassLoader(), new Class<?>[] {Link.class}, (_, method, _) -> method.getReturnType() == boolean.class ? false : null);
+                        getClass().getClassLoader(),
+                        new Class<?>[] {Link.class},
+                        (_, method, _) -> method.getReturnType() == boolean.class ? false : null);
             }
         };
         DepotLinks lost =
