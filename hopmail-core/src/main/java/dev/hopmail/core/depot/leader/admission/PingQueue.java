@@ -55,9 +55,11 @@ final class PingQueue {
         if (waitNanos > LATE_NANOS) {
             holding |= ++lateTicks >= LATE_TICKS;
             spare = 0;
-            if (!waiting.isEmpty() && ++unpaidTicks > MOST_UNPAID_TICKS) {
-                answerNext();
-            }
+            unpaidTicks += waiting.isEmpty() ? 0 : 1;
+// More and more, the longer that lasts.
+for (int left = unpaidTicks / MOST_UNPAID_TICKS; left > 0 && !waiting.isEmpty(); left--) {
+answerNext();
+}
             return;
         }
         lateTicks = 0;
