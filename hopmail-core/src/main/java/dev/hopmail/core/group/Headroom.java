@@ -168,9 +168,10 @@ public final class Headroom {
         return serverBytes / Math.max(1, context.topology().groupsOn(member));
     }
 
-    /** Whether this server has used all but a sixteenth of its budget. */
-    boolean nearlyFull() {
-        return own.others() + held.getAsLong() > own.budget() / 16 * 15;
+    /** Whether this server has only a sixteenth of its budget left, once each of its members has applied one more step of its log. */
+boolean nearlyFull() {
+long steps = MemoryBudget.logBytes(own.budget()) / 8;
+return own.others() + held.getAsLong() + steps > own.budget() / 16 * 15;
     }
 
     /** In steps, since each change is announced. */
