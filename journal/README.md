@@ -13,6 +13,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [A server that has lost time](lost-time.md) |
 | | [Groups that never settled on a leader](unsettled-groups.md) |
 | | [A restart of the process alone](restart-evidence.md) |
+| | [One planner places leaders](placement.md) |
 | | [A server that is up but slow](slow-server.md) |
 | | [A slower path, or a queue?](slower-paths.md) |
 | | [Votes on weak servers](weak-votes.md) |

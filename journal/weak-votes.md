@@ -7,7 +7,7 @@ the run's end mended the line. Without the thin line it took 4.9 s. There were t
 
 | Cause | Change |
 |---|---|
-| A follower behind the line had fallen behind unnoticed, and after the blackout every commit needed it | The roster moves a member that stays behind (`group/Lag`, `roster/WeakServers`) |
+| A follower behind the line had fallen behind unnoticed, and after the blackout every commit needed it | The roster moves a member that stays behind (`group/Lag`, now [the planner](placement.md)) |
 | Parcels of up to 2 MiB went to the depot behind the line, and a parcel cannot be called back | Each line gets twice what it has taken within 300 ms (`LineRoom`) |
 | Where only a host was behind the line, its depot took agents quickly, and their copies then crawled | They are placed again (`Stragglers`) |
 

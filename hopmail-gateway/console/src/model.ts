@@ -76,6 +76,8 @@ export interface Server {
   site: string;
   up: boolean;
   retiring: boolean;
+  leads: number;
+  standing: { rank: number; delayMicros: number; load: number; room: number; slow: string } | null;
 }
 
 export interface Group {

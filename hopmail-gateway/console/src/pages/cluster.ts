@@ -3,13 +3,26 @@ import { badge, type Child, card, el, fill, table } from "../dom";
 import { drainButton, drainProgress } from "../drain";
 import { count } from "../format";
 import { href } from "../links";
-import type { Group } from "../model";
+import type { Group, Server } from "../model";
 import type { Page } from "../page";
 import { regionsOf } from "../regions";
 import { canaryLines } from "./canary";
 import { layoutLines } from "./layout";
 
 const ROWS = 50;
+const SERVER_HEADINGS = [
+  "Server",
+  "State",
+  "Address",
+  "Region",
+  "Site",
+  "Machine",
+  "#Leads",
+  "#Rank",
+  "#Delay",
+  "#Load",
+  "#Room",
+];
 
 export const clusterPage: Page = ({ caller, feed, query, signal }) => {
   const [title, regions, servers, groups] = [el("div", "title"), el("div"), el("div"), el("div")];
@@ -33,20 +46,9 @@ export const clusterPage: Page = ({ caller, feed, query, signal }) => {
       regions,
       table(["Region", "#Hosts", "#Down", "#Draining", "#Agents", "Drain", ""], regionRows, "There is no host."),
     );
-    const [shownServers, moreServers] = shorten(status.servers, (server) => !server.up || server.retiring, all);
-    const serverRows = shownServers.map(({ name, up, retiring, address, region, machine, site }) => [
-      name,
-      badge(up ? (retiring ? "retiring" : "up") : "down"),
-      address,
-      region,
-      site,
-      machine,
-    ]);
-    fill(
-      servers,
-      table(["Server", "State", "Address", "Region", "Site", "Machine"], serverRows, "All are up."),
-      moreServers,
-    );
+    const notable = (server: Server) => !server.up || server.retiring || Boolean(server.standing?.slow);
+    const [shownServers, moreServers] = shorten(status.servers, notable, all);
+    fill(servers, table(SERVER_HEADINGS, shownServers.map(serverRow), "All are up."), moreServers);
     const headings = ["Group", "Health", "Members", "#Agents", "Waiting for"];
     const [shownGroups, moreGroups] = shorten(status.groups, (group) => group.health !== "healthy", all);
     fill(groups, table(headings, shownGroups.map(groupRow), "All are healthy."), moreGroups);
@@ -68,6 +70,15 @@ function shorten<T>(items: T[], notable: (item: T) => boolean, all: boolean): [T
   return all || items.length <= ROWS
     ? [items, false]
     : [items.filter(notable), el("a", { href: href("cluster", { all: "1" }) }, `Show all ${count(items.length)}`)];
+}
+
+function serverRow({ name, up, retiring, address, region, machine, site, leads, standing }: Server) {
+  const state = badge(up ? (retiring ? "retiring" : "up") : "down");
+  const slow = standing?.slow ? el("span", { title: standing.slow }, badge("degraded", "slow")) : false;
+  const figures = standing
+    ? [count(standing.rank), `${(standing.delayMicros / 1000).toFixed(1)} ms`, `${standing.load}%`, `${standing.room}%`]
+    : ["", "", "", ""];
+  return [name, el("div", "cells", state, slow), address, region, site, machine, count(leads), ...figures];
 }
 
 function groupRow({ id, kind, health, leader, members, agents, waitingFor }: Group) {

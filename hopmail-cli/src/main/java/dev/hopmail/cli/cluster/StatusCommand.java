@@ -1,13 +1,16 @@
 package dev.hopmail.cli.cluster;
 
 import dev.hopmail.cli.Table;
+import dev.hopmail.core.call.ServerAnswer.Standing;
 import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.runtime.operate.ClusterStatus;
 import dev.hopmail.runtime.operate.Operator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -79,16 +82,40 @@ public final class StatusCommand extends OperatorCommand {
     private void servers(ClusterStatus status) {
         list(
                 status.servers(),
-                server -> !server.up() || server.retiring(),
+                server -> !server.up() || server.retiring() || server.slow(),
                 "servers",
-                new Table("SERVER", "STATE", "REGION", "ADDRESS", "GROUPS", "LEADS"),
-                server -> new Object[] {
-                    server.name(), state(server), server.region(), server.address(), server.groups(), server.leads()
-                });
+                new Table("SERVER", "STATE", "REGION", "ADDRESS", "GROUPS", "LEADS", "RANK", "DELAY", "LOAD", "ROOM"),
+                StatusCommand::row);
+        List<Standing> standings = status.servers().stream()
+                .flatMap(server -> Stream.ofNullable(server.standing()))
+                .toList();
+        if (status.servers().size() > ROWS && !standings.isEmpty()) {
+            output.line(standings.stream()
+                            .filter(standing -> standing.room() >= 100)
+                            .count() + " servers have room to lead another depot.");
+        }
+    }
+
+    static Object[] row(ClusterStatus.Server server) {
+        Optional<Standing> standing = Optional.ofNullable(server.standing());
+        return new Object[] {
+            server.name(),
+            state(server),
+            server.region(),
+            server.address(),
+            server.groups(),
+            server.leads(),
+            standing.map(each -> String.valueOf(each.rank())).orElse("-"),
+            standing.map(each -> Math.round(each.delayMicros() / 100.0) / 10.0 + " ms")
+                    .orElse("-"),
+            standing.map(each -> each.load() + "%").orElse("-"),
+            standing.map(each -> each.room() + "%").orElse("-")
+        };
     }
 
     private static String state(ClusterStatus.Server server) {
         return (server.up() ? "up" : "DOWN")
+                + (server.slow() ? ", slow" : "")
                 + (server.retiring() ? ", leaving" : server.groups() == 0 ? ", spare" : "");
     }
 

@@ -54,13 +54,16 @@ public final class UpCommand implements Callable<Integer> {
             names = "--district-size",
             paramLabel = "N",
             description =
-                    "The most hosts that share a depot. Default: a district for each server, and for each region at least.")
+                    "The most hosts that share a depot. Default: a district for each leading server, and each region at least.")
     private int districtSize;
 
     @Option(names = "--group-size", paramLabel = "N", description = "3 to 6. Default: 3.")
     private int groupSize;
 
-    @Option(names = "--homes", paramLabel = "N", description = "Default: one for each server that runs homes.")
+    @Option(
+            names = "--homes",
+            paramLabel = "N",
+            description = "Default: one for each server, or for every fifth of 16 or more.")
     private int homes;
 
     @Option(names = "--home-servers", paramLabel = "N", description = "Servers that run only homes. Default: none.")

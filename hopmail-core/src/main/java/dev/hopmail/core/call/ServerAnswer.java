@@ -104,7 +104,19 @@ public sealed interface ServerAnswer extends Answer {
             int unreportedHosts,
             List<DepotStatus.Alert> alerts,
             @Nullable BackupAge backup,
-            boolean balancing) {}
+            boolean balancing,
+            @Since(8) List<Standing> standings) {}
+
+    /**
+     * How the roster rates a server. Loads are in percent of an average depot.
+     *
+     * @param rank 1 for the quickest
+     * @param delayMicros what its processor and line have added to a commit in the last minute
+     * @param room the load that it could still be given
+     * @param slow why it is to lead nothing, or empty
+     */
+    @Since(8)
+    record Standing(String server, int rank, long delayMicros, int load, int room, String slow) {}
 
     /** That of the newest cut of any backup. {@code alertAfterSeconds} is 0 for never. */
     record BackupAge(long seconds, long alertAfterSeconds) {}

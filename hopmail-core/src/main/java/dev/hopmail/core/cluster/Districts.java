@@ -6,14 +6,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Divides each region's hosts into districts. Every server leads, since its leaders' packets are what limits a server,
- * and no more depots are made than that takes, since each one adds parcels and packets. See journal/load-spreading.md.
+ * Divides each region's hosts into districts. Every server that is not kept free leads, since its leaders' packets are what
+ * limits a server, and no more depots are made than that takes, since each one adds parcels and packets. See journal/load-spreading.md.
  */
 public final class Districts {
     /** Evening out the servers is not worth districts smaller than this. */
@@ -21,13 +23,27 @@ public final class Districts {
 
     private Districts() {}
 
-    /** How many districts a region has by default: equally many for each of the pool's servers there. */
+    /** How many districts a region has by default: equally many for each of the pool's servers that should lead there. */
     public static int wanted(String region, int hosts, List<Server> pool) {
-        int servers = Math.max(1, serversIn(region, pool));
+        int servers = Math.max(1, Layout.leaders(serversIn(region, pool), pool.size()));
         return Math.min(hosts, servers * Math.ceilDiv(hosts, servers * Layout.DISTRICT_HOSTS));
     }
 
-    private static int serversIn(String region, List<Server> pool) {
+    /** The servers that are to lead depots. Those that stay free are taken evenly from each region's list, and so from its sites. */
+    static List<Server> leaders(List<Server> pool) {
+        Map<String, Integer> seen = new HashMap<>();
+        List<Server> leaders = new ArrayList<>();
+        for (Server server : pool) {
+            int servers = serversIn(server.region(), pool);
+            int wanted = Layout.leaders(servers, pool.size());
+            if ((seen.merge(server.region(), 1, Integer::sum) - 1) * wanted % servers < wanted) {
+                leaders.add(server);
+            }
+        }
+        return leaders;
+    }
+
+    public static int serversIn(String region, List<Server> pool) {
         return (int)
                 pool.stream().filter(server -> server.region().equals(region)).count();
     }

@@ -37,7 +37,7 @@ final class FollowerSearch {
     }
 
     /** Those groups, better placed. The groups of earlier calls count, and stay as they were. */
-    List<Group> improve(List<Group> groups) {
+    List<Group> improve(List<Group> groups, boolean heirsStay) {
         if (groups.getFirst().members().size() == pool.size()) {
             return groups;
         }
@@ -47,18 +47,18 @@ final class FollowerSearch {
         for (int[] group : members) {
             count(group, 1);
         }
-        anneal(members);
+        anneal(members, heirsStay ? 2 : 1);
         return IntStream.range(0, members.length)
-                .mapToObj(i -> new Group(groups.get(i).id(), groups.get(i).kind(), withHeir(members[i])))
+                .mapToObj(i -> new Group(groups.get(i).id(), groups.get(i).kind(), withHeir(members[i], heirsStay)))
                 .toList();
     }
 
-    private void anneal(int[][] members) {
+    private void anneal(int[][] members, int fixed) {
         Random random = new Random(0);
         int steps = Math.min(MOST_STEPS, STEPS_PER_GROUP * members.length);
         for (int step = 0; step < steps; step++) {
             int[] group = members[random.nextInt(members.length)];
-            int place = 1 + random.nextInt(group.length - 1);
+            int place = fixed + random.nextInt(group.length - fixed);
             int from = group[place];
             int to = random.nextInt(pool.size());
             if (IntStream.of(group).anyMatch(member -> member == to)) {
@@ -101,9 +101,9 @@ final class FollowerSearch {
     }
 
     /** Puts second the follower that is heir to the fewest, so that a dark region's leaders fall to many servers. */
-    private List<String> withHeir(int[] group) {
+    private List<String> withHeir(int[] group, boolean heirsStay) {
         List<Integer> order = new ArrayList<>(IntStream.of(group).boxed().toList());
-        order.subList(1, order.size()).sort(Comparator.comparingInt(member -> inherited[member]));
+        order.subList(heirsStay ? 2 : 1, order.size()).sort(Comparator.comparingInt(member -> inherited[member]));
         inherited[order.get(1)]++;
         return order.stream().map(member -> pool.get(member).name()).toList();
     }

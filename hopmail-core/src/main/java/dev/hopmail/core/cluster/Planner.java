@@ -102,9 +102,12 @@ public final class Planner {
         List<Server> depotPool = new ArrayList<>(servers);
         takeFromEnd(depotPool, layout.spares());
         List<Server> homePool = layout.homeServers() == 0 ? depotPool : takeFromEnd(depotPool, layout.homeServers());
-        int homes = layout.homes() == 0 ? homePool.size() : layout.homes();
+        boolean headroom = Layout.leavesHeadroom(depotPool.size());
+        int serversForAHome = headroom && layout.homeServers() == 0 ? 5 : 1;
+        int homes = layout.homes() == 0 ? Math.ceilDiv(homePool.size(), serversForAHome) : layout.homes();
 
-        Spreader spreader = new Spreader(List.of(), hosts);
+        Spreader firstDraft = new Spreader(List.of(), hosts);
+        List<Server> leaders = layout.districtSize() == 0 ? Districts.leaders(depotPool) : depotPool;
         List<Group> depots = new ArrayList<>();
         Map<String, Integer> depotOf = new HashMap<>();
         List<List<Host>> districts = Districts.of(hosts, depotPool, layout);
@@ -120,22 +123,25 @@ public final class Planner {
                     depots.add(new Group(
                             id,
                             Kind.DEPOT,
-                            spreader.choose(
-                                    depotPool,
+                            firstDraft.choose(
+                                    leaders,
                                     layout.groupSize(),
                                     district.getFirst().region())));
                     district.forEach(host -> depotOf.put(host.name(), id));
                 });
+        boolean anyIdle = headroom && Math.min(leaders.size(), depots.size()) < depotPool.size();
+        Spreader spreader = anyIdle ? new Spreader(List.of(), hosts) : firstDraft;
+        List<Group> seatedDepots = anyIdle ? spreader.withIdleHeirs(depots, depotPool) : depots;
         List<Group> homeGroups = IntStream.rangeClosed(1, homes)
                 .mapToObj(id -> new Group(id, Kind.HOME, spreader.choose(homePool, layout.groupSize(), null)))
                 .toList();
         Group roster = new Group(ClusterMap.ROSTER, Kind.ROSTER, spreader.choose(depotPool, layout.groupSize(), null));
         // Depots choose first, since mail stops with them and mostly does not with a home.
         FollowerSearch search = new FollowerSearch(depotPool, spreader);
-        List<Group> groups = new ArrayList<>(search.improve(depots));
-        groups.addAll(
-                (layout.homeServers() == 0 ? search : new FollowerSearch(homePool, spreader)).improve(homeGroups));
-        groups.addAll(search.improve(List.of(roster)));
+        List<Group> groups = new ArrayList<>(search.improve(seatedDepots, anyIdle));
+        groups.addAll((layout.homeServers() == 0 ? search : new FollowerSearch(homePool, spreader))
+                .improve(homeGroups, false));
+        groups.addAll(search.improve(List.of(roster), false));
         groups.sort(Comparator.comparingInt(Group::id));
 
         List<Host> seated = hosts.stream()

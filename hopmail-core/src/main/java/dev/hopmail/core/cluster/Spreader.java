@@ -7,8 +7,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -62,9 +64,46 @@ public final class Spreader {
         String leader = chosen.getFirst().name();
         chosen.subList(1, size)
                 .sort(Comparator.comparingInt(server -> heirs.getOrDefault(List.of(leader, server.name()), 0)));
+        return counted(chosen);
+    }
+
+    private List<String> counted(List<Server> chosen) {
         List<String> names = chosen.stream().map(Server::name).toList();
         count(names);
         return names;
+    }
+
+    /**
+     * Those depots under the same leaders, each with an heir that leads none. The depots of one region get different heirs as far
+     * as there are enough, since they may all fail together.
+     */
+    List<Group> withIdleHeirs(List<Group> depots, List<Server> pool) {
+        Map<String, Server> idle = new LinkedHashMap<>();
+        pool.forEach(server -> idle.put(server.name(), server));
+        List<Server> firsts = depots.stream()
+                .map(depot -> Objects.requireNonNull(idle.get(depot.members().getFirst())))
+                .toList();
+        firsts.forEach(first -> idle.remove(first.name()));
+        Map<List<String>, Integer> inherited = new HashMap<>();
+        List<Group> placed = new ArrayList<>();
+        for (Group depot : depots) {
+            Server first = firsts.get(placed.size());
+            List<Server> chosen = new ArrayList<>(List.of(first));
+            Server heir = Collections.min(
+                    pool.stream().filter(server -> !server.equals(first)).toList(),
+                    safestBeside(chosen)
+                            .thenComparing(server -> !idle.containsKey(server.name()))
+                            .thenComparingInt(
+                                    server -> inherited.getOrDefault(List.of(first.region(), server.name()), 0))
+                            .thenComparingInt(this::load));
+            inherited.merge(List.of(first.region(), heir.name()), 1, Integer::sum);
+            chosen.add(heir);
+            while (chosen.size() < depot.members().size()) {
+                chosen.add(ranked(pool, chosen).getFirst());
+            }
+            placed.add(new Group(depot.id(), depot.kind(), counted(chosen)));
+        }
+        return placed;
     }
 
     /** The servers of the pool that could join those others in a group, the best first. */

@@ -235,6 +235,11 @@ public final class Topology {
         return groupsByServer.getOrDefault(server, 0);
     }
 
+    /** How many servers are members of depots. */
+    public int serversWithDepots() {
+        return depotsByServer.size();
+    }
+
     /** The depots of which that server is a member. */
     public List<Integer> depotsOn(String server) {
         return depotsByServer.getOrDefault(server, List.of());

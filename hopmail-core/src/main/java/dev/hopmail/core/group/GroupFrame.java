@@ -48,6 +48,7 @@ public sealed interface GroupFrame extends Frame {
      * @param hosts those that it hears, of which some may have died in the last seconds
      * @param stranded those of them that have just said that the leader does not answer
      * @param resting why it last gave up the lead, while it may not have it again
+     * @param typical the same as {@code strict}. Only 0.6.0 reads it
      */
     @Tag(41)
     record Hearing(

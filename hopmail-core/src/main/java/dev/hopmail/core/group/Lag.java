@@ -24,7 +24,7 @@ final class Lag {
     private boolean lasting;
     private boolean behind;
 
-    /** Called once in each {@link Succession#INTERVAL_NANOS}, with the last entries that it and the best of the others have synced. */
+    /** Called once in each {@link Tenure#INTERVAL_NANOS}, with the last entries that it and the best of the others have synced. */
     void review(long ownIndex, long othersIndex, boolean outclassed, long now) {
         if (othersIndex == 0) {
             // Reports come unevenly over a full line.

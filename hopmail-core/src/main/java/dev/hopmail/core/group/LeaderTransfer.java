@@ -1,13 +1,13 @@
 package dev.hopmail.core.group;
 
 import dev.hopmail.core.cluster.ClusterMap;
-import dev.hopmail.core.cluster.Heirs;
+import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.log.ReplicatedLog;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Carries out what {@link Succession} chooses. A follower says how quick it is, and a leader hands over. */
+/** A follower says how quick it is, and a leader hands over: as the map orders, or as its {@link Tenure} demands. */
 final class LeaderTransfer {
     private static final int TRIAL_REVIEWS = 50;
 
@@ -17,7 +17,7 @@ final class LeaderTransfer {
     private final Peers peers;
     private final StandbyLinks standbyLinks;
     private final GroupHealth health;
-    private final Succession succession = new Succession();
+    private final Tenure tenure = new Tenure();
     private final Lag lag = new Lag();
     final SlownessGauge gauge;
     private @Nullable Handover handover;
@@ -53,7 +53,7 @@ final class LeaderTransfer {
     }
 
     void heard(String member, GroupFrame.Hearing hearing) {
-        succession.heard(member, hearing, context.env().nanos());
+        tenure.heard(member, hearing, context.env().nanos());
     }
 
     void tick() {
@@ -75,14 +75,14 @@ final class LeaderTransfer {
 
     void officeChanged(boolean leads, String label) {
         if (leads) {
-            succession.tookOffice();
+            tenure.tookOffice();
         } else if (leaving.isEmpty() && handover == null && trialReviews > 0) {
             // It may have collapsed before it could judge itself.
-            succession.leftForSlowness(
+            tenure.leftForSlowness(
                     "it lost the lead within seconds", context.env().nanos());
             trialReviews = TRIAL_REVIEWS;
         } else if (!leaving.isEmpty()) {
-            succession.leftForSlowness(leaving, context.env().nanos());
+            tenure.leftForSlowness(leaving, context.env().nanos());
             trialReviews = TRIAL_REVIEWS;
             context.event("slow-server", label, context.server() + " gives up the lead, since " + leaving);
         }
@@ -96,9 +96,7 @@ final class LeaderTransfer {
         if (context.leading() && health.onProbation(first)) {
             return first + " has lately taken no new connections";
         }
-        String why = context.leading()
-                ? succession.objectionTo(first, gauge.strict(), gauge.typical(), context.server())
-                : "";
+        String why = context.leading() ? tenure.objectionTo(first, gauge.strict(), context.server()) : "";
         return why.isEmpty() ? "" : first + " is slow: " + why;
     }
 
@@ -106,16 +104,16 @@ final class LeaderTransfer {
         return context.topology().members(context.group());
     }
 
-    /** Called once in each {@link Succession#INTERVAL_NANOS}. */
+    /** Called once in each {@link Tenure#INTERVAL_NANOS}. */
     void review() {
         Slowness own = judged();
-        List<String> relief = succession.relief(
+        List<String> relief = tenure.relief(
                 members().stream().filter(member -> !health.onProbation(member)).toList(),
                 own,
-                gauge.loadMatched() ? gauge.typical() : null,
                 service.hostsHeard(),
                 context.env().nanos());
         outclassed = !relief.isEmpty();
+        tenure.countFit(members().getFirst(), gauge.strict(), service.hostsHeard());
         String leader = log.leader();
         if (context.leading() && leaveIfUnreachable()) {
             return;
@@ -126,7 +124,7 @@ final class LeaderTransfer {
                 leaving = "";
             }
             if (context.leading()) {
-                handBack();
+                followTheMap();
             }
         } else if (leader != null) {
             standBy(leader);
@@ -137,7 +135,7 @@ final class LeaderTransfer {
     /** At once, since a handover's briefing may be what its line drops. */
     private boolean leaveIfUnreachable() {
         List<String> heirs = health.reachableHeirs().stream()
-                .filter(member -> succession.hearsAboutAsMany(member, service.hostsHeard()))
+                .filter(member -> tenure.hearsAboutAsMany(member, service.hostsHeard()))
                 .toList();
         return !heirs.isEmpty() && log.stepDownFor(heirs);
     }
@@ -152,10 +150,10 @@ final class LeaderTransfer {
     }
 
     private void reportLag() {
-        String why = succession.weakness(gauge.strict());
+        String why = tenure.weakness(gauge.strict());
         lag.review(
                 log.syncedIndex(),
-                succession.othersSyncedIndex(),
+                tenure.othersSyncedIndex(),
                 !why.isEmpty(),
                 context.env().nanos());
         // The roster's log comes in bursts, such as a deploy's jar, which say nothing of what a server can keep up
@@ -167,12 +165,9 @@ final class LeaderTransfer {
 
     /** By a handover, unless that has been tried or would wait for a full line. False if nobody could take over. */
     private boolean leave(List<String> relief, Slowness own) {
-        String heir = Heirs.of(context.topology().map(), context.group(), context.server()).stream()
-                .filter(relief::contains)
-                .findFirst()
-                .orElseThrow();
+        String heir = relief.getFirst();
         boolean tried = !leaving.isEmpty();
-        leaving = succession.whyRelieved(own, gauge.typical(), heir);
+        leaving = own.explain(tenure.strict(heir), heir);
         if (tried || gauge.congested(heir)) {
             return log.stepDownFor(relief);
         }
@@ -185,18 +180,30 @@ final class LeaderTransfer {
         return true;
     }
 
-    private void handBack() {
-        Succession.Choice choice = succession.successor(
-                members(), service.hostsHeard(), passedOver().isEmpty(), service.behind(), log::couldTransferTo);
-        if (choice != null && choice.urgent()) {
-            log.transferTo(choice.member());
-        } else if (choice != null && handover == null) {
-            handover = Handover.planned(
-                    service,
-                    log,
-                    peers,
-                    peers.peer(choice.member(), context.group()),
-                    context.env().nanos());
+    private void followTheMap() {
+        List<String> members = members();
+        String hearsMore = tenure.hearsMore(members, service.hostsHeard());
+        if (hearsMore != null) {
+            // A deaf leader is about to evict healthy hosts.
+            log.transferTo(hearsMore);
+            return;
+        }
+        // An election goes to the longest log, which need not be on the server that has room for it.
+        boolean heirsHaveRoom = Layout.leavesHeadroom(context.topology().serversWithDepots())
+                && !context.topology().district(context.group()).isEmpty();
+        for (String member : members.subList(0, heirsHaveRoom && members.indexOf(context.server()) > 1 ? 2 : 1)) {
+            if (handover == null
+                    && !health.onProbation(member)
+                    && tenure.ready(member, gauge.strict(), service.hostsHeard(), service.behind())
+                    && log.couldTransferTo(member)) {
+                tenure.offeredTo(member);
+                handover = Handover.planned(
+                        service,
+                        log,
+                        peers,
+                        peers.peer(member, context.group()),
+                        context.env().nanos());
+            }
         }
     }
 
@@ -209,10 +216,10 @@ final class LeaderTransfer {
         return new GroupFrame.Hearing(
                 service.hostsHeard(),
                 service.hostsStranded(),
-                succession.resting(context.env().nanos()),
+                tenure.resting(context.env().nanos()),
                 gauge.lenient(),
                 gauge.strict(),
-                gauge.typical(),
+                gauge.strict(),
                 log.syncedIndex());
     }
 
@@ -234,7 +241,7 @@ final class LeaderTransfer {
                     .filter(member -> !member.equals(context.server()))
                     .forEach(member -> peers.send(peers.peer(member, context.group()), hearing));
         } else if (lastLeader != null) {
-            peers.send(lastLeader, hearing(), Succession.INTERVAL_NANOS);
+            peers.send(lastLeader, hearing(), Tenure.INTERVAL_NANOS);
         }
         if (followers.indexOf(context.server()) == 0) {
             standbyLinks.goRound(now);

@@ -319,7 +319,10 @@ final class Leaders {
             if (leader.confirmed) {
                 peers.send(leader.peer, announcement, urgent ? 0 : Frame.LEISURE_NANOS);
             } else {
-                ask(leader.peer.group, leader.searches++ > 0 ? ALL : leader.linkLost ? 2 : 1, announcement);
+                // The roster moves several leaders at once, and their heirs must find each other.
+                boolean elsewhere = leader.linkLost
+                        || context.topology().members(leader.peer.group).indexOf(leader.peer.server) != 0;
+                ask(leader.peer.group, leader.searches++ > 0 ? ALL : elsewhere ? 2 : 1, announcement);
             }
             leader.announceAt = now
                     + (leader.confirmed ? ANNOUNCE_NANOS : Math.min(SEARCH_NANOS * leader.searches, ANNOUNCE_NANOS));

@@ -10,20 +10,10 @@ import java.util.Set;
  *
  * @param congested those toward which a queue stands in the network now
  * @param unexcused as lenient, but with a queue that its load may have caused
- * @param typical the same for both. On a noisy network the other readings are so far apart that they hide a slow server.
- * @param matched whether most other servers carry as much, so that its load cannot be what sets it apart
- * @param gatherNanos how long a small frame should wait to share a packet
  */
-public record LineQuality(
-        Set<String> congested,
-        Reading lenient,
-        Reading unexcused,
-        Reading strict,
-        Reading typical,
-        boolean matched,
-        long gatherNanos) {
+public record LineQuality(Set<String> congested, Reading lenient, Reading unexcused, Reading strict) {
     private static final Reading NONE = new Reading(Map.of(), 0);
-    static final LineQuality UNKNOWN = new LineQuality(Set.of(), NONE, NONE, NONE, NONE, false, 0);
+    static final LineQuality UNKNOWN = new LineQuality(Set.of(), NONE, NONE, NONE);
 
     /**
      * Recent delays.

@@ -138,7 +138,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         update(topology);
         log.start();
         env.every(TICK_NANOS, this::tick);
-        env.every(Succession.INTERVAL_NANOS, leaderTransfer::review);
+        env.every(Tenure.INTERVAL_NANOS, leaderTransfer::review);
     }
 
     /** Takes a newer cluster map. */
@@ -484,6 +484,11 @@ public final class Member<R> implements Node, GroupContext<R> {
     /** As {@link ServerAnswer.MemberStatus#passedOver}. Only on this member's thread. */
     public String passedOver() {
         return leaderTransfer.passedOver();
+    }
+
+    /** How it would do as a leader. Only on this member's thread. */
+    public Slowness slowness() {
+        return leaderTransfer.gauge.reported();
     }
 
     /** By name. Only on this member's thread. */

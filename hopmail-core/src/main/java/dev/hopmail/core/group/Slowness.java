@@ -1,7 +1,7 @@
 package dev.hopmail.core.group;
 
 /**
- * What would delay a group's commits if one member led it. Every judgement of a server compares two of these.
+ * What would delay a group's commits if one member led it.
  *
  * @param lineNanos its round trip to a majority
  * @param stallNanos how long work waits for its processor
@@ -9,34 +9,35 @@ package dev.hopmail.core.group;
  * @param hostsNanos its round trip to the group's hosts
  */
 public record Slowness(long lineNanos, long stallNanos, long diskNanos, long hostsNanos) {
+    private static final long WEAK_MARGIN_NANOS = 5_000_000;
     // The gap between leaving and returning keeps a leader from swinging.
-    private static final long LEAVE_MARGIN_NANOS = 5_000_000;
-    private static final long RETURN_MARGIN_NANOS = 3_000_000;
-    private static final long FAR_NANOS = 20_000_000;
+    private static final long GROSS_NANOS = 20_000_000;
+    private static final long RETURN_NANOS = 10_000_000;
+    /** On a busy network, sound lines differ by tens of milliseconds from one second to the next. */
+    private static final int LINE_DISCOUNT = 4;
 
     boolean outclassedBy(Slowness other) {
-        return against(other) > 2 * other.totalNanos() + LEAVE_MARGIN_NANOS;
+        return lineNanos + stallNanos + diskNanos
+                > 2 * (other.lineNanos + other.stallNanos + other.diskNanos) + WEAK_MARGIN_NANOS;
     }
 
-    boolean farBehind(Slowness other) {
-        return against(other) >= other.totalNanos() + FAR_NANOS;
+    boolean grosslyBehind(Slowness other) {
+        return against(other) > 2 * other.against(other) + GROSS_NANOS;
     }
 
-    boolean aboutAsQuickAs(Slowness other) {
-        return against(other) <= other.totalNanos() * 3 / 2 + RETURN_MARGIN_NANOS;
+    boolean stallsGrosslyBeside(Slowness other) {
+        return stallNanos >= 4 * other.stallNanos + GROSS_NANOS;
+    }
+
+    boolean nearlyAsQuickAs(Slowness other) {
+        return against(other) <= other.against(other) * 3 / 2 + RETURN_NANOS;
     }
 
     /** A line is no handicap as far as the other is further from the hosts. */
     private long against(Slowness other) {
-        return totalNanos() - Math.clamp(other.hostsNanos - hostsNanos, 0, lineNanos);
-    }
-
-    private long totalNanos() {
-        return lineNanos + stallNanos + diskNanos;
-    }
-
-    Slowness besideHosts() {
-        return new Slowness(lineNanos, stallNanos, diskNanos, 0);
+        return (lineNanos - Math.clamp(other.hostsNanos - hostsNanos, 0, lineNanos)) / LINE_DISCOUNT
+                + stallNanos
+                + diskNanos;
     }
 
     /** A commit waits for a majority's disks, whoever leads. */

@@ -27,6 +27,7 @@ final class SlownessGauge {
 
     private int ticks;
     private long tickedAt;
+    private long lastHostTripNanos;
     private boolean probeDue;
 
     SlownessGauge(GroupContext<?> context, ReplicatedLog log) {
@@ -64,7 +65,8 @@ final class SlownessGauge {
     /** Sees each frame from a host, and takes the echoes. Whichever host speaks first after each beat is probed. */
     boolean takes(Link link, Frame frame) {
         if (frame instanceof GroupFrame.Echo(long sentAt)) {
-            hostTrips.add(Math.max(0, context.env().nanos() - sentAt));
+            lastHostTripNanos = Math.max(0, context.env().nanos() - sentAt);
+            hostTrips.add(lastHostTripNanos);
             return true;
         } else if (probeDue) {
             probeDue = false;
@@ -81,15 +83,6 @@ final class SlownessGauge {
         return of(lines.strict(), diskNanos(1), hostsNanos());
     }
 
-    Slowness typical() {
-        return of(lines.typical(), 0, hostsNanos());
-    }
-
-    /** As {@link LineQuality#matched}. */
-    boolean loadMatched() {
-        return lines.matched();
-    }
-
     /** Until a host has answered, it may be at any distance. */
     private long hostsNanos() {
         boolean depot = context.group() != ClusterMap.ROSTER
@@ -104,6 +97,19 @@ final class SlownessGauge {
                 lines.lenient(),
                 Math.max(0, diskNanos(0) - FORGIVEN_DISK_NANOS),
                 Math.max(0, hostTrips.quantile(0) - forgiven));
+    }
+
+    /** For the roster, which forgives a disk as much as a leader does. Only hosts of its own region count. */
+    Slowness reported() {
+        ClusterMap.Server self = context.topology().server(context.server());
+        boolean local = context.topology().district(context.group()).stream()
+                .limit(1)
+                .anyMatch(host -> self != null && host.region().equals(self.region()));
+        // A follower hears its hosts seldom, so most of its samples may be from before its line turned slow.
+        return of(
+                lines.lenient(),
+                lenient().diskNanos(),
+                local ? Math.max(hostsNanos(), lastHostTripNanos) : Long.MAX_VALUE);
     }
 
     long unexcusedLineNanos() {

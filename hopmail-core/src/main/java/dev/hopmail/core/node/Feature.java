@@ -26,6 +26,9 @@ public enum Feature {
     /** Operators and unknown outcomes hold devices against every agent. */
     HOLDS(8),
 
+    /** Servers report their delays to the roster, which places leaders by them. */
+    PLANNED_LEADERS(8),
+
     /** A group grants credit to the groups that send to it. */
     RECEIVER_CREDIT(8);
 

@@ -181,6 +181,7 @@ public final class HostChanges {
                 .filter(server -> !map.retiring().contains(server.name()))
                 .toList();
         if (near.size() == near.stream().map(Host::depot).distinct().count()
+                || !lacksLeaders(leader.region(), pool)
                 || pool.size() < groupSize()
                 || !pool.contains(leader)) {
             return false;
@@ -198,6 +199,17 @@ public final class HostChanges {
         decision.records.add(new RosterRecord.Filling(depot.id(), true));
         auditDistricts(List.of(depot));
         return true;
+    }
+
+    /** In a large cluster, a server that is added to a region with enough leaders is kept free, as headroom. */
+    private boolean lacksLeaders(String region, List<Server> pool) {
+        long led = topology.depots().stream()
+                .filter(depot -> topology.regionOf(depot).equals(region))
+                .filter(depot -> !topology.district(depot).isEmpty() || decision.state.balance.filling.contains(depot))
+                .map(depot -> topology.members(depot).getFirst())
+                .distinct()
+                .count();
+        return led < Layout.leaders(Districts.serversIn(region, pool), pool.size());
     }
 
     private static int nextId(List<Group> groups) {

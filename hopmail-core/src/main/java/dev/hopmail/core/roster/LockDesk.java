@@ -193,6 +193,11 @@ final class LockDesk {
                     "device-locked", "others", (locks.size() - MOST_ALERTS) + " more. See: hopmail locks"));
         }
         return new ServerAnswer.RosterStatus(
-                locks.size(), state.locks.unheard(state.map()).size(), alerts, null, state.balance.on);
+                locks.size(),
+                state.locks.unheard(state.map()).size(),
+                alerts,
+                null,
+                state.balance.on,
+                new ArrayList<>());
     }
 }

@@ -42,7 +42,8 @@ final class NewestBackup {
                 status.unreportedHosts(),
                 alerts,
                 new ServerAnswer.BackupAge(age, last.alertAfterSeconds()),
-                status.balancing());
+                status.balancing(),
+                status.standings());
     }
 
     private static String words(long seconds) {

@@ -27,7 +27,6 @@ import dev.hopmail.core.node.Release;
 import dev.hopmail.core.roster.placement.Balancer;
 import dev.hopmail.core.roster.placement.Reshaping;
 import dev.hopmail.core.roster.placement.Shares;
-import dev.hopmail.core.roster.placement.WeakServers;
 import dev.hopmail.core.roster.protocol.DistrictFrame;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.RosterFrame;
@@ -74,7 +73,6 @@ public final class Roster implements Service<RosterRecord> {
     private final HostRequestBatcher hostRequests = new HostRequestBatcher();
     private final Reshaping reshaping = new Reshaping();
     private RosterState state = new RosterState();
-    private final WeakServers weak;
     private final UpgradeDesk upgrades;
     private final CanaryDesk canaries;
     private Watchers watchers;
@@ -110,11 +108,10 @@ public final class Roster implements Service<RosterRecord> {
         this.firstDevices = firstDevices;
         this.context = context;
         this.watchers = new Watchers(context.env());
-        this.balancer = new Balancer(context.env());
         this.holds = new HoldDesk(context);
+        this.balancer = new Balancer(context);
         this.upgrades = new UpgradeDesk(context);
         this.canaries = new CanaryDesk(context);
-        this.weak = new WeakServers(context.env());
     }
 
     @Override
@@ -155,8 +152,8 @@ public final class Roster implements Service<RosterRecord> {
     @Override
     public void lead() {
         watchers = new Watchers(context.env());
-        balancer = new Balancer(context.env());
         holds = new HoldDesk(context);
+        balancer = new Balancer(context);
         reports = new HostReports(context.env().random().nextLong() | 1);
         upgrades.lead(state);
         long own = context.env().eras().own().number();
@@ -437,11 +434,16 @@ public final class Roster implements Service<RosterRecord> {
             meetings.put(link, meeting);
             answerMeetings();
         } else if (frame instanceof GroupFrame.Lagging(String why)) {
-            weak.heard(link.peer().name(), link.peerGroup(), why);
+            balancer.surveyor.lags(link.peer().name(), link.peerGroup(), why);
+        } else if (frame instanceof RosterFrame.Vitals vitals) {
+            balancer.surveyor.heard(link.peer().name(), vitals);
         } else if (frame instanceof DistrictFrame.Moved(String host, long version) && context.leading()) {
             moved.merge(host, version, Math::max);
         } else if (frame instanceof DistrictFrame.Work report && context.leading()) {
-            balancer.heard(link.peerGroup(), report);
+            balancer.surveyor.heard(
+                    link.peerGroup(),
+                    report,
+                    context.topology().district(link.peerGroup()).size());
         } else if (frame instanceof DistrictFrame.Stuck stuck && context.leading() && state.founded()) {
             decideAlone(decision -> balancer.callOff(decision, watchers.working(), stuck));
         } else if (frame instanceof HoldFrame.Ask ask && context.leading() && state.founded()) {
@@ -601,7 +603,7 @@ public final class Roster implements Service<RosterRecord> {
             return null;
         }
         ServerAnswer.RosterStatus status = LockDesk.status(state);
-        weak.addAlerts(state.map(), status.alerts());
+        balancer.addTo(status);
         UpgradeDesk.addAlerts(state, status.alerts());
         canaries.addAlerts(state, status.alerts());
         HoldDesk.addAlerts(state, status.alerts());
@@ -651,20 +653,17 @@ public final class Roster implements Service<RosterRecord> {
             return;
         }
         reviewedNanos = context.env().nanos();
-        weak.due(map)
-                .forEach((server, groups) -> groups.forEach(
-                        group -> decideAlone(decision -> weak.move(decision, server, group, watchers.working()))));
-        if (reshaping.due(map, watchers.working(), reviewedNanos)) {
-            decideAlone(decision -> Reshaping.startMoves(decision, watchers.working(), weak.unfit(decision)));
-        }
         enqueue(new Task(
                 SELF,
                 decision -> {
-                    balancer.review(decision, watchers.working());
+                    balancer.review(decision, watchers.working(), watchers.formed);
                     return () -> DONE;
                 },
                 _ -> {},
                 false));
+        if (reshaping.due(map, watchers.working(), reviewedNanos)) {
+            decideAlone(decision -> Reshaping.startMoves(decision, watchers.working(), balancer.unfit()));
+        }
         if (Refounding.mayBeDue(state, watchers)) {
             decideAlone(decision -> new Refounding(decision, watchers).replaceOneFounder());
         }

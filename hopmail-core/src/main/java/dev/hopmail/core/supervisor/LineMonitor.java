@@ -1,6 +1,7 @@
 package dev.hopmail.core.supervisor;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.flow.Samples;
 import dev.hopmail.core.group.LineQuality;
@@ -9,9 +10,12 @@ import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.roster.protocol.RosterFrame;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -29,13 +33,14 @@ final class LineMonitor {
     private final Members members;
     private final Peers peers;
     private final Watchdog watchdog;
+    private final VitalsReports vitals;
     private final Map<String, RoundTrips> fellows = new TreeMap<>();
     private final Map<String, String> addresses = new HashMap<>();
-    private final Gathering gathering = new Gathering();
     private final Surge surge = new Surge();
     private final Samples lateness = new Samples(WAKES);
 
-    LineMonitor(Env env, String server, Members members) {
+    LineMonitor(Env env, String server, Members members, Consumer<RosterFrame> toRoster) {
+        this.vitals = new VitalsReports(env, members, toRoster);
         this.env = env;
         this.server = server;
         this.members = members;
@@ -48,13 +53,27 @@ final class LineMonitor {
                 .filter(group -> group.runsOn(server))
                 .flatMap(group -> group.members().stream())
                 .filter(name -> !name.equals(server))
-                .collect(Collectors.toSet());
-        watchdog.watch(names);
+                .collect(Collectors.toCollection(HashSet::new));
+        watchdog.watch(Set.copyOf(names));
+        names.addAll(neighbours(topology));
         fellows.keySet().retainAll(names);
         names.forEach(name -> fellows.computeIfAbsent(name, _ -> new RoundTrips()));
         for (ClusterMap.Server other : topology.map().servers()) {
             addresses.put(other.name(), other.address());
         }
+    }
+
+    /** The next two servers of its region, in a large cluster. Its groups' other members may all be far away. */
+    private List<String> neighbours(Topology topology) {
+        ClusterMap.Server self = topology.server(server);
+        List<String> region = topology.map().servers().stream()
+                .filter(other -> self != null && other.region().equals(self.region()))
+                .map(ClusterMap.Server::name)
+                .toList();
+        int at = region.indexOf(server);
+        return region.size() < 3 || !Layout.leavesHeadroom(topology.serversWithDepots())
+                ? List.of()
+                : List.of(region.get((at + 1) % region.size()), region.get((at + 2) % region.size()));
     }
 
     /** A starved server pings only while it runs, so its pings miss its stalls. Its timers do not. */
@@ -67,6 +86,7 @@ final class LineMonitor {
         env.schedule(nanos, () -> {
             long late = Math.max(0, env.nanos() - due);
             lateness.add(late);
+            vitals.woke(late);
             // On a fixed beat, or the worse its stalls, the longer it would take to gather proof of them.
             wakeIn(WAKE_NANOS - late % WAKE_NANOS);
         });
@@ -86,14 +106,14 @@ final class LineMonitor {
                 >= LOSSY * Math.max(1, fellows.size() / 2);
         Map<String, Long> lenient = new HashMap<>();
         Map<String, Long> unexcused = new HashMap<>();
-        Map<String, Long> typical = new HashMap<>();
+        Map<String, Long> lately = new HashMap<>();
         Map<String, Long> strict = new HashMap<>();
         fellows.forEach((name, trips) -> trips.latelyNanos().ifPresent(nanos -> {
             long repeat = lossy && trips.losses.lately(now) > 0 ? PacketLosses.REPEAT_NANOS : 0;
             long evident = (trips.muchLonger(nanos) ? nanos : trips.usualNanos()) + repeat;
             unexcused.put(name, evident);
             lenient.put(name, surge.excuses() ? trips.usualNanos() : evident);
-            typical.put(name, trips.typicalNanos());
+            lately.put(name, surge.excuses() ? trips.usualNanos() : Math.max(nanos, evident));
             strict.put(name, nanos + (trips.losses.any(now) ? PacketLosses.REPEAT_NANOS : 0));
         }));
         members.linesMeasured(new LineQuality(
@@ -103,10 +123,9 @@ final class LineMonitor {
                         .collect(Collectors.toUnmodifiableSet()),
                 new LineQuality.Reading(lenient, lateness.quantile(0.75)),
                 new LineQuality.Reading(unexcused, 0),
-                new LineQuality.Reading(strict, lateness.quantile(0.9)),
-                new LineQuality.Reading(typical, lateness.quantile(0.5)),
-                surge.matched(),
-                gathering.review(fellows.values(), surge.bytesPerSecond())));
+                new LineQuality.Reading(strict, lateness.quantile(0.9))));
+        // A round trip depends on both ends, and the quickest says most about this one.
+        vitals.beat(groups, lately.values().stream().min(Long::compare).orElse(0L));
         peers.tick(peers::closed);
         // Pings that kept step with a periodic load would always meet its queue, or never.
         env.schedule(env.random().nextLong(WAKE_NANOS), this::ping);

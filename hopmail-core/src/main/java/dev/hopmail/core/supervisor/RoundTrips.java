@@ -77,21 +77,9 @@ final class RoundTrips {
         return last.length == 0 ? OptionalLong.empty() : OptionalLong.of(last[last.length / 2]);
     }
 
-    /** The lower quartile of the last few seconds, which only a queue that stands can raise. There must be an answer. */
-    long typicalNanos() {
-        long[] last = lastSorted(4 * LATELY);
-        return last[last.length / 4];
-    }
-
     /** Whether a round trip is longer than ordinary load makes it on this line. */
     boolean muchLonger(long nanos) {
         return nanos > 2 * usualNanos + MARGIN_NANOS;
-    }
-
-    /** From the quickest of the last answers to their upper quartile. A queue varies, unlike a long line or one pause. */
-    long spreadNanos() {
-        long[] last = lastSorted(2 * LATELY);
-        return last.length == 0 ? 0 : last[(last.length - 1) * 3 / 4] - last[0];
     }
 
     private long[] lastSorted(int count) {

@@ -85,7 +85,7 @@ public final class ServerSupervisor implements Node {
         settling = new Settling(env, server, members);
         formed = new FormedGroups(env, members);
         relays = new Relays(env, roster);
-        lines = new LineMonitor(env, server, members);
+        lines = new LineMonitor(env, server, members, roster::send);
         promises = new Promises(env, server, area);
         strays = new StrayDialler(env);
         staging = new Staging(env, server, area, promises);

@@ -82,18 +82,8 @@ final class Surge {
                 > lines.size();
     }
 
-    /** Whether most other servers carry about as much as this one, or more. */
-    boolean matched() {
-        return matched;
-    }
-
     boolean excuses() {
         return excusedBeats > 0 && !matched;
-    }
-
-    /** What this server's logs have lately taken in a second. */
-    long bytesPerSecond() {
-        return appendedInWindow(0) / WINDOW_SECONDS;
     }
 
     /** About what its line has lately carried in a second. */

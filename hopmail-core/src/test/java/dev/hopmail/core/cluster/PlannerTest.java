@@ -87,8 +87,34 @@ class PlannerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, 4", "5, 20", "8, 20"})
-    void everyServerLeadsOneDistrictAndNeighboursShareNone(int serverMachines, int hostMachines) {
+    @CsvSource({"5, 20, 4", "8, 20, 6", "40, 80, 28"})
+    void aLargeClusterKeepsThreeServersInTenFree(int serverMachines, int hostMachines, int leaders) {
+        ClusterMap map = across(fleet(5, serverMachines, hostMachines), Layout.DEFAULT);
+        Topology topology = new Topology(map);
+        Set<String> leading = hostsLed(map).keySet();
+
+        assertThat(districtSizes(map)).hasSize(5 * leaders);
+        assertThat(leading).hasSize(5 * leaders);
+        assertThat(map.hosts().subList(10, 10 + leaders))
+                .extracting(ClusterMap.Host::depot)
+                .doesNotHaveDuplicates();
+        assertThat(pairs(map, Set.of(Kind.DEPOT))).doesNotHaveDuplicates();
+        assertThat(topology.homes())
+                .hasSize(serverMachines)
+                .noneMatch(home -> leading.contains(topology.members(home).getFirst()));
+        assertThat(topology.depots())
+                .noneMatch(depot -> leading.contains(topology.members(depot).get(1)));
+        assertThat(topology.depots())
+                .as("the heirs of one region's depots")
+                .map(depot -> List.of(
+                        topology.regionOf(depot), topology.members(depot).get(1)))
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void inASmallClusterEveryServerLeadsOneDistrictAndNeighboursShareNone() {
+        int serverMachines = 3;
+        int hostMachines = 4;
         ClusterMap map = across(fleet(5, serverMachines, hostMachines), Layout.DEFAULT);
 
         assertThat(districtSizes(map)).hasSize(5 * serverMachines);
@@ -145,7 +171,7 @@ class PlannerTest {
         Topology topology = new Topology(map);
 
         assertThat(map.trial()).isFalse();
-        assertThat(districtSizes(map)).hasSize(20).containsOnly(250);
+        assertThat(districtSizes(map)).hasSize(30).containsOnly(166, 167);
         for (Group group : map.groups()) {
             assertThat(group.members().stream()
                             .map(name -> topology.server(name).region()))
@@ -156,13 +182,11 @@ class PlannerTest {
             assertThat(topology.server(topology.members(depot).getFirst()).region())
                     .isEqualTo(topology.district(depot).getFirst().region());
         }
-        assertThat(topology.depots().stream()
-                        .map(depot -> topology.members(depot).getFirst()))
-                .doesNotHaveDuplicates();
+        assertThat(hostsLed(map).values()).hasSize(15).allMatch(hosts -> hosts >= 332 && hosts <= 334);
         Map<String, Long> depotsHeld = topology.depots().stream()
                 .flatMap(depot -> topology.members(depot).stream())
                 .collect(Collectors.groupingBy(name -> name, Collectors.counting()));
-        assertThat(depotsHeld.values()).allMatch(count -> count >= 2 && count <= 4);
+        assertThat(depotsHeld.values()).allMatch(count -> count >= 4 && count <= 7);
     }
 
     @Test

@@ -85,7 +85,7 @@ class ReshaperTest {
                 .containsAll(spread.groups().stream()
                         .filter(group -> group.kind() != Kind.DEPOT)
                         .toList());
-        assertThat(Exposure.of(near)).contains("the loss of region r0, which 6 of 49 groups need");
+        assertThat(Exposure.of(near)).contains("the loss of region r0, which 5 of 26 groups need");
         assertThat(Exposure.of(reshaped(near, Quorums.AS_PLACED))).isEqualTo(Exposure.of(spread));
     }
 

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The roster's choices among 200 servers in five regions, each of which leads one depot. */
+/** The roster's choices among 200 servers in five regions, of which 140 lead a depot. */
 class WeakServersTest {
     private final Topology plan = new Topology(Planner.across(
             "grid",
@@ -45,11 +45,15 @@ class WeakServersTest {
     void depotsInWhichTheirOwnServersAreBehindGoToDifferentNeighbours() {
         leader.pass(4);
         List<Integer> depots =
-                IntStream.range(0, 14).mapToObj(i -> plan.depots().get(13 * i)).toList();
+                IntStream.range(0, 14).mapToObj(i -> plan.depots().get(9 * i)).toList();
         List<String> weak =
                 depots.stream().map(depot -> plan.members(depot).getFirst()).toList();
-        depots.forEach(depot -> leader.lags(plan.members(depot).getFirst(), depot));
-        for (int round = 0; round < 3; round++) {
+        for (int round = 0; round < 6; round++) {
+            Topology now = new Topology(leader.map());
+            depots.stream()
+                    .filter(depot ->
+                            now.members(depot).contains(plan.members(depot).getFirst()))
+                    .forEach(depot -> leader.lags(plan.members(depot).getFirst(), depot));
             leader.pass(7);
             finishMoves();
         }
@@ -57,7 +61,7 @@ class WeakServersTest {
         List<String> leaders = leadersOfDepots(new Topology(leader.map()));
         assertThat(leader.map().groups()).allMatch(group -> Collections.disjoint(group.members(), weak));
         assertThat(regionsOf(leaders)).isEqualTo(regionsOf(leadersOfDepots(plan)));
-        assertThat(leaders).allMatch(server -> Collections.frequency(leaders, server) <= 2);
+        assertThat(leaders).allMatch(server -> Collections.frequency(leaders, server) == 1);
     }
 
     @Test

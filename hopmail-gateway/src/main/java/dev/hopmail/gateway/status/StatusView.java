@@ -3,6 +3,7 @@ package dev.hopmail.gateway.status;
 import dev.hopmail.core.call.BacklogStatus;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.DepotStatus.Alert;
+import dev.hopmail.core.call.ServerAnswer.Standing;
 import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.runtime.operate.ClusterStatus;
@@ -58,7 +59,15 @@ record StatusView(
     }
 
     record Server(
-            String name, String address, String region, String machine, String site, boolean up, boolean retiring) {}
+            String name,
+            String address,
+            String region,
+            String machine,
+            String site,
+            boolean up,
+            boolean retiring,
+            int leads,
+            @Nullable Standing standing) {}
 
     record Layout(boolean trial, int groupSize, List<String> near, int groupsMoving, List<String> cannotSurvive) {}
 
@@ -118,7 +127,9 @@ record StatusView(
                         Objects.requireNonNull(sample.topology().server(s.name()))
                                 .site(),
                         s.up(),
-                        s.retiring()))
+                        s.retiring(),
+                        s.leads(),
+                        s.standing()))
                 .toList();
         List<Alert> alerts = alerts(status);
         List<Host> hosts = brief && status.hosts().size() > BRIEF_HOSTS

@@ -3,6 +3,7 @@ package dev.hopmail.runtime.operate;
 import dev.hopmail.core.call.BacklogStatus;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer.MemberStatus;
+import dev.hopmail.core.call.ServerAnswer.Standing;
 import dev.hopmail.core.cluster.Admissions;
 import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.cluster.ClusterMap;
@@ -57,7 +58,11 @@ public record ClusterStatus(
                     BacklogStatus::secondsLeft, Long::compareUnsigned)
             .thenComparing(BacklogStatus::bytes, Comparator.reverseOrder());
 
-    /** One server, with how many groups it is a member of, and how many of them it leads. */
+    /**
+     * One server, with how many groups it is a member of, and how many of them it leads.
+     *
+     * @param standing null until the roster has measured it
+     */
     public record Server(
             String name,
             String address,
@@ -66,7 +71,12 @@ public record ClusterStatus(
             boolean up,
             boolean retiring,
             int groups,
-            int leads) {}
+            int leads,
+            @Nullable Standing standing) {
+        public boolean slow() {
+            return standing != null && !standing.slow().isEmpty();
+        }
+    }
 
     /**
      * One replicated log.
@@ -158,6 +168,7 @@ public record ClusterStatus(
                 accounts.stream().collect(Collectors.groupingBy(MemberStatus::group));
         List<Group> groups = new ArrayList<>();
         List<BacklogStatus> backlogs = new ArrayList<>();
+        Map<String, Standing> standings = new HashMap<>();
         Map<Seat, DepotStatus.HostStatus> seen = new HashMap<>();
         DrainDoubts doubts = new DrainDoubts();
         Set<Integer> confirmed = new HashSet<>();
@@ -204,6 +215,7 @@ public record ClusterStatus(
                     .forEach(alerts::add);
             if (leader != null && leader.roster() != null) {
                 alerts.addAll(leader.roster().alerts());
+                leader.roster().standings().forEach(standing -> standings.put(standing.server(), standing));
             }
             DepotStatus depot = leader == null ? null : leader.depot();
             if (group.kind() == ClusterMap.Kind.DEPOT) {
@@ -244,7 +256,8 @@ public record ClusterStatus(
                                 .count(),
                         (int) groups.stream()
                                 .filter(group -> group.leader().equals(server.name()))
-                                .count()))
+                                .count(),
+                        standings.get(server.name())))
                 .toList();
         boolean healthy = whole(groups, hosts)
                 && groups.stream().noneMatch(Group::stalled)

@@ -70,7 +70,7 @@ public record Shape(
                 IntStream.range(0, hosts.size())
                         .mapToObj(i -> new ClusterMap.Host(
                                 hosts.get(i),
-                                regions.getOrDefault(hosts.get(i), region(i / districtSize)),
+                                regions.getOrDefault(hosts.get(i), region(i / Math.max(1, districtSize))),
                                 machines.getOrDefault(hosts.get(i), hosts.get(i)),
                                 0,
                                 false))

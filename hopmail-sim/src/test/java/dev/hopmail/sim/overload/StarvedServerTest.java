@@ -50,12 +50,6 @@ class StarvedServerTest {
         return fleet.cluster.leader(group).orElseThrow().member().term();
     }
 
-    private long terms() {
-        return fleet.cluster.founding().map().groups().stream()
-                .mapToLong(group -> termOf(group.id()))
-                .sum();
-    }
-
     @ParameterizedTest
     @CsvSource({"0, 0.7", "1, 0.7", "2, 0.7", "0, 0.92", "1, 0.92", "2, 0.92"})
     void leadersLeaveAServerThatWasAlwaysStarvedUntilItIsWell(int index, double share) {
@@ -64,18 +58,15 @@ class StarvedServerTest {
         Team all = load(500);
         fleet.start(8 * World.SECOND);
         assertThat(ledBy(starved)).isEmpty();
-        long terms = terms();
+        long terms = fleet.terms();
 
         fleet.runTo(40);
-        assertThat(terms()).isEqualTo(terms);
+        assertThat(fleet.terms()).isEqualTo(terms);
         assertThat(fleet.traffic.p99(all, 0, 40)).isLessThan(30);
-        assertThat(preferring(starved))
-                .allSatisfy(group -> assertThat(fleet.cluster
-                                .leader(group)
-                                .orElseThrow()
-                                .member()
-                                .passedOver())
-                        .startsWith(starved.machine().name() + " is slow: work waits"));
+        assertThat(fleet.standings())
+                .filteredOn(standing -> !standing.slow().isEmpty())
+                .singleElement()
+                .matches(standing -> standing.server().equals(starved.machine().name()) && standing.rank() == 3);
 
         mend.run();
         fleet.runTo(55);
@@ -109,7 +100,7 @@ class StarvedServerTest {
         load(500).payloadBytes = 4_000;
         fleet.start();
 
-        fleet.runTo(7);
+        fleet.runTo(12);
         assertThat(ledBy(server(0)))
                 .doesNotContainAnyElementsOf(fleet.cluster.founding().depots());
     }
@@ -220,10 +211,10 @@ class StarvedServerTest {
     void serversThatAreAllStarvedHoldNoElections(double share) {
         load(100);
         fleet.start();
-        long terms = terms();
+        long terms = fleet.terms();
         fleet.cluster.servers().forEach(server -> starve(server, share));
         fleet.runTo(120);
-        assertThat(terms()).isEqualTo(terms);
+        assertThat(fleet.terms()).isEqualTo(terms);
     }
 
     @Test
@@ -233,9 +224,9 @@ class StarvedServerTest {
         fleet.cluster.network().lose(server(0).machine(), 0.05);
         fleet.runTo(8);
         assertThat(ledBy(server(0))).isEmpty();
-        long terms = terms();
+        long terms = fleet.terms();
         fleet.runTo(120);
-        assertThat(terms()).isEqualTo(terms);
+        assertThat(fleet.terms()).isEqualTo(terms);
     }
 
     /** Until each line has lost its first packet, one server may seem the worse. */
@@ -246,9 +237,9 @@ class StarvedServerTest {
         fleet.start();
         fleet.cluster.servers().forEach(server -> fleet.cluster.network().lose(server.machine(), loss));
         fleet.runTo(60);
-        long terms = terms();
+        long terms = fleet.terms();
         fleet.runTo(240);
-        assertThat(terms()).isEqualTo(terms);
+        assertThat(fleet.terms()).isEqualTo(terms);
     }
 
     @Test
@@ -272,7 +263,7 @@ class StarvedServerTest {
         load(500);
         fleet.start();
         fleet.runTo(30);
-        assertThat(ledBy(server(0))).containsExactly(fleet.depotOf("host-1"));
+        assertThat(ledBy(server(0))).isEqualTo(preferring(server(0))).contains(fleet.depotOf("host-1"));
         assertThat(termOf(fleet.depotOf("host-1"))).isOne();
     }
 

@@ -88,12 +88,22 @@ final class TrafficLog implements Observer {
 
     /** The 99th percentile of latency in milliseconds, for a team's messages that fell due between two seconds. */
     double p99(Team team, int from, int to) {
+        return perMille(990, team, from, to);
+    }
+
+    double worst(Team team, int from, int to) {
+        return perMille(1_000, team, from, to);
+    }
+
+    double perMille(int share, Team team, int from, int to) {
         long[] latencies = applied.stream()
                 .filter(each -> each.from == team && within(each.due, from, to))
                 .mapToLong(each -> each.at - each.due)
                 .sorted()
                 .toArray();
-        return latencies.length == 0 ? Double.NaN : latencies[latencies.length * 99 / 100] / 1e6;
+        return latencies.length == 0
+                ? Double.NaN
+                : latencies[(int) Math.min(latencies.length - 1L, (long) latencies.length * share / 1000)] / 1e6;
     }
 
     private static boolean within(long time, int from, int to) {

@@ -18,12 +18,14 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.core.node.Tuning;
 import dev.hopmail.core.restore.Remains;
 import dev.hopmail.core.restore.Restorer;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
+import dev.hopmail.core.roster.protocol.RosterFrame;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.roster.protocol.StagingRequest;
 import dev.hopmail.core.route.Body;
@@ -37,7 +39,9 @@ import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.fault.RollingUpgrade;
 import dev.hopmail.sim.world.SimMachine;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 /** A cluster that was founded on the previous release. */
@@ -162,6 +166,25 @@ class RollingUpgradeTest {
 
         assertThatThrownBy(() -> finalise("server-2", "server-3")).hasMessageContaining("no majority");
         assertThatThrownBy(() -> finalise("server-22")).hasMessageContaining("no server or host named server-22");
+    }
+
+    @Test
+    void beforeFinalisingALeaderLeavesAGrossStallAndReturnsThoughTheRosterIsToldNothing() {
+        rig.cluster.machines().forEach(machine -> install(machine, NEW));
+        rig.runSeconds(15);
+        List<Frame> reports = new ArrayList<>();
+        rig.network.tap((_, _, frame, _) -> !(frame instanceof RosterFrame.Vitals) || reports.add(frame));
+        int depot = rig.depotOf("host-1");
+        SimServer stalled = rig.leaderOf(depot);
+
+        Runnable mend = Objects.requireNonNull(stalled.machine().process()).starve(0.8);
+        rig.runSeconds(3);
+        assertThat(rig.leaderOf(depot)).isNotSameAs(stalled);
+        mend.run();
+        rig.runSeconds(15);
+
+        assertThat(rig.leaderOf(depot)).isSameAs(stalled);
+        assertThat(reports).isEmpty();
     }
 
     @Test

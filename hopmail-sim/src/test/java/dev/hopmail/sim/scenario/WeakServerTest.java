@@ -18,7 +18,6 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A follower behind a thin line. Of four servers, the first and the last share a region. */
@@ -75,8 +74,8 @@ final class WeakServerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"15, 0", "12, 1"})
-    void itKeepsItsOwnDepotOnlyIfItsRegionCannotSpareALeader(int servers, int kept) {
+    @ValueSource(ints = {15, 12})
+    void itLosesEveryMemberAndItsOwnDepotStaysInItsRegion(int servers) {
         rig = new Rig(servers, servers, 1, Tuning.DEFAULT);
         desk = new RosterDesk(rig);
         depot = rig.depotOf("host-3");
@@ -92,8 +91,7 @@ final class WeakServerTest {
 
         assertThat(desk.current().map().groups())
                 .filteredOn(group -> group.runsOn(name))
-                .hasSize(kept);
-        assertThat(desk.current().members(own).contains(name)).isEqualTo(kept == 1);
+                .isEmpty();
         assertThat(Objects.requireNonNull(desk.current()
                                 .server(desk.current().members(own).getFirst()))
                         .region())

@@ -1,41 +1,34 @@
 package dev.hopmail.core.roster.placement;
 
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.core.call.DepotStatus;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.cluster.ClusterMap.Group;
 import dev.hopmail.core.cluster.ClusterMap.Host;
 import dev.hopmail.core.cluster.ClusterMap.Move;
-import dev.hopmail.core.cluster.Topology;
-import dev.hopmail.core.node.Env;
+import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.roster.Decision;
 import dev.hopmail.core.roster.HostChanges;
+import dev.hopmail.core.roster.placement.PlacementPlanner.Step;
 import dev.hopmail.core.roster.protocol.DistrictFrame;
 import dev.hopmail.core.roster.state.RosterRecord;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The moves that the roster's leader makes by itself: to an added server's depot, off a hot leader, and back again. */
+/** Runs the {@link PlacementPlanner} for the roster's leader, and turns its plans into changes of the map. */
 public final class Balancer {
-    private static final long REST_NANOS = TimeUnit.MINUTES.toNanos(1);
-    private static final long SHUNNED_NANOS = TimeUnit.MINUTES.toNanos(10);
-    private static final int RETURNS_AT_ONCE = 4;
-    // Each takes a pass over all hosts, and a hundred would keep the leader silent until it was deposed.
-    private static final int FILLED_AT_ONCE = 12;
+    public final Surveyor surveyor;
+    private final GroupContext<?> context;
+    private @Nullable Survey survey;
+    private long nextRoundAt;
 
-    private final Env env;
-    private final DistrictLoads loads;
-    /** By host, until when it is left where it is. */
-    private final Map<String, Long> resting = new HashMap<>();
-    /** By depot, until when it is given no hosts, since one could not move there. */
-    private final Map<Integer, Long> shunned = new HashMap<>();
-
-    public Balancer(Env env) {
-        this.env = env;
-        this.loads = new DistrictLoads(env);
+    public Balancer(GroupContext<?> context) {
+        this.context = context;
+        this.surveyor = new Surveyor(context.env());
+        this.nextRoundAt = context.env().nanos();
     }
 
     public static void set(Decision decision, boolean on) {
@@ -45,94 +38,107 @@ public final class Balancer {
         }
     }
 
-    public void heard(int depot, DistrictFrame.Work report) {
-        loads.heard(depot, report);
-    }
-
     /** Once a second. It makes one change of the map at most. */
-    public void review(Decision decision, Set<String> up) {
-        Topology topology = decision.state.topology();
-        Stream.of(resting, shunned).forEach(times -> times.values().removeIf(until -> env.nanos() - until > 0));
-        topology.movingHosts().forEach(host -> noteMove(host.name(), host.movingFrom(), host.depot()));
-        if (decision.state.balance.on) {
-            HostChanges changes = new HostChanges(decision, up);
-            Shedding shedding = new Shedding(topology, loads, this::rested, this::takesHosts);
-            if (!fill(decision, topology, changes) && !shed(decision, topology, shedding, changes)) {
-                giveBack(decision, topology, shedding, changes);
+    public void review(Decision decision, Set<String> up, Set<Integer> formed) {
+        decision.state
+                .topology()
+                .movingHosts()
+                .forEach(host -> surveyor.hostMoves(host.name(), host.movingFrom(), host.depot()));
+        survey = surveyor.survey(decision.state, up, formed);
+        decision.state.balance.lent.keySet().stream()
+                .filter(host -> decision.state.topology().host(host) == null)
+                .forEach(removed -> decision.records.add(new RosterRecord.Lent(removed, 0)));
+        long now = context.env().nanos();
+        PlacementPlanner.Plan plan = PlacementPlanner.plan(survey, now - nextRoundAt >= 0);
+        if (!plan.steps().isEmpty() || plan.hosts().budgeted()) {
+            nextRoundAt = now + PlacementPlanner.ROUND_NANOS;
+        }
+        moveGroups(decision, plan.steps());
+        moveHosts(decision, up, plan.hosts());
+    }
+
+    private void moveGroups(Decision decision, List<Step> steps) {
+        List<Group> groups = steps.stream().map(Step::next).toList();
+        RosterRecord.Edited edit = new RosterRecord.Edited(List.of(), groups, List.of(), List.of(), List.of());
+        try {
+            if (steps.stream().anyMatch(Step::copies)) {
+                decision.edit(edit);
+            } else if (!steps.isEmpty()) {
+                // The order of a group's members breaks no rule, and the check reads every host.
+                decision.records.add(edit);
+            }
+        } catch (IllegalArgumentException | HopmailException unsafe) {
+            groups.forEach(group -> surveyor.refused(group.id(), group.joining()));
+            moveGroups(decision, steps.stream().filter(step -> !step.copies()).toList());
+            return;
+        }
+        for (Step step : steps) {
+            int id = step.next().id();
+            String detail = step.next().label() + " to " + step.to() + ", since " + step.why();
+            if (step.copies()) {
+                decision.audit(step.action(), step.from(), detail);
+            }
+            context.event("placement", step.from(), step.action() + ": " + detail);
+            String displaced = decision.state.balance.displaced.getOrDefault(id, "");
+            if (step.displaced() != null && !step.displaced().equals(displaced)) {
+                decision.records.add(new RosterRecord.Displaced(id, step.displaced()));
+            }
+            if (step.from().equals(decision.state.topology().members(id).getFirst())
+                    && !step.to().equals(displaced)) {
+                surveyor.relieved(step.from(), step.to());
+                surveyor.changing(id);
             }
         }
     }
 
-    private boolean movable(Host host) {
-        // A drained host would cease to be safe to switch off.
-        return host.move() == null && !host.draining() && loads.known(host.depot());
-    }
-
-    /** Only moves that follow the load could flap. An added server takes its share once, and need not wait. */
-    private boolean rested(Host host) {
-        return movable(host) && !resting.containsKey(host.name());
-    }
-
-    private boolean takesHosts(int depot) {
-        return loads.known(depot) && !shunned.containsKey(depot);
-    }
-
-    private boolean fill(Decision decision, Topology topology, HostChanges changes) {
-        HostShares shares = new HostShares(topology, loads, this::movable);
-        List<Integer> ready = new ArrayList<>(decision.state.balance.filling);
-        ready.removeIf(depot -> !takesHosts(depot));
-        if (ready.size() > FILLED_AT_ONCE) {
-            Collections.shuffle(ready, env.random());
+    private void moveHosts(Decision decision, Set<String> up, HostMoves.Batch batch) {
+        batch.filled().forEach(depot -> decision.records.add(new RosterRecord.Filling(depot, false)));
+        if (batch.moves().isEmpty()) {
+            return;
         }
-        for (int depot : ready.subList(0, Math.min(ready.size(), FILLED_AT_ONCE))) {
-            if (shares.step(depot)) {
-                decision.records.add(new RosterRecord.Filling(depot, false));
-            }
-        }
-        return begin(changes, shares.moves(), "an added server takes its share");
-    }
-
-    private boolean shed(Decision decision, Topology topology, Shedding shedding, HostChanges changes) {
-        for (int depot : topology.depots()) {
-            Map<Host, Integer> moves = loads.known(depot) && loads.hot(depot) ? shedding.relieve(depot) : Map.of();
-            if (!moves.isEmpty()) {
-                begin(changes, moves, "the leader was " + loads.busy(depot) + "% busy");
-                moves.forEach((host, target) -> {
-                    int lender = decision.state.balance.lent.getOrDefault(host.name(), depot);
-                    decision.records.add(new RosterRecord.Lent(host.name(), lender == target ? 0 : lender));
-                });
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** One host for each lender at a time, so that the next is judged by what this one did. */
-    private void giveBack(Decision decision, Topology topology, Shedding shedding, HostChanges changes) {
-        Map<Host, Integer> moves = new LinkedHashMap<>();
-        decision.state.balance.lent.forEach((name, lender) -> {
-            Host host = topology.host(name);
-            if (host == null) {
-                decision.records.add(new RosterRecord.Lent(name, 0));
-            } else if (moves.size() < RETURNS_AT_ONCE
-                    && !moves.containsValue(lender)
-                    && shedding.canReturn(host, lender)) {
-                moves.put(host, lender);
+        new HostChanges(decision, up).begin(batch.moves(), List.of(), ", since " + batch.why(), true);
+        context.event("placement", "hosts", "move " + batch.moves().size() + " hosts, since " + batch.why());
+        batch.moves().forEach((host, target) -> {
+            surveyor.hostMoves(host.name(), host.depot(), target);
+            if (batch.cause() == HostMoves.Cause.HOT) {
+                int lender = decision.state.balance.lent.getOrDefault(host.name(), host.depot());
+                decision.records.add(new RosterRecord.Lent(host.name(), lender == target ? 0 : lender));
             }
         });
-        begin(changes, moves, "the load has passed");
     }
 
-    private boolean begin(HostChanges changes, Map<Host, Integer> moves, String why) {
-        changes.begin(moves, List.of(), ", since " + why, true);
-        moves.forEach((host, target) -> noteMove(host.name(), host.depot(), target));
-        return !moves.isEmpty();
+    /** The servers that should be given no member. */
+    public Set<String> unfit() {
+        Set<String> unfit = new HashSet<>();
+        if (survey != null) {
+            unfit.addAll(survey.topology().map().retiring());
+            survey.servers().forEach((name, server) -> {
+                if (server.shunned() || server.lagging()) {
+                    unfit.add(name);
+                }
+            });
+        }
+        return unfit;
     }
 
-    private void noteMove(String host, int from, int to) {
-        resting.put(host, env.nanos() + REST_NANOS);
-        loads.changing(from);
-        loads.changing(to);
+    /** The servers' standings, and an alert for each that stays behind. */
+    public void addTo(ServerAnswer.RosterStatus status) {
+        Survey survey = this.survey;
+        if (survey == null) {
+            return;
+        }
+        status.standings().addAll(new Standings(survey).ranking());
+        for (Map.Entry<String, Survey.Server> server : survey.servers().entrySet()) {
+            if (server.getValue().behindIn().stream()
+                    .anyMatch(group -> survey.topology().members(group).contains(server.getKey()))) {
+                status.alerts()
+                        .add(new DepotStatus.Alert(
+                                "weak-server",
+                                server.getKey(),
+                                "it stays behind, since " + server.getValue().weakness()
+                                        + ". No other server can safely take its place, so mend it or add one"));
+            }
+        }
     }
 
     /** Calls off a move that any leader of the roster began, if it cannot go on. An operator's waits, with a note if its host is cut off. */
@@ -143,12 +149,12 @@ public final class Balancer {
             return;
         }
         if (move.optional()) {
-            shunned.put(host.depot(), env.nanos() + SHUNNED_NANOS);
+            surveyor.stuck(host.depot());
             new HostChanges(decision, up)
                     .begin(Map.of(host, host.movingFrom()), List.of(), ", since " + stuck.why(), false);
         } else if (!move.cutOff()
                 && stuck.why().equals(DistrictFrame.Stuck.CUT_OFF)
-                && env.levels().current() >= Move.CUT_OFF_LEVEL) {
+                && context.env().levels().current() >= Move.CUT_OFF_LEVEL) {
             Host marked = host.withMove(new Move(move.from(), move.version(), false, true));
             decision.records.add(RosterRecord.Edited.ofHosts(List.of(marked)));
         }

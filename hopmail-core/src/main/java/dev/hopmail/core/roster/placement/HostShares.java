@@ -15,19 +15,19 @@ public final class HostShares {
     private static final int LEAST_STEPS = 6;
 
     private final Topology topology;
-    private final DistrictLoads loads;
+    private final Survey survey;
     private final Predicate<Host> movable;
     private final MovePlan plan;
 
-    HostShares(Topology topology, DistrictLoads loads, Predicate<Host> movable) {
-        this.topology = topology;
-        this.loads = loads;
+    HostShares(Survey survey, Predicate<Host> movable) {
+        this.topology = survey.topology();
+        this.survey = survey;
         this.movable = movable;
         List<Host> hosts = topology.map().hosts();
         // A host that is idle now will not always be.
         long least =
-                1 + hosts.stream().mapToLong(host -> loads.work(host.name())).sum() / Math.max(1, 4L * hosts.size());
-        this.plan = new MovePlan(topology, host -> least + loads.work(host.name()));
+                1 + hosts.stream().mapToLong(host -> survey.work(host.name())).sum() / Math.max(1, 4L * hosts.size());
+        this.plan = new MovePlan(topology, host -> least + survey.work(host.name()));
     }
 
     /** The hosts that a leader in that region would be no further from than their own. */
@@ -47,13 +47,13 @@ public final class HostShares {
                 .toList();
         int room = Layout.DISTRICT_HOSTS - topology.district(depot).size();
         if (room <= 0 || others.stream().noneMatch(host -> plan.evensOut(host, depot))) {
-            return plan.moves().isEmpty() && others.stream().allMatch(host -> loads.known(host.depot()));
+            return plan.moves().isEmpty() && others.stream().allMatch(host -> survey.knows(host.depot()));
         }
         long enough = plan.total(depot)
                 + topology.depots().stream().mapToLong(plan::total).sum()
                         / topology.depots().size()
                         / LEAST_STEPS;
-        for (; room > 0 && plan.total(depot) <= enough && loads.busy(depot) < DistrictLoads.HOT; room--) {
+        for (; room > 0 && plan.total(depot) <= enough && survey.depot(depot).busy() < HostMoves.HOT; room--) {
             Optional<Host> next = others.stream()
                     .filter(host -> movable.test(host) && plan.evensOut(host, depot))
                     .max(Comparator.comparingLong(host -> plan.total(host.depot())));

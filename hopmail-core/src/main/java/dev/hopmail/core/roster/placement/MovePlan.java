@@ -28,8 +28,10 @@ final class MovePlan {
 
     /** The same for a depot, whose quorum follows its hosts' region. */
     boolean mayJoin(Host host, int depot) {
-        return mayBeLedFrom(topology, host, topology.regionOf(depot))
-                && topology.district(depot).stream().allMatch(other -> mayBeLedFrom(topology, host, other.region()));
+        return topology.map().quorums().near().isEmpty()
+                || (mayBeLedFrom(topology, host, topology.regionOf(depot))
+                        && topology.district(depot).stream()
+                                .allMatch(other -> mayBeLedFrom(topology, host, other.region())));
     }
 
     long weight(Host host) {

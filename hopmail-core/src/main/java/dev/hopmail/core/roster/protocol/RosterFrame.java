@@ -50,6 +50,18 @@ public sealed interface RosterFrame extends Frame {
         }
     }
 
+    /**
+     * From each warm server to the roster's leader, once a second: what would delay a commit there.
+     *
+     * @param stallNanos how late a thread with no load was woken, on average
+     * @param lineNanos its round trip to the nearest server, or to its hosts
+     * @param leads the groups that it leads
+     */
+    @Tag(119)
+    @Since(8)
+    record Vitals(long stallNanos, long lineNanos, long diskNanos, List<Integer> leads)
+            implements RosterFrame, Control {}
+
     /** A request that a supervisor passes to the roster's leader. Answered with {@code CallFrame.Return}. */
     @Tag(112)
     record Relay(long id, Identity caller, SupervisorRequest request) implements RosterFrame {}

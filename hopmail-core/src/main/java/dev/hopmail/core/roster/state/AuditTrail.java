@@ -40,6 +40,15 @@ public final class AuditTrail {
                 .toList();
     }
 
+    /** The latest entry of that action about each subject, among those that no host made. */
+    public Map<String, AuditEntry> latestBySubject(String action) {
+        Map<String, AuditEntry> latest = new TreeMap<>();
+        operators.stream()
+                .filter(entry -> entry.action().equals(action))
+                .forEach(entry -> latest.put(entry.subject(), entry));
+        return latest;
+    }
+
     private Stream<AuditEntry> byHosts() {
         return hosts.values().stream().flatMap(ArrayDeque::stream);
     }

@@ -15,6 +15,13 @@ public final class Balance {
     /** By host, the depot that shed it and is to have it back. */
     public final Map<String, Integer> lent = new TreeMap<>();
 
+    /** By group, the server that was relieved of its lead and is to have it back. */
+    public final Map<Integer, String> displaced = new TreeMap<>();
+
+    void apply(RosterRecord.Displaced record) {
+        displaced.compute(record.group(), (_, _) -> record.server().isEmpty() ? null : record.server());
+    }
+
     void apply(RosterRecord.Filling record) {
         var _ = record.filling() ? filling.add(record.depot()) : filling.remove(record.depot());
     }
@@ -27,6 +34,7 @@ public final class Balance {
         List<RosterRecord> records = new ArrayList<>(List.of(new RosterRecord.Balancing(on)));
         filling.forEach(depot -> records.add(new RosterRecord.Filling(depot, true)));
         lent.forEach((host, by) -> records.add(new RosterRecord.Lent(host, by)));
+        displaced.forEach((group, server) -> records.add(new RosterRecord.Displaced(group, server)));
         return records;
     }
 }

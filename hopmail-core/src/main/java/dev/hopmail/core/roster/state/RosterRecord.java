@@ -142,6 +142,11 @@ public sealed interface RosterRecord {
     @Tag(92)
     record Lent(String host, int by) implements RosterRecord {}
 
+    /** The server that was relieved of that group's lead and is to have it back, or empty for none. */
+    @Tag(93)
+    @Since(8)
+    record Displaced(int group, String server) implements RosterRecord {}
+
     /** What a host did to itself. */
     @Tag(11)
     record HostAudited(AuditEntry entry) implements RosterRecord {}

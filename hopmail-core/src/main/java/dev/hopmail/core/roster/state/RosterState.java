@@ -174,6 +174,7 @@ public final class RosterState {
             case RosterRecord.BridgeNoted noted -> bridges.apply(noted);
             case RosterRecord.Balancing balancing -> balance.on = balancing.on();
             case RosterRecord.Filling filling -> balance.apply(filling);
+            case RosterRecord.Displaced displaced -> balance.apply(displaced);
             case RosterRecord.Lent lent -> balance.apply(lent);
             case RosterRecord.Owed share -> {
                 owed.remove(share.server());

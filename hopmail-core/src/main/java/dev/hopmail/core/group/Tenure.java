@@ -1,0 +1,208 @@
+package dev.hopmail.core.group;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a member makes of the others' reports. The roster chooses leaders, by the order of a group's members in the map. A leader
+ * departs from that order only for what cannot wait: it stalls grossly, or does not hear its hosts. See journal/placement.md.
+ */
+final class Tenure {
+    static final long INTERVAL_NANOS = 200_000_000;
+    // In intervals. A restarted member needs a while to warm up.
+    private static final int RETURN_PATIENCE = 50;
+    // A backlog may be there because this server leads too much, so it puts a return off only for so long.
+    private static final int BEHIND_PATIENCE = 150;
+    private static final int LEAST_TENURE = 10;
+    private static final int SLOW_SCORE = 40;
+    // A slow interval outweighs this many quick ones, so a server that is slow on and off counts as slow.
+    private static final int SLOW_WEIGHT = 4;
+    private static final long FIRST_REST_NANOS = 100_000_000_000L;
+    private static final long LONGEST_REST_NANOS = 600_000_000_000L;
+    private static final long REPORT_LIFE_NANOS = 3 * INTERVAL_NANOS;
+
+    private record Report(GroupFrame.Hearing hearing, long at) {}
+
+    private final Map<String, Report> reports = new TreeMap<>();
+    /** By member, the intervals for which it has been fit to lead. */
+    private final Map<String, Integer> fitFor = new TreeMap<>();
+
+    private Map.@Nullable Entry<String, Report> outbid;
+    private String lastFirst = "";
+    private int slowScore;
+    private int intervalsInOffice;
+    /** Since it last took office, those in a row in which it did not stall. Once there are enough, that stands. */
+    private int soundIntervals;
+
+    private boolean hasLeft;
+    private long leftAt;
+    private long restNanos;
+    private String whyLeft = "";
+
+    void heard(String member, GroupFrame.Hearing hearing, long now) {
+        reports.put(member, new Report(hearing, now));
+    }
+
+    /** Called once an interval. Gives those that should lead in this member's place, once it has long stalled grossly. */
+    List<String> relief(List<String> members, Slowness own, int ownHosts, long now) {
+        reports.values().removeIf(report -> now - report.at() > REPORT_LIFE_NANOS);
+        List<String> quicker = members.stream()
+                .filter(member ->
+                        hearsAboutAsMany(member, ownHosts) && own.grosslyBehind(evenDisk(strict(member), own)))
+                .toList();
+        if (soundIntervals < RETURN_PATIENCE) {
+            soundIntervals = quicker.isEmpty() ? soundIntervals + 1 : 0;
+        }
+        List<String> rested = quicker.stream()
+                .filter(member -> hearingOf(member).resting().isEmpty())
+                .toList();
+        // Rests keep a load that starves any leader from going round. One that has borne its load is slowed by
+        // something else.
+        List<String> better = rested.isEmpty() && soundIntervals == RETURN_PATIENCE ? quicker : rested;
+        // Stalls have taken a second to show, and each further interval puts all its mail into the tail.
+        boolean stalls = better.stream().anyMatch(member -> own.stallsGrosslyBeside(strict(member)));
+        int weight = stalls ? 4 * SLOW_WEIGHT : SLOW_WEIGHT;
+        slowScore = Math.clamp(slowScore + (better.isEmpty() ? -1L : weight), 0, SLOW_SCORE);
+        return slowScore == SLOW_SCORE ? better : List.of();
+    }
+
+    /** Called once an interval, after {@link #relief}. A follower counts too, so that as a new leader it knows its heirs. */
+    void countFit(String first, Slowness own, int ownHosts) {
+        if (!first.equals(lastFirst)) {
+            // The roster has chosen it, perhaps because of the backlog.
+            fitFor.computeIfPresent(first, (_, count) -> count >= RETURN_PATIENCE ? BEHIND_PATIENCE : count);
+            lastFirst = first;
+        }
+        intervalsInOffice = Math.min(intervalsInOffice + 1, LEAST_TENURE);
+        fitFor.keySet().retainAll(reports.keySet());
+        for (String member : reports.keySet()) {
+            long step = fit(member, own, ownHosts) ? 1 : -2 * SLOW_WEIGHT;
+            fitFor.put(member, Math.clamp(fitFor.getOrDefault(member, 0) + step, 0, BEHIND_PATIENCE));
+        }
+    }
+
+    private boolean fit(String member, Slowness own, int ownHosts) {
+        return hearingOf(member).hosts() >= ownHosts
+                && objectionTo(member, own, "").isEmpty();
+    }
+
+    /** Whether this leader may give the lead to that member now. */
+    boolean ready(String member, Slowness own, int ownHosts, boolean behind) {
+        return intervalsInOffice == LEAST_TENURE
+                && fitFor.getOrDefault(member, 0) >= (behind ? BEHIND_PATIENCE : RETURN_PATIENCE)
+                && fit(member, own, ownHosts);
+    }
+
+    /** If the handover fails, the next waits. */
+    void offeredTo(String member) {
+        fitFor.remove(member);
+    }
+
+    /** Why that member is too slow to be given the lead, or empty. */
+    String objectionTo(String member, Slowness own, String ownName) {
+        if (!reports.containsKey(member)) {
+            return "";
+        }
+        GroupFrame.Hearing other = hearingOf(member);
+        if (!other.lenient().nearlyAsQuickAs(evenDisk(own, own))) {
+            return other.lenient().explain(own, ownName);
+        }
+        return other.resting().isEmpty() ? "" : "when it last led, " + other.resting();
+    }
+
+    /** Called once an interval while leading. Gives a member that has twice said that it hears clearly more hosts, or null. */
+    @Nullable
+    String hearsMore(List<String> members, int ownHosts) {
+        Map.Entry<String, Report> last = outbid;
+        outbid = null;
+        int most = withMargin(ownHosts);
+        for (String member : members) {
+            Report report = reports.get(member);
+            GroupFrame.Hearing other = report == null ? null : report.hearing();
+            // A follower hears its hosts seldom, so it counts more than the leader only by those that still call for
+            // one.
+            int heard = other == null ? 0 : Math.min(other.hosts(), ownHosts + other.stranded());
+            if (report != null && heard > most) {
+                outbid = Map.entry(member, report);
+                most = heard;
+            }
+        }
+        // A report may be from before a host died, so it counts only once.
+        if (last == null || outbid == null || !last.getKey().equals(outbid.getKey()) || last.equals(outbid)) {
+            return null;
+        }
+        outbid = null;
+        return last.getKey();
+    }
+
+    /** A member that hears clearly fewer hosts would only hand the lead back. */
+    boolean hearsAboutAsMany(String member, int ownHosts) {
+        return reports.containsKey(member)
+                && ownHosts <= withMargin(hearingOf(member).hosts());
+    }
+
+    private static int withMargin(int hosts) {
+        return hosts + hosts / 4;
+    }
+
+    private GroupFrame.Hearing hearingOf(String member) {
+        return Objects.requireNonNull(reports.get(member)).hearing();
+    }
+
+    Slowness strict(String member) {
+        return hearingOf(member).strict();
+    }
+
+    /** One quick disk among slow ones commits no sooner. A sync may have to wait for the one before it. */
+    private Slowness evenDisk(Slowness other, Slowness own) {
+        long[] disks = LongStream.concat(
+                        LongStream.of(own.diskNanos()),
+                        reports.keySet().stream().map(this::strict).mapToLong(Slowness::diskNanos))
+                .sorted()
+                .toArray();
+        return other.withDiskOfAtLeast(2 * disks[(disks.length - 1) / 2]);
+    }
+
+    /** The last entry that any other follower has lately said it has synced, or 0. */
+    long othersSyncedIndex() {
+        return reports.values().stream()
+                .mapToLong(report -> report.hearing().syncedIndex())
+                .max()
+                .orElse(0);
+    }
+
+    /** Why some other follower outclasses this member, wherever their hosts are, or empty. */
+    String weakness(Slowness own) {
+        return reports.keySet().stream()
+                .filter(other -> own.outclassedBy(evenDisk(strict(other), own)))
+                .map(other -> own.explain(strict(other), other))
+                .findFirst()
+                .orElse("");
+    }
+
+    /** A server may bear a follower's load and not a leader's, so each relapse triples the time until the next try. */
+    void leftForSlowness(String why, long now) {
+        boolean relapse = hasLeft && now - leftAt < restNanos + LONGEST_REST_NANOS;
+        restNanos = relapse ? Math.clamp(3 * restNanos, FIRST_REST_NANOS, LONGEST_REST_NANOS) : 0;
+        hasLeft = true;
+        leftAt = now;
+        whyLeft = why;
+    }
+
+    /** Why it gave the lead up, while it may not have it again, or else empty. */
+    String resting(long now) {
+        return hasLeft && now - leftAt < restNanos ? whyLeft : "";
+    }
+
+    /** What was true of a follower says little of a leader. */
+    void tookOffice() {
+        slowScore = 0;
+        soundIntervals = 0;
+        intervalsInOffice = 0;
+        outbid = null;
+    }
+}

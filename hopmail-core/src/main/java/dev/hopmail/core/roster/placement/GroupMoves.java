@@ -1,0 +1,254 @@
+package dev.hopmail.core.roster.placement;
+
+import dev.hopmail.core.cluster.ClusterMap.Group;
+import dev.hopmail.core.cluster.ClusterMap.Kind;
+import dev.hopmail.core.cluster.ClusterMap.Server;
+import dev.hopmail.core.cluster.Placement;
+import dev.hopmail.core.cluster.Quorums;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.roster.placement.PlacementPlanner.Step;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The planner's remedies for one group. Its first member leads it, and its second is the heir, which takes over if that fails. */
+final class GroupMoves {
+    static final String WEAK_MEMBER = "move weak member";
+    static final String MEMBER = "move member";
+    static final String LEADER = "move leader";
+    /** A shorter spell of slowness is not worth a copy of a depot. */
+    private static final long LASTING_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    private final Survey survey;
+    private final Topology topology;
+    private final Standings standings;
+    /** By region and server, the load that the server is to take if the region is lost. */
+    private final Map<List<String>, Integer> inherited = new HashMap<>();
+
+    GroupMoves(Survey survey, Standings standings) {
+        this.survey = survey;
+        this.topology = survey.topology();
+        this.standings = standings;
+    }
+
+    /** Takes the lead off a slow server: to a member with room, or else to a new member on an idle server. */
+    Optional<Step> relieve(Group group) {
+        String first = group.members().getFirst();
+        if (!standings.slow(first)) {
+            return Optional.empty();
+        }
+        String why = standings.figures(first);
+        String displaced = survey.balance().displaced.getOrDefault(group.id(), first);
+        Group demoted = placing(group, first, group.members().size() - 1);
+        return group.members().stream()
+                .filter(member ->
+                        standings.canRelieve(member, group) && !group.joining().contains(member))
+                .min(Comparator.<String, Boolean>comparing(member -> !member.equals(standings.leader(group)))
+                        .thenComparing(standings::resting)
+                        .thenComparing(member -> !region(member).equals(region(first)))
+                        .thenComparingInt(member -> standings.loadBeside(member, group)))
+                .map(member -> new Step(
+                        placing(demoted, member, 0),
+                        LEADER,
+                        first,
+                        member,
+                        why,
+                        member.equals(displaced) ? "" : displaced))
+                .or(() -> replace(group, first, 0, server -> standings.canLead(server, group), MEMBER, why));
+    }
+
+    /** Replaces a member that stays behind, or a slow one without which the group cannot commit. */
+    Optional<Step> strengthen(Group group) {
+        List<String> slow = group.members().stream().filter(standings::slow).toList();
+        for (String member : group.members()) {
+            int place = group.members().indexOf(member);
+            if (standings.weak(member)) {
+                return replace(
+                        group,
+                        member,
+                        place,
+                        _ -> true,
+                        WEAK_MEMBER,
+                        standings.server(member).weakness());
+            } else if (place > 0
+                    && slow.contains(member)
+                    && slow.size() > Quorums.minority(group.members().size())) {
+                return replace(group, member, place, standings::sound, MEMBER, standings.figures(member));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Gives a lead back to the server that was relieved of it. Or moves a depot that is crowded, or led from afar, to an idle one. */
+    Optional<Step> restore(Group group) {
+        String first = group.members().getFirst();
+        String former = survey.balance().displaced.getOrDefault(group.id(), first);
+        boolean displaced = !former.equals(first) && group.members().contains(former);
+        if (standings.large && survey.steadyNanos() < LASTING_NANOS) {
+            // A new leader of the roster does not know which servers only look quick.
+            return Optional.empty();
+        } else if (displaced && !group.moving() && standings.canLead(former, group)) {
+            return Optional.of(
+                    new Step(placing(group, former, 0), LEADER, first, former, standings.figures(former), ""));
+        } else if (!standings.large || group.kind() != Kind.DEPOT) {
+            return Optional.empty();
+        }
+        String old = displaced ? former : first;
+        Predicate<String> near = server -> region(server).equals(region(old)) && standings.canLead(server, group);
+        if (!region(old).equals(region(first))
+                && standings.up(old)
+                && standings.server(old).relievedAge() > LASTING_NANOS) {
+            return replace(group, old, 0, near, MEMBER, "it is led from outside " + region(old));
+        }
+        return displaced || !standings.sound(first) || standings.hasRoom(first, group, -Standings.SLACK)
+                ? Optional.empty()
+                : replace(
+                        group,
+                        first,
+                        0,
+                        near,
+                        MEMBER,
+                        first + " leads " + standings.loadBeside(first, group) + "% of a depot's load besides");
+    }
+
+    /** The remedy that keeps an heir with room for each depot, even if all depots of its region fail together. */
+    Function<Group, Optional<Step>> heirs() {
+        Set<Group> lacking = new HashSet<>();
+        for (Group group : topology.map().groups()) {
+            if (standings.large
+                    && !topology.district(group.id()).isEmpty()
+                    && group.members().stream().allMatch(standings::measured)) {
+                String heir = group.members().get(1);
+                if (!standings.slow(heir) && couldInherit(heir, group, -Standings.SLACK)) {
+                    inherit(heir, group);
+                } else {
+                    lacking.add(group);
+                }
+            }
+        }
+        return group -> lacking.contains(group) && !group.moving() ? provideHeir(group) : Optional.empty();
+    }
+
+    private Optional<Step> provideHeir(Group group) {
+        String heir = group.members().get(1);
+        String why = heir + (standings.slow(heir) ? " is too slow" : " has no room") + " to take over";
+        Predicate<String> fit = server -> standings.sound(server) && couldInherit(server, group, 0);
+        Optional<Step> step = group.members().stream()
+                .skip(1)
+                .filter(fit)
+                .findFirst()
+                .map(member -> new Step(placing(group, member, 1), "choose heir", heir, member, why, null))
+                .or(() -> survey.steadyNanos() < HostMoves.SETTLED_NANOS
+                        ? Optional.empty()
+                        : replace(group, heir, 1, fit, MEMBER, why));
+        step.ifPresent(chosen -> inherit(chosen.to(), group));
+        return step;
+    }
+
+    /** A group with most of its members in one region does not outlast that region anyway. */
+    private boolean couldInherit(String server, Group group, int more) {
+        String region = topology.regionOf(group.id());
+        boolean gathered = group.members().stream()
+                        .filter(member -> region(member).equals(region))
+                        .count()
+                > Quorums.minority(group.members().size());
+        return gathered
+                ? standings.hasRoom(server, group, more)
+                : !region(server).equals(region)
+                        && standings.hasRoom(server, group, more + inherited.getOrDefault(List.of(region, server), 0));
+    }
+
+    private void inherit(String server, Group group) {
+        inherited.merge(List.of(topology.regionOf(group.id()), server), standings.load(group), Integer::sum);
+    }
+
+    private static Group placing(Group group, String member, int place) {
+        List<String> members = new ArrayList<>(group.members());
+        members.remove(member);
+        members.add(place, member);
+        return group.movingTo(List.copyOf(members));
+    }
+
+    /** Nothing happens unless the group's other members are well, since only then can it spare a vote during the move. */
+    private Optional<Step> replace(
+            Group group, String old, int place, Predicate<String> wanted, String action, String why) {
+        List<String> others =
+                group.members().stream().filter(member -> !member.equals(old)).toList();
+        boolean weak = action.equals(WEAK_MEMBER);
+        if (!others.stream()
+                        .allMatch(other ->
+                                standings.up(other) && !standings.server(other).lagging())
+                || (group.moving() && !(weak && group.joining().equals(List.of(old))))
+                || (!weak
+                        && survey.depots().containsKey(group.id())
+                        && survey.depot(group.id()).behind())) {
+            return Optional.empty();
+        }
+        // The newcomer is owed the lead that the old member was.
+        boolean displaced = old.equals(survey.balance().displaced.get(group.id()));
+        return survey.servers().keySet().stream()
+                // Spares are kept for failures, and homes that have servers of their own keep them.
+                .filter(name -> weak
+                        || (topology.groupsOn(name) > 0
+                                && topology.depotsOn(name).isEmpty()
+                                        == topology.depotsOn(old).isEmpty()))
+                .filter(name -> mayJoin(name, group) && wanted.test(name) && spreads(server(name), server(old), others))
+                .min(Comparator.<String, Boolean>comparing(name -> !region(name).equals(region(old)))
+                        .thenComparing(name ->
+                                (place == 0 || displaced) && standings.loadBeside(name, group) >= Standings.NO_DEPOT)
+                        .thenComparingInt(name -> topology.groupsOn(name) + standings.joined(name))
+                        .thenComparingLong(name -> standings.server(name).lastingNanos()))
+                .map(name -> new Step(
+                        placing(group.movingTo(with(others, name)), name, place),
+                        action,
+                        old,
+                        name,
+                        why,
+                        place == 0 ? "" : displaced ? name : null));
+    }
+
+    private static List<String> with(List<String> members, String added) {
+        return Stream.concat(members.stream(), Stream.of(added)).toList();
+    }
+
+    /** Founders that gave the group away come back with empty disks, and all at once they would found a second log. */
+    private boolean mayJoin(String name, Group group) {
+        return !group.runsOn(name)
+                && !(group.moving() && group.founders().contains(name))
+                && !standings.slow(name)
+                && !standings.weak(name)
+                && !standings.server(name).shunned()
+                && !topology.map().retiring().contains(name)
+                && !survey.refused().getOrDefault(group.id(), Set.of()).contains(name);
+    }
+
+    /** Nobody asked for this move, so it leaves the group in no fewer regions, sites or machines. */
+    private boolean spreads(Server newcomer, Server old, List<String> others) {
+        List<Function<Server, Object>> places = List.of(Server::region, Placement::placeOf, Server::machine);
+        return (topology.map().quorums().near().isEmpty() || newcomer.region().equals(old.region()))
+                && places.stream()
+                        .allMatch(place -> place.apply(newcomer).equals(place.apply(old))
+                                || others.stream()
+                                        .map(this::server)
+                                        .map(place)
+                                        .noneMatch(place.apply(newcomer)::equals));
+    }
+
+    private Server server(String name) {
+        return Objects.requireNonNull(topology.server(name));
+    }
+
+    private String region(String server) {
+        return server(server).region();
+    }
+}

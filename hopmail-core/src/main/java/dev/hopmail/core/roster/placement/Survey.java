@@ -1,0 +1,98 @@
+package dev.hopmail.core.roster.placement;
+
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.roster.state.Balance;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * All that the {@link PlacementPlanner} goes by. Times are in nanoseconds, and an age is {@link #NEVER} if there was no such event.
+ *
+ * @param servers those that are up, with working disks
+ * @param depots those whose leaders have reported
+ * @param hostWork by host, the weight of its turns in a second
+ * @param restingHosts those that have just moved
+ * @param formed the groups that are known to have a log
+ * @param refused by group, the servers that the rules of placement have lately kept out of it
+ * @param steadyNanos since a server last came or went, or the roster's leader took office
+ */
+public record Survey(
+        Topology topology,
+        Balance balance,
+        Map<String, Server> servers,
+        Map<Integer, Depot> depots,
+        Map<String, Long> hostWork,
+        Set<String> restingHosts,
+        Set<Integer> formed,
+        Map<Integer, Set<String>> refused,
+        long steadyNanos) {
+    public static final long NEVER = Long.MAX_VALUE;
+    public static final long UNMEASURED = -1;
+
+    /**
+     * One server. Its delay is what its processor and line would add to a commit.
+     *
+     * @param delayNanos what two in three of the last few seconds reached. It is {@link #UNMEASURED} while the server is new or cold
+     * @param highNanos what almost half of them reached. Servers that turn slow together show it here first
+     * @param lastingNanos the median of the last minute
+     * @param trialNanos the median of the first seconds after it was last given a lead, or 0
+     * @param parts the latest delay's, for people
+     * @param relapses how often in a row it has proved slow again after it was relieved of a lead
+     * @param weakness why it stays behind as a follower, or lately did. Otherwise empty
+     * @param behindIn the groups in which it is behind now
+     * @param shunned whether it has lost a member for that in the last day
+     */
+    public record Server(
+            long delayNanos,
+            long highNanos,
+            long lastingNanos,
+            long trialNanos,
+            String parts,
+            long diskNanos,
+            List<Integer> leads,
+            long relievedAge,
+            int relapses,
+            String weakness,
+            Set<Integer> behindIn,
+            boolean shunned) {
+        boolean lagging() {
+            return !behindIn.isEmpty();
+        }
+    }
+
+    /**
+     * One depot.
+     *
+     * @param current false if its report is old, or from before its last change of hosts or leader
+     * @param work in proportion to its hosts' over the last minute or so, or as it was before an outage
+     * @param hotReports those in a row in which its leader was very busy
+     * @param hotAge counted from its first report at the earliest
+     * @param outageAge since a quarter of its hosts were last missing
+     * @param stuckAge since a host last failed to move there
+     */
+    public record Depot(
+            boolean current,
+            int busy,
+            boolean behind,
+            long work,
+            int hotReports,
+            long hotAge,
+            long behindAge,
+            long outageAge,
+            long stuckAge) {}
+
+    long work(String host) {
+        return hostWork.getOrDefault(host, 0L);
+    }
+
+    boolean knows(int depot) {
+        return depots.containsKey(depot) && depot(depot).current();
+    }
+
+    /** Only for one that has reported. */
+    Depot depot(int id) {
+        return Objects.requireNonNull(depots.get(id));
+    }
+}

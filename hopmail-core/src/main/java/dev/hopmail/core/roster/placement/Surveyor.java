@@ -1,0 +1,230 @@
+package dev.hopmail.core.roster.placement;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.hopmail.core.call.AuditEntry;
+import dev.hopmail.core.flow.Samples;
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.roster.protocol.DistrictFrame;
+import dev.hopmail.core.roster.protocol.RosterFrame;
+import dev.hopmail.core.roster.state.RosterState;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps what servers and leaders tell the roster's leader, and sums it up as a {@link Survey}. */
+public final class Surveyor {
+    private static final int RECENT_REPORTS = 9;
+    private static final int LASTING_REPORTS = 60;
+    private static final long FRESH_NANOS = SECONDS.toNanos(7);
+    private static final long LAG_LIFE_NANOS = SECONDS.toNanos(5);
+    private static final long HOST_REST_NANOS = MINUTES.toNanos(1);
+    private static final long MEMORY_NANOS = MINUTES.toNanos(10);
+
+    private static final class Server {
+        final Samples recent = new Samples(RECENT_REPORTS);
+        final Samples lasting = new Samples(LASTING_REPORTS);
+        final Map<Integer, Long> laggedAt = new TreeMap<>();
+        RosterFrame.Vitals vitals = new RosterFrame.Vitals(0, 0, 0, List.of());
+        int reports;
+        int relapses;
+        int trialReports;
+        long trialNanos;
+        String weakness = "";
+
+        @Nullable
+        Long heardAt;
+
+        @Nullable
+        Long relievedAt;
+    }
+
+    private static final class Depot {
+        DistrictFrame.Work report = new DistrictFrame.Work(0, false, Map.of());
+        long work;
+        int hotReports;
+        int shortReports;
+        /** The reports still to come that do not show its last change. */
+        int outdated;
+
+        long heardAt;
+        long hotAt;
+
+        @Nullable
+        Long behindAt;
+
+        @Nullable
+        Long outageAt;
+
+        @Nullable
+        Long stuckAt;
+
+        Depot(long now) {
+            hotAt = now;
+        }
+    }
+
+    private final Env env;
+    private final Map<String, Server> servers = new TreeMap<>();
+    private final Map<Integer, Depot> depots = new TreeMap<>();
+    private final Map<String, Long> hostWork = new HashMap<>();
+    private final Map<String, Long> movedAt = new HashMap<>();
+    private final Map<Integer, Set<String>> refused = new HashMap<>();
+    private long refusedAt;
+    private Set<String> lastUp = Set.of();
+    private long steadySince;
+
+    Surveyor(Env env) {
+        this.env = env;
+    }
+
+    public void heard(String name, RosterFrame.Vitals vitals) {
+        Server server = server(name);
+        if (age(server.heardAt) > FRESH_NANOS) {
+            server.reports = 0;
+            server.lasting.clear();
+        }
+        long delay = vitals.stallNanos() + vitals.lineNanos();
+        server.recent.add(delay);
+        server.lasting.add(delay);
+        server.reports = Math.min(server.reports + 1, RECENT_REPORTS);
+        if (server.trialReports > 0) {
+            server.trialReports--;
+            server.trialNanos = server.recent.quantile(0.625);
+        }
+        server.vitals = vitals;
+        server.heardAt = env.nanos();
+    }
+
+    public void lags(String name, int group, String why) {
+        server(name).weakness = why;
+        server(name).laggedAt.put(group, env.nanos());
+    }
+
+    public void heard(int id, DistrictFrame.Work report, int districtSize) {
+        Depot depot = depots.computeIfAbsent(id, _ -> new Depot(env.nanos()));
+        Long now = env.nanos();
+        depot.report = report;
+        depot.heardAt = now;
+        depot.behindAt = report.behind() ? now : depot.behindAt;
+        depot.hotReports = report.busy() >= HostMoves.HOT ? depot.hotReports + 1 : 0;
+        depot.hotAt = depot.hotReports >= HostMoves.HOT_REPORTS ? now : depot.hotAt;
+        // A leader's first report has no hosts, and moving ones are left out.
+        boolean whole = 4 * report.hosts().size() >= 3 * districtSize;
+        depot.shortReports = whole || depot.outdated > 0 ? 0 : depot.shortReports + 1;
+        depot.outageAt = depot.shortReports > 2 ? now : depot.outageAt;
+        depot.outdated = Math.max(0, depot.outdated - 1);
+        long work = 0;
+        for (Map.Entry<String, Long> host : report.hosts().entrySet()) {
+            work += 8 * hostWork.merge(host.getKey(), host.getValue(), (old, latest) -> (old + latest) / 2);
+        }
+        long smoothed = (7 * depot.work + work) / 8;
+        depot.work = age(depot.outageAt) > HostMoves.SETTLED_NANOS && whole ? smoothed : Math.max(smoothed, depot.work);
+    }
+
+    void hostMoves(String host, int from, int to) {
+        movedAt.put(host, env.nanos());
+        changing(from);
+        changing(to);
+    }
+
+    /** It is left alone until it has reported on a whole second since. */
+    void changing(int id) {
+        Depot depot = depots.get(id);
+        if (depot != null) {
+            depot.outdated = 2;
+            depot.hotReports = 0;
+        }
+    }
+
+    void stuck(int id) {
+        depots.computeIfAbsent(id, _ -> new Depot(env.nanos())).stuckAt = env.nanos();
+    }
+
+    void refused(int group, List<String> newcomers) {
+        refused.computeIfAbsent(group, _ -> new HashSet<>()).addAll(newcomers);
+        refusedAt = env.nanos();
+    }
+
+    /** One spell of slowness may take a few rounds to relieve. */
+    void relieved(String name, String heir) {
+        server(heir).trialReports = RECENT_REPORTS;
+        Server server = server(name);
+        long age = age(server.relievedAt);
+        server.relapses = age > 2 * MEMORY_NANOS ? 0 : server.relapses + (age > 2 * FRESH_NANOS ? 1 : 0);
+        server.relievedAt = env.nanos();
+    }
+
+    Survey survey(RosterState state, Set<String> up, Set<Integer> formed) {
+        steadySince = up.equals(lastUp) ? steadySince : env.nanos();
+        lastUp = up;
+        movedAt.values().removeIf(at -> age(at) > HOST_REST_NANOS);
+        refused.values().removeIf(_ -> age(refusedAt) > MEMORY_NANOS);
+        // A server looks well once it has lost its members, so the audit trail, which outlasts this leader, says so.
+        Map<String, AuditEntry> weakMoves = state.audit.latestBySubject(GroupMoves.WEAK_MEMBER);
+        Map<String, Survey.Server> surveyed = new TreeMap<>();
+        up.stream()
+                .filter(name -> state.topology().server(name) != null)
+                .forEach(name -> surveyed.put(name, sumUp(server(name), weakMoves.get(name))));
+        Map<Integer, Survey.Depot> districts = new TreeMap<>();
+        depots.forEach((id, depot) -> districts.put(id, sumUp(depot)));
+        return new Survey(
+                state.topology(),
+                state.balance,
+                surveyed,
+                districts,
+                hostWork,
+                movedAt.keySet(),
+                formed,
+                refused,
+                age(steadySince));
+    }
+
+    private Survey.Server sumUp(Server server, @Nullable AuditEntry weakMove) {
+        long sinceWeakMove = weakMove == null ? Survey.NEVER : 1_000 * (env.micros() - weakMove.micros());
+        server.laggedAt.values().removeIf(at -> age(at) > LAG_LIFE_NANOS);
+        boolean fresh = age(server.heardAt) <= FRESH_NANOS;
+        RosterFrame.Vitals vitals = server.vitals;
+        return new Survey.Server(
+                fresh && server.reports == RECENT_REPORTS ? server.recent.quantile(0.375) : Survey.UNMEASURED,
+                server.recent.quantile(0.625),
+                server.lasting.quantile(0.5),
+                server.trialNanos,
+                "processor " + Standings.millis(vitals.stallNanos()) + ", line " + Standings.millis(vitals.lineNanos()),
+                vitals.diskNanos(),
+                fresh ? vitals.leads() : List.of(),
+                age(server.relievedAt),
+                server.relapses,
+                // The first moves end its reports, perhaps before all its groups could spare a vote.
+                !server.laggedAt.isEmpty() || sinceWeakMove < MEMORY_NANOS ? server.weakness : "",
+                Set.copyOf(server.laggedAt.keySet()),
+                sinceWeakMove < HOURS.toNanos(24));
+    }
+
+    private Survey.Depot sumUp(Depot depot) {
+        return new Survey.Depot(
+                depot.outdated == 0 && age(depot.heardAt) < FRESH_NANOS,
+                depot.report.busy(),
+                depot.report.behind(),
+                depot.work,
+                depot.hotReports,
+                age(depot.hotAt),
+                age(depot.behindAt),
+                age(depot.outageAt),
+                age(depot.stuckAt));
+    }
+
+    private Server server(String name) {
+        return servers.computeIfAbsent(name, _ -> new Server());
+    }
+
+    private long age(@Nullable Long at) {
+        return at == null ? Survey.NEVER : env.nanos() - at;
+    }
+}

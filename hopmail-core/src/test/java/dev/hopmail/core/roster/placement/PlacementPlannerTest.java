@@ -1,0 +1,223 @@
+package dev.hopmail.core.roster.placement;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.core.cluster.ClusterMap.Group;
+import dev.hopmail.core.cluster.Layout;
+import dev.hopmail.core.cluster.Machine;
+import dev.hopmail.core.cluster.Placement;
+import dev.hopmail.core.cluster.Planner;
+import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.roster.placement.PlacementPlanner.Plan;
+import dev.hopmail.core.roster.placement.PlacementPlanner.Step;
+import dev.hopmail.core.roster.state.Balance;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The planner's choices for 200 servers and 20,000 hosts in five regions, laid out as {@code init} would. */
+final class PlacementPlannerTest {
+    private static final long MILLI = 1_000_000;
+    private static final long LONG_AGO = MINUTES.toNanos(30);
+    private static final Topology GRID = new Topology(Planner.across(
+            "grid",
+            IntStream.range(0, 205)
+                    .mapToObj(
+                            i -> new Machine("m" + i, "m" + i, "region-" + i % 5, i < 200 ? 0 : 4_000, i < 200 ? 1 : 0))
+                    .toList(),
+            7400,
+            Layout.DEFAULT.withGroupSize(4),
+            List.of()));
+
+    private final Balance balance = new Balance();
+    private final Map<String, Long> delays = new HashMap<>();
+    private final Map<String, Long> relievedAges = new HashMap<>();
+    private final Map<Integer, Survey.Depot> depots = new TreeMap<>();
+    private final Map<String, Long> hostWork = new HashMap<>();
+    private Topology topology = GRID;
+    private long steadyNanos = LONG_AGO;
+
+    PlacementPlannerTest() {
+        GRID.map().servers().forEach(server -> delays.put(server.name(), 2 * MILLI));
+        GRID.depots().forEach(depot -> report(depot, 30, Survey.NEVER));
+        GRID.map().hosts().forEach(host -> hostWork.put(host.name(), 10L));
+    }
+
+    private void report(int depot, int busy, long outageAge) {
+        int hotReports = busy >= HostMoves.HOT ? HostMoves.HOT_REPORTS : 0;
+        depots.put(
+                depot,
+                new Survey.Depot(
+                        true, busy, false, 1_000, hotReports, LONG_AGO, Survey.NEVER, outageAge, Survey.NEVER));
+    }
+
+    private Survey survey() {
+        Map<String, Survey.Server> servers = new TreeMap<>();
+        delays.forEach((name, nanos) -> servers.put(
+                name,
+                new Survey.Server(
+                        nanos,
+                        nanos,
+                        nanos,
+                        0,
+                        "",
+                        0,
+                        List.of(),
+                        relievedAges.getOrDefault(name, Survey.NEVER),
+                        0,
+                        "",
+                        Set.of(),
+                        false)));
+        Set<Integer> formed = topology.map().groups().stream().map(Group::id).collect(Collectors.toSet());
+        return new Survey(topology, balance, servers, depots, hostWork, Set.of(), formed, Map.of(), steadyNanos);
+    }
+
+    private Plan plan() {
+        return PlacementPlanner.plan(survey(), true);
+    }
+
+    /** Carries out rounds until one changes no group, and gives each round's steps. */
+    private List<List<Step>> settle() {
+        List<List<Step>> rounds = new ArrayList<>();
+        for (List<Step> steps = plan().steps(); !steps.isEmpty(); steps = plan().steps()) {
+            rounds.add(steps);
+            assertThat(rounds).hasSizeLessThan(30);
+            List<Group> changed =
+                    steps.stream().map(step -> step.next().settled()).toList();
+            List<Group> before = topology.map().groups();
+            topology = topology.edited(topology.map().withLists(List.of(), changed, List.of(), List.of(), List.of()));
+            Placement.check(topology.map(), changed, before, Set.of());
+            steps.stream()
+                    .filter(step -> step.displaced() != null)
+                    .forEach(step -> balance.displaced.compute(
+                            step.next().id(), (_, _) -> "".equals(step.displaced()) ? null : step.displaced()));
+        }
+        return rounds;
+    }
+
+    private String first(int group) {
+        return topology.members(group).getFirst();
+    }
+
+    private List<String> depotLeaders() {
+        return topology.depots().stream().map(this::first).toList();
+    }
+
+    @Test
+    void aFleetAsItWasLaidOutNeedsNoMove() {
+        assertThat(plan()).isEqualTo(new Plan(List.of(), HostMoves.Batch.NONE));
+    }
+
+    @Test
+    void nothingMovesWhenAllAreSlow() {
+        delays.replaceAll((name, _) -> (60 + Math.floorMod(name.hashCode(), 30)) * MILLI);
+
+        assertThat(plan().steps()).isEmpty();
+    }
+
+    @Test
+    void nothingMovesUntilMostServersAreMeasured() {
+        IntStream.range(80, 200).forEach(i -> delays.put("server-" + i, Survey.UNMEASURED));
+        delays.put(first(GRID.depots().getFirst()), 50 * MILLI);
+
+        assertThat(plan().steps()).isEmpty();
+    }
+
+    /** The figures are those of two runs of {@code grid.toml} on shared machines. */
+    @ParameterizedTest
+    @CsvSource({"1, 4", "2, 24"})
+    void onRealMachinesTheSlowestLeadNothingAndNobodyLeadsTwoDepots(int run, int slowServers) throws IOException {
+        try (InputStream figures =
+                Objects.requireNonNull(getClass().getResourceAsStream("/placement/grid-run-" + run + ".csv"))) {
+            new String(figures.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .skip(1)
+                    .map(line -> line.split(",", -1))
+                    .forEach(row -> delays.put(row[0], (long) (Double.parseDouble(row[2]) * MILLI)));
+        }
+        List<String> slow =
+                delays.keySet().stream().filter(new Standings(survey())::slow).toList();
+
+        assertThat(settle()).hasSizeLessThan(12);
+
+        assertThat(slow).hasSize(slowServers);
+        assertThat(topology.map().groups())
+                .noneMatch(group -> slow.contains(group.members().getFirst()));
+        assertThat(depotLeaders()).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aRoundKeepsToItsBudgetAndAfterwardsEveryDepotHasAnIdleHeirAgain() {
+        GRID.depots().stream().filter(depot -> depot % 8 == 0).forEach(depot -> delays.put(first(depot), 30 * MILLI));
+
+        List<List<Step>> rounds = settle();
+
+        assertThat(rounds)
+                .allMatch(steps ->
+                        steps.stream().mapToInt(step -> step.copies() ? 2 : 1).sum() <= 25);
+        List<String> leaders = depotLeaders();
+        assertThat(leaders).doesNotHaveDuplicates();
+        assertThat(topology.depots()).allMatch(depot -> topology.regionOf(depot).equals(GRID.regionOf(depot)));
+        assertThat(topology.depots())
+                .map(depot -> topology.members(depot).get(1))
+                .noneMatch(heir -> leaders.contains(heir) || delays.get(heir) > 2 * MILLI);
+        assertThat(topology.depots())
+                .map(depot -> List.of(
+                        topology.regionOf(depot), topology.members(depot).get(1)))
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aServerThatLooksQuickSinceItWasRelievedIsNotGivenALead() {
+        int depot = GRID.depots().getFirst();
+        String heir = GRID.members(depot).get(1);
+        delays.put(first(depot), 30 * MILLI);
+        assertThat(plan().steps()).singleElement().matches(step -> step.to().equals(heir));
+
+        relievedAges.put(heir, MINUTES.toNanos(1));
+
+        assertThat(plan().steps()).singleElement().matches(step -> !step.to().equals(heir));
+    }
+
+    @Test
+    void noMemberIsCopiedToRestoreHeirsJustAfterAnOutage() {
+        GRID.depots().stream()
+                .limit(10)
+                .forEach(depot -> delays.put(GRID.members(depot).get(1), 30 * MILLI));
+        steadyNanos = 0;
+        assertThat(settle().stream().flatMap(List::stream))
+                .noneMatch(step -> step.copies() && step.why().endsWith("take over"));
+
+        steadyNanos = LONG_AGO;
+        assertThat(plan().steps()).anyMatch(Step::copies);
+    }
+
+    @Test
+    void noHostIsShedIntoDistrictsWhoseAgentsAreStillAway() {
+        int hot = GRID.depots().getFirst();
+        GRID.district(hot).forEach(host -> hostWork.put(host.name(), 40L));
+        for (int depot : GRID.depots()) {
+            boolean wasDark = GRID.regionOf(depot).equals("region-4");
+            report(depot, depot == hot ? 95 : wasDark ? 5 : 60, wasDark ? MINUTES.toNanos(1) : Survey.NEVER);
+        }
+        assertThat(plan().hosts().moves()).isEmpty();
+
+        GRID.depots().stream()
+                .filter(depot -> GRID.regionOf(depot).equals("region-4"))
+                .forEach(depot -> report(depot, 5, LONG_AGO));
+        assertThat(plan().hosts().moves()).isNotEmpty();
+    }
+}
