@@ -41,8 +41,8 @@ import java.util.function.LongSupplier;
 
 /** A home's leader: forwards envelopes without a log write, takes reports, and creates agents. */
 final class HomeLeader {
-    // A run of new leaders brings a few repeats, and not one each.
-    private static final int ASK_AGAIN_GAP_TICKS = 20;
+    // A run of new leaders brings a few repeats, and not one each. Not in ticks, of which the repeats leave it few.
+    private static final long ASK_AGAIN_GAP_NANOS = 200_000_000;
 
     private final GroupContext<HomeRecord> context;
     private final Names names;
@@ -58,7 +58,7 @@ final class HomeLeader {
     private final Holding unborn = new Holding();
 
     private boolean callsLost;
-    private int ticksSinceAskAgain;
+    private long askedAgainAt;
 
     HomeLeader(
             GroupContext<HomeRecord> context,
@@ -73,6 +73,7 @@ final class HomeLeader {
         this.outbound = outbound;
         this.floor = floor;
         this.desk = new Desk(context);
+        this.askedAgainAt = context.env().nanos();
         this.forwarding = new Forwarding(context, _ -> {});
         this.shipper = new Shipper(context, outbound, id -> context.proposeLazily(new HomeRecord.Landed(id)));
         this.births = new Births(context, names, shipper, mapCheck);
@@ -320,12 +321,11 @@ final class HomeLeader {
     void tick() {
         shipper.tick();
         forwarding.tick();
-        ticksSinceAskAgain = Math.min(ticksSinceAskAgain + 1, ASK_AGAIN_GAP_TICKS);
-        if (callsLost && ticksSinceAskAgain == ASK_AGAIN_GAP_TICKS) {
+        if (callsLost && context.env().nanos() - askedAgainAt >= ASK_AGAIN_GAP_NANOS) {
             // A client's own questions are rationed, so after an outage thousands of its calls would take seconds.
             desk.askClientsAgain();
             callsLost = false;
-            ticksSinceAskAgain = 0;
+            askedAgainAt = context.env().nanos();
         }
         chasing.expire(context.env().nanos());
         unborn.expire(context.env().nanos());
