@@ -3,19 +3,26 @@ package dev.hopmail.core.cluster;
 import dev.hopmail.core.cluster.ClusterMap.Host;
 import dev.hopmail.core.store.Footprint;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A map's hosts, by name and by district. Immutable once made. The next map's index shares all of it but the shards and
- * districts that changed, and one array of references.
+ * A map's hosts, by name and by district. Immutable once made. The next map's index shares all of it but the shards,
+ * pages and districts that changed.
  */
 final class HostIndex {
     private static final int SHARDS = 256;
@@ -25,10 +32,43 @@ final class HostIndex {
     /** The host has been as it is in every map from version {@code since} on. */
     private record Entry(Host host, int position, long since) {}
 
+    private record Share(int hosts, int lastPosition) {}
+
+    /** Some of the hosts, in the map's order. */
+    private static final class Selection {
+        static final Selection NONE = new Selection(new int[0], List.of());
+
+        final int[] positions;
+        final List<Host> hosts;
+        /** Null until any thread has asked. */
+        private volatile @Nullable Map<String, Share> byRegion;
+
+        Selection(int[] positions, List<Host> hosts) {
+            this.positions = positions;
+            this.hosts = hosts;
+        }
+
+        @Nullable
+        Share shareOf(String region) {
+            Map<String, Share> shares = byRegion;
+            if (shares == null) {
+                shares = new HashMap<>();
+                for (int i = 0; i < positions.length; i++) {
+                    shares.merge(
+                            hosts.get(i).region(),
+                            new Share(1, positions[i]),
+                            (earlier, next) -> new Share(earlier.hosts + 1, next.lastPosition));
+                }
+                byRegion = shares;
+            }
+            return shares.get(region);
+        }
+    }
+
     private final List<Map<String, Entry>> shards;
-    private final Map<Integer, List<Host>> districts;
-    private final List<Host> all;
-    private List<Host> moving = List.of();
+    private final Map<Integer, Selection> districts;
+    private final PagedList<Host> all;
+    private Selection moving = Selection.NONE;
     private int draining;
     private long digest;
     private long footprint;
@@ -36,14 +76,26 @@ final class HostIndex {
     private HostIndex() {
         shards = Collections.nCopies(SHARDS, new HashMap<>());
         districts = Map.of();
-        all = List.of();
+        all = new PagedList<>();
     }
 
     /** An earlier index with those hosts added, or in the place of their namesakes, by the map of that version. */
     HostIndex(HostIndex old, List<Host> changed, long version) {
+        this(old, changed, _ -> version);
+    }
+
+    /** An earlier index without those hosts. It is made afresh, since a host's term of the digest depends on its position. */
+    HostIndex(HostIndex old, Set<String> removed) {
+        this(
+                EMPTY,
+                old.all.stream().filter(host -> !removed.contains(host.name())).toList(),
+                old::unchangedSince);
+    }
+
+    private HostIndex(HostIndex old, List<Host> changed, ToLongFunction<String> since) {
         shards = new ArrayList<>(old.shards);
         districts = new HashMap<>(old.districts);
-        all = new ArrayList<>(old.all);
+        all = new PagedList<>(old.all);
         draining = old.draining;
         digest = old.digest;
         footprint = old.footprint;
@@ -55,14 +107,15 @@ final class HostIndex {
                 copied.set(shard);
                 shards.set(shard, new HashMap<>(shards.get(shard)));
             }
-            Host replaced = put(host, version);
+            Host replaced = put(host, since.applyAsLong(host.name()));
             if (replaced != null) {
-                touched.computeIfAbsent(replaced.depot(), _ -> new ArrayList<>());
+                touched.computeIfAbsent(replaced.depot(), _ -> new ArrayList<>())
+                        .add(host);
             }
             touched.computeIfAbsent(host.depot(), _ -> new ArrayList<>()).add(host);
         }
-        touched.forEach((depot, hosts) ->
-                districts.put(depot, current(district(depot), hosts, host -> host.depot() == depot)));
+        touched.forEach((depot, hosts) -> districts.put(
+                depot, current(districts.getOrDefault(depot, Selection.NONE), hosts, host -> host.depot() == depot)));
         moving = current(old.moving, changed, host -> host.move() != null);
     }
 
@@ -70,9 +123,9 @@ final class HostIndex {
         Entry old = entry(host.name());
         int position = old == null ? all.size() : old.position();
         if (old == null) {
-            all.add(host);
+            all.append(host);
         } else {
-            all.set(position, host);
+            all.replace(position, host);
             count(old.host(), position, -1);
         }
         count(host, position, 1);
@@ -86,16 +139,20 @@ final class HostIndex {
         digest += sign * Digests.of(host, position);
     }
 
-    /** Those of two lists that belong as they now are, in the map's order. */
-    private List<Host> current(List<Host> before, List<Host> changed, Predicate<Host> belongs) {
-        return Stream.concat(before.stream(), changed.stream())
-                .map(host -> Objects.requireNonNull(entry(host.name())))
-                .filter(entry -> belongs.test(entry.host()))
-                .mapToInt(Entry::position)
+    /** An earlier selection, with those of the changed hosts that belong as they now are. */
+    private Selection current(Selection before, List<Host> changed, Predicate<Host> belongs) {
+        int[] touched = changed.stream()
+                .mapToInt(host -> Objects.requireNonNull(entry(host.name())).position())
                 .sorted()
                 .distinct()
-                .mapToObj(all::get)
-                .toList();
+                .toArray();
+        int[] positions = IntStream.concat(
+                        Arrays.stream(before.positions).filter(position -> Arrays.binarySearch(touched, position) < 0),
+                        Arrays.stream(touched).filter(position -> belongs.test(all.get(position))))
+                .sorted()
+                .toArray();
+        return new Selection(
+                positions, Arrays.stream(positions).mapToObj(all::get).toList());
     }
 
     /** By other bits than a shard's own table goes by. */
@@ -119,15 +176,29 @@ final class HostIndex {
     }
 
     List<Host> all() {
-        return Collections.unmodifiableList(all);
+        return all;
     }
 
     List<Host> district(int depot) {
-        return districts.getOrDefault(depot, List.of());
+        return districts.getOrDefault(depot, Selection.NONE).hosts;
+    }
+
+    /** As {@link Topology#districtSizes}. */
+    SequencedMap<Integer, Integer> districtSizes(String region) {
+        Map<Share, Integer> depots = new TreeMap<>(Comparator.comparingInt(Share::lastPosition));
+        districts.forEach((depot, district) -> {
+            Share share = district.shareOf(region);
+            if (share != null) {
+                depots.put(share, depot);
+            }
+        });
+        SequencedMap<Integer, Integer> sizes = new LinkedHashMap<>();
+        depots.forEach((share, depot) -> sizes.put(depot, share.hosts));
+        return sizes;
     }
 
     List<Host> moving() {
-        return moving;
+        return moving.hosts;
     }
 
     int inService() {

@@ -4,12 +4,12 @@ import dev.hopmail.client.HoldScope;
 import dev.hopmail.core.node.FeedAddress;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.store.Footprint;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -18,43 +18,31 @@ import org.jspecify.annotations.Nullable;
 /** A {@link ClusterMap} indexed for lookups. Immutable, so a process shares one. */
 public final class Topology {
     private final ClusterMap map;
-    private final Map<String, ClusterMap.Server> servers = new HashMap<>();
-    private final Map<Integer, ClusterMap.Group> groups = new HashMap<>();
-    private final Map<String, List<Integer>> depotsByServer = new HashMap<>();
-    private final Map<String, Integer> groupsByServer = new HashMap<>();
+    private final ServerIndex index;
     private final HostIndex hosts;
-    private final List<Integer> homes;
-    private final List<Integer> depots;
-    private final List<String> revokedServers;
-    private final Set<String> revoked;
-    private final Admissions admissions;
     private final MapStamp stamp;
     /** It is 0 until any thread has asked. */
     private volatile long footprint;
 
-    /** By group, a version from which on nothing has changed that all of its hosts are told. */
-    private final Map<Integer, Long> unchangedSince = new HashMap<>();
+    /** By depot, a version from which on nothing has changed that all of its hosts are told. */
+    private final Map<Integer, Long> unchangedSince;
 
     public Topology(ClusterMap map) {
-        this(map, new HostIndex(HostIndex.EMPTY, map.hosts(), map.version()));
+        this(map, new ServerIndex(map), new HostIndex(HostIndex.EMPTY, map.hosts(), map.version()), new HashMap<>());
+        noteChanged();
     }
 
-    private Topology(ClusterMap map, HostIndex hosts) {
+    private Topology(ClusterMap map, ServerIndex index, HostIndex hosts, Map<Integer, Long> unchangedSince) {
         this.map = map;
+        this.index = index;
         this.hosts = hosts;
-        map.servers().forEach(server -> servers.put(server.name(), server));
-        map.groups().forEach(group -> groups.put(group.id(), group));
-        map.groups().forEach(group -> group.members().forEach(server -> groupsByServer.merge(server, 1, Integer::sum)));
-        homes = ids(ClusterMap.Kind.HOME);
-        depots = ids(ClusterMap.Kind.DEPOT);
-        depots.forEach(depot -> members(depot)
-                .forEach(server -> depotsByServer
-                        .computeIfAbsent(server, _ -> new ArrayList<>())
-                        .add(depot)));
-        revokedServers = map.revokedServers();
-        revoked = Set.copyOf(map.revoked());
-        admissions = new Admissions(revoked);
-        stamp = new MapStamp(map.version(), Digests.ofAllButHosts(map) + hosts.digest());
+        this.unchangedSince = unchangedSince;
+        stamp = new MapStamp(map.version(), index.digest + hosts.digest());
+    }
+
+    /** Of each depot that is not known to be unchanged. */
+    private void noteChanged() {
+        index.depots.forEach(depot -> unchangedSince.putIfAbsent(depot, map.version()));
     }
 
     /** The next map, with {@code changes} as in a {@link MapEdit}. Unless a host leaves, no unchanged one is looked at. */
@@ -63,31 +51,43 @@ public final class Topology {
                 changes.hosts().isEmpty() ? hosts : new HostIndex(hosts, changes.hosts(), changes.version());
         Set<String> removed = Set.copyOf(changes.removedHosts());
         if (!removed.isEmpty()) {
-            List<ClusterMap.Host> left = nextHosts.all().stream()
-                    .filter(host -> !removed.contains(host.name()))
-                    .toList();
-            nextHosts = new HostIndex(HostIndex.EMPTY, left, changes.version());
+            nextHosts = new HostIndex(nextHosts, removed);
         }
         List<String> gone = changes.revokedServers();
-        Topology next = new Topology(
-                changes.withLists(
-                        merged(map.servers(), changes.servers(), ClusterMap.Server::name).stream()
+        List<ClusterMap.Server> servers = merged(map.servers(), changes.servers(), ClusterMap.Server::name);
+        ClusterMap nextMap = changes.withLists(
+                gone.isEmpty()
+                        ? servers
+                        : servers.stream()
                                 .filter(server -> !gone.contains(server.name()))
                                 .toList(),
-                        merged(map.groups(), changes.groups(), ClusterMap.Group::id),
-                        nextHosts.all(),
-                        changes.retiring(),
-                        merged(map.revoked(), changes.revoked(), entry -> entry)),
-                nextHosts);
-        if (gone.isEmpty() && settings(changes).equals(settings(map))) {
-            for (int depot : depots) {
-                if ((changes.servers().isEmpty() && changes.groups().isEmpty())
-                        || serversOf(depot).equals(next.serversOf(depot))) {
-                    next.unchangedSince.put(depot, unchangedSince.getOrDefault(depot, map.version()));
-                }
-            }
+                merged(map.groups(), changes.groups(), ClusterMap.Group::id),
+                nextHosts.all(),
+                changes.retiring(),
+                merged(map.revoked(), changes.revoked(), entry -> entry));
+        boolean sameServers = changes.servers().isEmpty()
+                && changes.groups().isEmpty()
+                && changes.revoked().isEmpty();
+        boolean sameSettings = settings(changes).equals(settings(map));
+        if (sameServers && sameSettings) {
+            return new Topology(nextMap, index, nextHosts, unchangedSince);
         }
+        Topology next =
+                new Topology(nextMap, sameServers ? index : new ServerIndex(nextMap), nextHosts, new HashMap<>());
+        if (gone.isEmpty() && sameSettings) {
+            unchangedSince.forEach((depot, since) -> {
+                if (serversOf(depot).equals(next.serversOf(depot))) {
+                    next.unchangedSince.put(depot, since);
+                }
+            });
+        }
+        next.noteChanged();
         return next;
+    }
+
+    /** True only if the two have the same servers, groups and revocations, and always if edits of nothing else led from one to the other. */
+    public boolean sharesServersWith(Topology other) {
+        return index == other.index;
     }
 
     private static ClusterMap settings(ClusterMap map) {
@@ -106,7 +106,7 @@ public final class Topology {
 
     private List<ClusterMap.Server> serversOf(int group) {
         return members(group).stream()
-                .flatMap(name -> Stream.ofNullable(servers.get(name)))
+                .flatMap(name -> Stream.ofNullable(index.servers.get(name)))
                 .toList();
     }
 
@@ -120,7 +120,7 @@ public final class Topology {
     }
 
     public ClusterMap.@Nullable Group group(int id) {
-        return groups.get(id);
+        return index.groups.get(id);
     }
 
     /** The depots that may have, or have had, an agent. */
@@ -132,23 +132,10 @@ public final class Topology {
                 .toList();
     }
 
-    private List<Integer> ids(ClusterMap.Kind kind) {
-        return map.groups().stream()
-                .filter(group -> group.kind() == kind)
-                .map(ClusterMap.Group::id)
-                .sorted()
-                .toList();
-    }
-
     /** The heap that it takes with its map, and with the edits that a {@link MapHistory} keeps. */
     public long footprint() {
         if (footprint == 0) {
-            long all = (long) Footprint.AGENT
-                    * (1 + map.servers().size() + map.groups().size());
-            all += hosts.footprint();
-            for (String entry : map.revoked()) {
-                all += Footprint.NAME + 2 * Footprint.ofTexts(entry);
-            }
+            long all = index.footprint + hosts.footprint();
             for (CreationGrant grant : map.grants()) {
                 all += Footprint.ITEM
                         + Footprint.ofTexts(grant.sender(), grant.type(), grant.prefix() + grant.source());
@@ -163,7 +150,7 @@ public final class Topology {
     }
 
     public ClusterMap.@Nullable Server server(String name) {
-        return servers.get(name);
+        return index.servers.get(name);
     }
 
     public ClusterMap.@Nullable Host host(String name) {
@@ -182,12 +169,12 @@ public final class Topology {
     }
 
     public boolean revokes(Identity identity) {
-        return !revoked.isEmpty() && revoked.contains(ClusterMap.revocationOf(identity));
+        return !index.revoked.isEmpty() && index.revoked.contains(ClusterMap.revocationOf(identity));
     }
 
     /** Whether it is revoked, or {@linkplain Admissions held}. */
     public boolean bars(Identity identity) {
-        return revokes(identity) || admissions.holds(identity);
+        return revokes(identity) || index.admissions.holds(identity);
     }
 
     /** A host that this map merely lacks may be newer than the map. */
@@ -197,17 +184,22 @@ public final class Topology {
 
     /** The servers of a group, preferred leader first; empty for a group that this map does not know. */
     public List<String> members(int group) {
-        ClusterMap.Group found = groups.get(group);
-        return found == null ? List.of() : found.members();
+        return index.members(group);
     }
 
     public List<ClusterMap.Host> district(int depot) {
         return hosts.district(depot);
     }
 
+    /** By depot, how many of that region's hosts it has. The depot whose last such host is latest in the map comes last. */
+    public SequencedMap<Integer, Integer> districtSizes(String region) {
+        return hosts.districtSizes(region);
+    }
+
     /** The region of a group's preferred leader. */
     public String regionOf(int group) {
-        return Objects.requireNonNull(servers.get(members(group).getFirst())).region();
+        return Objects.requireNonNull(index.servers.get(members(group).getFirst()))
+                .region();
     }
 
     /** The hosts that are changing district. */
@@ -223,32 +215,32 @@ public final class Topology {
     }
 
     public List<Integer> homes() {
-        return homes;
+        return index.homes;
     }
 
     public List<Integer> depots() {
-        return depots;
+        return index.depots;
     }
 
     /** Of how many groups that server is a member. */
     public int groupsOn(String server) {
-        return groupsByServer.getOrDefault(server, 0);
+        return index.groupsByServer.getOrDefault(server, 0);
     }
 
     /** How many servers are members of depots. */
     public int serversWithDepots() {
-        return depotsByServer.size();
+        return index.depotsByServer.size();
     }
 
     /** The depots of which that server is a member. */
     public List<Integer> depotsOn(String server) {
-        return depotsByServer.getOrDefault(server, List.of());
+        return index.depotsByServer.getOrDefault(server, List.of());
     }
 
     /** An agent's permanent home, which also takes its history. The function is part of the disk format. */
     public int homeOf(String agent) {
-        return homes.get(
-                Math.floorMod((FeedAddress.agentOf(agent).hashCode() * 0x9E3779B97F4A7C15L) >>> 32, homes.size()));
+        return index.homes.get(Math.floorMod(
+                (FeedAddress.agentOf(agent).hashCode() * 0x9E3779B97F4A7C15L) >>> 32, index.homes.size()));
     }
 
     /** Whether {@link #districtOf} may have news for a host that was told its district by the map of that version. */
@@ -273,7 +265,7 @@ public final class Topology {
                 found.depot(),
                 members,
                 map.bundle(),
-                revokedServers,
+                index.revokedServers,
                 found.draining(),
                 map.canary(),
                 former,

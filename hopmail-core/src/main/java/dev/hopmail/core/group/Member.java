@@ -151,7 +151,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         if (group != ClusterMap.ROSTER) {
             leaders.topologyChanged();
         }
-        boolean moving = topology.map().groups().stream().anyMatch(each -> each.id() == group && each.moving());
+        boolean moving = Objects.requireNonNull(topology.group(group)).moving();
         ClusterMap map = topology.map();
         log.aimFor(new MembershipGoal(topology.members(group), map.version(), moving));
         if (leading) {

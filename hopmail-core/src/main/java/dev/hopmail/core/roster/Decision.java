@@ -80,7 +80,17 @@ public final class Decision {
     private void check(RosterRecord.Edited edit, Set<String> lostRegions) {
         Topology next = state.topology().edited(state.changesOf(edit));
         Consistency.check(next, edit.hosts());
-        Placement.check(next.map(), edit.groups(), state.map().groups(), lostRegions);
+        if (!next.sharesServersWith(state.topology()) || edit.hosts().stream().anyMatch(this::bearsOnPlacement)) {
+            Placement.check(next.map(), edit.groups(), state.map().groups(), lostRegions);
+        }
+    }
+
+    /** Only a new host can make a map unsafe, by sharing a server's machine or by ending a trial cluster. */
+    private boolean bearsOnPlacement(ClusterMap.Host host) {
+        return state.topology().host(host.name()) == null
+                && (state.map().servers().stream()
+                                .anyMatch(server -> server.machine().equals(host.machine()))
+                        || state.map().trial());
     }
 
     /**

@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Decides the adding, moving, draining and removing of hosts. */
@@ -53,23 +52,18 @@ public final class HostChanges {
         }
         // Each region's districts and their sizes, the one that was last given a host last.
         Map<String, SequencedMap<Integer, Integer>> districtSizes = new HashMap<>();
-        Consumer<Host> count = host -> {
-            SequencedMap<Integer, Integer> sizes =
-                    districtSizes.computeIfAbsent(host.region(), _ -> new LinkedHashMap<>());
-            sizes.putLast(host.depot(), sizes.getOrDefault(host.depot(), 0) + 1);
-        };
-        map.hosts().forEach(count);
         List<Group> depots = new ArrayList<>();
         List<Host> seated = new ArrayList<>();
         int together = newDistrict ? addDepot(depots, fresh.getFirst().region()) : 0;
         for (Host host : fresh) {
+            SequencedMap<Integer, Integer> sizes =
+                    districtSizes.computeIfAbsent(host.region(), topology::districtSizes);
             int depot = newDistrict ? together : host.depot();
             if (depot == 0) {
-                depot = nextDistrict(
-                        host.region(), districtSizes.getOrDefault(host.region(), new LinkedHashMap<>()), depots);
+                depot = nextDistrict(host.region(), sizes, depots);
             }
             seated.add(host.inDistrict(depot));
-            count.accept(seated.getLast());
+            sizes.putLast(depot, sizes.getOrDefault(depot, 0) + 1);
         }
         decision.edit(new RosterRecord.Edited(List.of(), depots, seated, List.of(), List.of()));
         auditDistricts(depots);

@@ -46,11 +46,14 @@ final class HostRequestBatcher {
         queued = false;
     }
 
+    /** The least time between two changes of the map that gather what hosts have done. */
+    static long gapNanos(int servers) {
+        return servers / SERVERS_A_TICK * GroupContext.TICK_NANOS;
+    }
+
     /** Says once for each batch that it is time to queue for {@link #decide}. */
     boolean claimTurn(int servers, long now) {
-        if (queued
-                || waiting.isEmpty()
-                || (changedNanos != null && now - changedNanos < servers / SERVERS_A_TICK * GroupContext.TICK_NANOS)) {
+        if (queued || waiting.isEmpty() || (changedNanos != null && now - changedNanos < gapNanos(servers))) {
             return false;
         }
         queued = true;

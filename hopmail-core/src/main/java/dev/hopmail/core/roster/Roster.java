@@ -85,6 +85,7 @@ public final class Roster implements Service<RosterRecord> {
 
     private boolean deciding;
     private long reviewedNanos;
+    private long movesEndedNanos;
 
     /**
      * Something to decide. The function returns its answer, which is computed after its records commit.
@@ -154,6 +155,7 @@ public final class Roster implements Service<RosterRecord> {
         watchers = new Watchers(context.env());
         holds = new HoldDesk(context);
         balancer = new Balancer(context);
+        movesEndedNanos = context.env().nanos();
         reports = new HostReports(context.env().random().nextLong() | 1);
         upgrades.lead(state);
         long own = context.env().eras().own().number();
@@ -644,7 +646,10 @@ public final class Roster implements Service<RosterRecord> {
         runErrands();
         watchers.push(state.maps());
         watchers.recordChanges(map, context);
-        if (!moved.isEmpty()) {
+        if (!moved.isEmpty()
+                && context.env().nanos() - movesEndedNanos
+                        >= HostRequestBatcher.gapNanos(map.servers().size())) {
+            movesEndedNanos = context.env().nanos();
             Map<String, Long> versions = Map.copyOf(moved);
             moved.clear();
             decideAlone(decision -> new HostChanges(decision, watchers.working()).finishMoves(versions));

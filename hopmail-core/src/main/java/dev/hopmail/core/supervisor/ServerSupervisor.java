@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +59,7 @@ public final class ServerSupervisor implements Node {
     private final MapHistory maps;
     private Topology topology;
     private @Nullable Link gossip;
+    private boolean adopted;
     private boolean tidied;
     private boolean removed;
     private @Nullable Runnable exit;
@@ -176,9 +178,17 @@ public final class ServerSupervisor implements Node {
         // Saved first: a member's data must never be newer than the map that explains it.
         store.save(maps);
         seen.enter(next.map().era());
+        boolean sameServers = adopted && next.sharesServersWith(topology);
+        adopted = true;
         topology = next;
-        tidied &= left().isEmpty();
         members.update(next);
+        if (!sameServers) {
+            adoptServers(next);
+        }
+    }
+
+    private void adoptServers(Topology next) {
+        tidied &= left().isEmpty();
         lines.update(next);
         strays.update(next.map());
         startMembers();
@@ -202,8 +212,7 @@ public final class ServerSupervisor implements Node {
     /** The groups that run here although the map does not say so. */
     private List<Integer> left() {
         return running.stream()
-                .filter(id ->
-                        topology.map().groups().stream().noneMatch(group -> group.id() == id && group.runsOn(server)))
+                .filter(id -> Stream.ofNullable(topology.group(id)).noneMatch(group -> group.runsOn(server)))
                 .toList();
     }
 

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -79,6 +80,13 @@ class MapHistoryTest {
                     .isEqualTo(expected.values().stream()
                             .filter(each -> each.depot() == id)
                             .toList()));
+            for (String region : List.of("north", "south")) {
+                SequencedMap<Integer, Integer> sizes = new LinkedHashMap<>();
+                expected.values().stream()
+                        .filter(each -> each.region().equals(region))
+                        .forEach(each -> sizes.putLast(each.depot(), sizes.getOrDefault(each.depot(), 0) + 1));
+                assertThat(edited.districtSizes(region)).containsExactlyEntriesOf(sizes);
+            }
             assertThat(before.map().hosts()).isEqualTo(hostsBefore);
             assertThat(before.host(host.name())).isEqualTo(host);
         }
@@ -133,6 +141,13 @@ class MapHistoryTest {
                 .numbered(first.version() + 3));
         assertThat(told(first.version() + 2)).hasSize(1_000);
         assertThat(told(first.version() + 3)).isEmpty();
+    }
+
+    @Test
+    void aHostsRemovalIsNoNewsToTheOthers() {
+        change(roster, List.of(), List.of(), List.of("host:h1"));
+
+        assertThat(told(first.version())).isEmpty();
     }
 
     private List<String> told(long version) {

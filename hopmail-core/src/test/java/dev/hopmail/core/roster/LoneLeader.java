@@ -132,6 +132,15 @@ final class LoneLeader implements GroupContext<RosterRecord>, Env {
         }
     }
 
+    /** Lets a moment pass, in which no supervisor beats. */
+    void passTicks(int ticks) {
+        for (int i = 0; i < ticks; i++) {
+            nanos += TICK_NANOS;
+            roster.tick();
+            commit();
+        }
+    }
+
     long version() {
         return map().version();
     }

@@ -94,10 +94,18 @@ public final class HostDirectory {
         List<Integer> sizes =
                 List.of(map.servers().size(), map.hosts().size(), map.revoked().size());
         if (!indexedSizes.equals(sizes)) {
+            // New hosts come last.
+            boolean onlyGrew = !indexedSizes.isEmpty()
+                    && indexedSizes.getLast().equals(sizes.getLast())
+                    && regions.size() <= map.hosts().size();
             indexedSizes = sizes;
             trial = !map.servers().isEmpty() && map.trial();
-            regions.clear();
-            map.hosts().forEach(host -> regions.put(host.name(), host.region()));
+            if (!onlyGrew) {
+                regions.clear();
+            }
+            map.hosts()
+                    .subList(regions.size(), map.hosts().size())
+                    .forEach(host -> regions.put(host.name(), host.region()));
         }
     }
 
