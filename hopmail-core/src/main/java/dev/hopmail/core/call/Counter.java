@@ -29,6 +29,7 @@ public enum Counter {
     LANES_FORGOTTEN("Lanes swept away"),
     HOSTS_FAILED("Hosts declared down"),
     LINKS_ENDED("Links to hosts and servers that ended or could not be made"),
+    TICK_VISITS("Hosts, channels and other groups that leaders' periodic work has looked at"),
     AGENTS_RECOVERED("Agents moved off a failed host"),
     AGENTS_LOADED("Agents sent to a host"),
     EFFECTS_CONFIRMED("effects_finished", "Effects and reads with a committed outcome", "confirmed"),

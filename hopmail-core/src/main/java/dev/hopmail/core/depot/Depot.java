@@ -296,6 +296,13 @@ public final class Depot implements Service<DepotRecord> {
     }
 
     @Override
+    public void leaderLost(int group) {
+        if (leader != null) {
+            leader.leaderLost(group);
+        }
+    }
+
+    @Override
     public int hostsHeard() {
         return uplinks.heardLately();
     }
@@ -353,6 +360,7 @@ public final class Depot implements Service<DepotRecord> {
 
     /** For the simulator: checks, by a pass over every agent, that a leader has left no work undone. */
     public void audit() {
+        uplinks.audit();
         if (leader != null) {
             leader.audit();
         }

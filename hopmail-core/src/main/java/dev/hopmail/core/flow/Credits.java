@@ -1,8 +1,13 @@
 package dev.hopmail.core.flow;
 
 import dev.hopmail.core.node.Invariant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
 
 /**
  * The credit that a leader grants to those who send it work: other groups, or its hosts. Each gets an equal share of a base, and on top of that some
@@ -35,6 +40,10 @@ public final class Credits<S> {
 
     private static final long DECAY_INTERVAL_NANOS = 50_000_000;
     private static final double PACE_NANOS = 1e9;
+    /** Until what all grants have in common has changed by this much, only a sender's own pace can bring it news. */
+    private static final double NEGLIGIBLE = 1.0 / 32;
+
+    private static final int UNTOLD = -1;
 
     /**
      * How the leader is doing.
@@ -46,12 +55,23 @@ public final class Credits<S> {
      */
     public record Load(int senders, long waitNanos, long stallNanos, long proposedBytes, long memoryBytes) {}
 
-    private static final class Account {
+    private final class Account {
+        final S sender;
         /** Bytes a second, as a sum that decays. */
         double pace;
+
+        int toldBytes = UNTOLD;
+
+        Account(S sender) {
+            this.sender = sender;
+        }
     }
 
     private final Map<S, Account> accounts = new LinkedHashMap<>();
+    /** Those whose pace is above 0. */
+    private final List<Account> paced = new ArrayList<>();
+
+    private final SequencedSet<Account> news = new LinkedHashSet<>();
     private final Loans<S> loans = new Loans<>();
     private final long calmBaseBytes;
     private double pace;
@@ -62,6 +82,12 @@ public final class Credits<S> {
     private double shareBytes;
     private double seconds;
     private boolean closed;
+
+    // As they were when every grant was last compared with what its sender was told.
+    private double comparedShareBytes;
+    private double comparedSeconds;
+    private boolean comparedClosed;
+    private boolean comparedLoans;
 
     /** {@code calmBaseBytes} is what all senders share before any has earned more. */
     public Credits(long calmBaseBytes, long now) {
@@ -75,9 +101,23 @@ public final class Credits<S> {
 
     /** The leader has begun on that much of the sender's work. */
     public void took(S sender, long bytes) {
-        accounts.computeIfAbsent(sender, _ -> new Account()).pace += bytes;
+        Account account = account(sender);
+        if (account.pace == 0 && bytes > 0) {
+            paced.add(account);
+        }
+        account.pace += bytes;
         pace += bytes;
         loans.took(sender, bytes);
+        compare(account);
+    }
+
+    private Account account(S sender) {
+        Account account = accounts.get(sender);
+        if (account == null) {
+            account = new Account(sender);
+            accounts.put(sender, account);
+        }
+        return account;
     }
 
     /** The sender has a letter of that cost, which its grant does not cover. */
@@ -113,10 +153,12 @@ public final class Credits<S> {
     private void decay(long nanos) {
         double kept = StrictMath.exp(-nanos / PACE_NANOS);
         pace = 0;
-        for (Account account : accounts.values()) {
+        for (Account account : paced) {
             account.pace = account.pace < 1 ? 0 : account.pace * kept;
             pace += account.pace;
+            compare(account);
         }
+        paced.removeIf(account -> account.pace == 0);
         // A pause of this process is no sign of calm.
         calm = Math.min(1, calm + Math.min(nanos, 2 * DECAY_INTERVAL_NANOS) / RECOVERY_NANOS);
     }
@@ -124,16 +166,59 @@ public final class Credits<S> {
     /** Any grant above 0 lets one small letter through, so no sender starves. */
     public int grantTo(S sender) {
         Account account = accounts.get(sender);
-        double earned = account == null ? 0 : seconds * account.pace;
+        return grant(sender, account == null ? 0 : account.pace);
+    }
+
+    private int grant(S sender, double ownPace) {
+        double earned = seconds * ownPace;
         return closed
                 ? 0
                 : Math.clamp(Math.max((long) (shareBytes + earned), loans.lentTo(sender)), OVERHEAD_BYTES, MOST_BYTES);
     }
 
-    /** Whether a sender that was last told that much should hear of its grant at once. */
-    public boolean isNews(S sender, int told) {
-        int granted = grantTo(sender);
+    /** That sender has been sent that grant. From now on {@link #takeNews} watches it. */
+    public void told(S sender, int bytes) {
+        account(sender).toldBytes = bytes;
+    }
+
+    /** Gives each sender that should hear of its grant at once. Must follow a {@link #review}. */
+    public void takeNews(Consumer<S> action) {
+        if (closed != comparedClosed
+                || loans.any()
+                || comparedLoans
+                || differ(shareBytes, comparedShareBytes)
+                || differ(seconds, comparedSeconds)) {
+            comparedClosed = closed;
+            comparedLoans = loans.any();
+            comparedShareBytes = shareBytes;
+            comparedSeconds = seconds;
+            accounts.values().forEach(this::compare);
+        }
+        while (!news.isEmpty()) {
+            Account account = news.removeFirst();
+            if (isNews(account)) {
+                action.accept(account.sender);
+            }
+        }
+    }
+
+    private static boolean differ(double one, double other) {
+        return Math.abs(one - other) > other * NEGLIGIBLE;
+    }
+
+    private void compare(Account account) {
+        if (isNews(account)) {
+            news.add(account);
+        }
+    }
+
+    private boolean isNews(Account account) {
+        int told = account.toldBytes;
+        if (told == UNTOLD) {
+            return false;
+        }
+        int granted = grant(account.sender, account.pace);
         return told != granted
-                && (Math.max(told, granted) >= 2L * Math.min(told, granted) || told < loans.lentTo(sender));
+                && (Math.max(told, granted) >= 2L * Math.min(told, granted) || told < loans.lentTo(account.sender));
     }
 }

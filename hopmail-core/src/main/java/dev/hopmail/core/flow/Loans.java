@@ -33,6 +33,9 @@ final class Loans<S> {
 
     /** One loan can always be had, however little room there is. */
     void review(long now, long roomBytes) {
+        if (asked.isEmpty() && !any()) {
+            return;
+        }
         asked.values().removeIf(loan -> now - loan.since > ASKING_NANOS);
         lent.values().removeIf(loan -> now - loan.since > LENDING_NANOS);
         long left = roomBytes - lent.values().stream().mapToLong(Loan::bytes).sum();
@@ -46,6 +49,10 @@ final class Loans<S> {
             left -= bytes;
             askers.remove();
         }
+    }
+
+    boolean any() {
+        return !lent.isEmpty();
     }
 
     long lentTo(S sender) {

@@ -169,9 +169,9 @@ public final class Headroom {
     }
 
     /** Whether this server has only a sixteenth of its budget left, once each of its members has applied one more step of its log. */
-boolean nearlyFull() {
-long steps = MemoryBudget.logBytes(own.budget()) / 8;
-return own.others() + held.getAsLong() + steps > own.budget() / 16 * 15;
+    boolean nearlyFull() {
+        long steps = MemoryBudget.logBytes(own.budget()) / 8;
+        return own.others() + held.getAsLong() + steps > own.budget() / 16 * 15;
     }
 
     /** In steps, since each change is announced. */

@@ -24,6 +24,7 @@ final class KeptFrames {
         if (!frame.mayBeCopied()) {
             return;
         }
+        expire(now);
         if (frames == null) {
             frames = new Out(256);
             since = now;

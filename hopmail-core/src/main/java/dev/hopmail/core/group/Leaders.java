@@ -1,6 +1,8 @@
 package dev.hopmail.core.group;
 
+import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.flow.Credits;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.log.Seen;
@@ -10,8 +12,10 @@ import dev.hopmail.core.node.Link;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who leads the other groups. Each leader announces itself to the others' leaders, and to all of a group's members
@@ -44,9 +48,14 @@ final class Leaders {
         boolean confirmed;
         boolean justChanged;
         boolean hearsUs;
-        long ticksApart;
+        /** The last tick in which the two heard each other, unless they still do. */
+        long togetherTick;
+
         long heardAt;
         long announceAt;
+        /** Its place in the agenda. */
+        long visitAt;
+
         boolean linkLost;
         int searches;
         long gatherNanos;
@@ -56,8 +65,6 @@ final class Leaders {
         Grant grant = Grant.NONE;
         /** Of its credit, on frames whose answers go elsewhere, since its last announcement. */
         long spentBytes;
-        /** The credit that it was last told of. */
-        int toldBytes;
 
         long askAt;
 
@@ -65,6 +72,10 @@ final class Leaders {
             this.peer = peer;
             this.announceAt = now;
             this.askAt = now;
+        }
+
+        boolean together() {
+            return confirmed && hearsUs;
         }
     }
 
@@ -74,6 +85,13 @@ final class Leaders {
     private final Peers peers;
     private final CutNumber cut;
     private final Int2ObjectHashMap<Leader> leaders = new Int2ObjectHashMap<>(8, 0.5f, false);
+    /** All of them, by when a tick must next look at each. */
+    private final TreeSet<Leader> agenda = new TreeSet<>((one, other) -> one.visitAt != other.visitAt
+            ? Long.signum(one.visitAt - other.visitAt)
+            : Integer.compare(one.peer.group, other.peer.group));
+
+    private @Nullable Topology listedBy;
+    private long ticks;
     private List<String> ownHostsDown = List.of();
     private long ownDownStamp;
     private Grant ownGrant = Grant.NONE;
@@ -92,18 +110,24 @@ final class Leaders {
     }
 
     void topologyChanged() {
-        List<ClusterMap.Group> groups = context.topology().map().groups();
+        if (listedBy != null && context.topology().sharesServersWith(listedBy)) {
+            return;
+        }
+        listedBy = context.topology();
+        List<ClusterMap.Group> groups = listedBy.map().groups();
         // Homes have nothing to say to each other.
         boolean home = groups.stream()
                 .anyMatch(group -> group.id() == context.group() && group.kind() == ClusterMap.Kind.HOME);
         for (ClusterMap.Group group : groups) {
             if (group.id() != context.group()
+                    && !leaders.containsKey(group.id())
                     && (group.kind() == ClusterMap.Kind.DEPOT || (group.kind() == ClusterMap.Kind.HOME && !home))) {
-                leaders.computeIfAbsent(
-                        group.id(),
-                        (int id) -> new Leader(
-                                peers.peer(group.members().getFirst(), id),
-                                context.env().nanos()));
+                Leader added = new Leader(
+                        peers.peer(group.members().getFirst(), group.id()),
+                        context.env().nanos());
+                added.togetherTick = ticks;
+                leaders.put(group.id(), added);
+                plan(added);
             }
         }
     }
@@ -114,10 +138,11 @@ final class Leaders {
         credits = new Credits<>(BASE_CREDIT_BYTES, ledSince);
         for (Leader leader : leaders.values()) {
             leader.confirmed = false;
-            leader.ticksApart = 0;
+            leader.togetherTick = ticks;
             leader.linkLost = false;
             leader.searches = 0;
             leader.announceAt = ledSince;
+            plan(leader);
         }
     }
 
@@ -171,7 +196,7 @@ final class Leaders {
         return context.topology().map().groups().stream()
                 .filter(group -> {
                     Leader leader = leaders.get(group.id());
-                    return leader != null && leader.ticksApart > APART_TICKS;
+                    return leader != null && !leader.together() && ticks - leader.togetherTick > APART_TICKS;
                 })
                 .toList();
     }
@@ -254,6 +279,8 @@ final class Leaders {
         // A group that has gone back may use a term again.
         boolean other = leading.term() != leader.term || leading.boot() != leader.boot;
         boolean news = !leader.confirmed || other;
+        noteTogether(leader);
+        leader.kept.expire(context.env().nanos());
         // Even a right guess may have been an early one.
         leader.kept.passOn(frame -> transmit(from, frame, 0));
         leader.peer = from;
@@ -287,16 +314,18 @@ final class Leaders {
         if (leader == null || leader.peer != peer || leader.searches > 1 || leader.linkLost) {
             return false;
         }
-        leader.confirmed = false;
+        lose(leader);
         leader.linkLost = true;
         leader.searches = 0;
         leader.announceAt = context.env().nanos();
+        plan(leader);
         return true;
     }
 
     /** Only while leading. */
     void tick(List<String> hostsDown, Grant grant, Credits.Load load) {
         long now = context.env().nanos();
+        ticks++;
         credits.review(now, load);
         boolean changed = now - changeAt >= 0 && (!hostsDown.equals(ownHostsDown) || !grant.equals(ownGrant));
         if (changed) {
@@ -306,26 +335,63 @@ final class Leaders {
                 ownHostsDown = hostsDown;
                 ownDownStamp = hostsDown.isEmpty() ? 0 : now | 1;
             }
+            leaders.values().forEach(leader -> visit(leader, true, now));
         }
-        for (Leader leader : leaders.values()) {
-            leader.confirmed &= now - leader.heardAt < STALE_NANOS;
-            leader.ticksApart = leader.confirmed && leader.hearsUs ? 0 : leader.ticksApart + 1;
-            leader.kept.expire(now);
-            boolean urgent = leader.confirmed && (changed || credits.isNews(leader.peer.group, leader.toldBytes));
-            if (now - leader.announceAt < 0 && !urgent) {
-                continue;
+        credits.takeNews(group -> visit(Objects.requireNonNull(leaders.get(group)), true, now));
+        while (!agenda.isEmpty() && now - agenda.first().visitAt >= 0) {
+            visit(agenda.first(), false, now);
+        }
+    }
+
+    private void visit(Leader leader, boolean hasNews, long now) {
+        context.count(Counter.TICK_VISITS);
+        if (now - leader.heardAt >= STALE_NANOS) {
+            lose(leader);
+        }
+        leader.kept.expire(now);
+        boolean urgent = leader.confirmed && hasNews;
+        if (urgent || now - leader.announceAt >= 0) {
+            announce(leader, urgent, now);
+        }
+        plan(leader);
+    }
+
+    private void announce(Leader leader, boolean urgent, long now) {
+        GroupFrame.Leading announcement = announcementTo(leader);
+        if (leader.confirmed) {
+            peers.send(leader.peer, announcement, urgent ? 0 : Frame.LEISURE_NANOS);
+        } else {
+            // The roster moves several leaders at once, and their heirs must find each other.
+            boolean elsewhere = leader.linkLost
+                    || context.topology().members(leader.peer.group).indexOf(leader.peer.server) != 0;
+            ask(leader.peer.group, leader.searches++ > 0 ? ALL : elsewhere ? 2 : 1, announcement);
+        }
+        leader.announceAt =
+                now + (leader.confirmed ? ANNOUNCE_NANOS : Math.min(SEARCH_NANOS * leader.searches, ANNOUNCE_NANOS));
+    }
+
+    /** Must follow whatever brings its next announcement, or the end of its silence, nearer. */
+    private void plan(Leader leader) {
+        agenda.remove(leader);
+        long staleAt = leader.heardAt + STALE_NANOS;
+        leader.visitAt = leader.confirmed && staleAt - leader.announceAt < 0 ? staleAt : leader.announceAt;
+        agenda.add(leader);
+    }
+
+    private void lose(Leader leader) {
+        noteTogether(leader);
+        if (leader.confirmed) {
+            leader.confirmed = false;
+            if (context.leading()) {
+                service.leaderLost(leader.peer.group);
             }
-            GroupFrame.Leading announcement = announcementTo(leader);
-            if (leader.confirmed) {
-                peers.send(leader.peer, announcement, urgent ? 0 : Frame.LEISURE_NANOS);
-            } else {
-                // The roster moves several leaders at once, and their heirs must find each other.
-                boolean elsewhere = leader.linkLost
-                        || context.topology().members(leader.peer.group).indexOf(leader.peer.server) != 0;
-                ask(leader.peer.group, leader.searches++ > 0 ? ALL : elsewhere ? 2 : 1, announcement);
-            }
-            leader.announceAt = now
-                    + (leader.confirmed ? ANNOUNCE_NANOS : Math.min(SEARCH_NANOS * leader.searches, ANNOUNCE_NANOS));
+        }
+    }
+
+    /** Must precede each change to {@link Leader#together}. */
+    private void noteTogether(Leader leader) {
+        if (leader.together()) {
+            leader.togetherTick = ticks;
         }
     }
 
@@ -341,7 +407,7 @@ final class Leaders {
 
     private GroupFrame.Leading announcementTo(Leader leader) {
         GroupFrame.Leading announcement = announcement(leader.peer.group);
-        leader.toldBytes = announcement.grant().mailBytes();
+        credits.told(leader.peer.group, announcement.grant().mailBytes());
         return announcement;
     }
 

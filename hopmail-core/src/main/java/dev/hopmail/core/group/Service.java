@@ -107,6 +107,9 @@ public interface Service<R> {
     /** Another group has a new leader. Only while leading. */
     default void leaderChanged(int group) {}
 
+    /** Another group has stopped counting as {@linkplain GroupContext#connected connected}. Only while leading. */
+    default void leaderLost(int group) {}
+
     /** {@link GroupContext#topology} has changed. */
     default void topologyChanged() {}
 

@@ -614,6 +614,10 @@ public final class DepotLeader implements DepotEvents {
         joiningHosts.leaderChanged(group);
     }
 
+    public void leaderLost(int group) {
+        outboxes.leaderLost(group);
+    }
+
     public void tick() {
         deviceRights.tick();
         router.tick();
@@ -681,6 +685,8 @@ public final class DepotLeader implements DepotEvents {
     /** Walks every agent, and checks the leader's invariants. */
     public void audit() {
         hosts.audit();
+        rescue.audit();
+        outboxes.auditChannels();
         for (Resident agent : state.agents()) {
             outboxes.audit(agent);
             reviews.audit(agent);

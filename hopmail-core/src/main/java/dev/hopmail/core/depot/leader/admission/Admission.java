@@ -63,7 +63,7 @@ public final class Admission {
         tickedAt = now;
         credits.review(now, new Credits.Load(hosts, waitNanos, 0, 0, TURN_BYTES_IN_ALL));
         pings.tick(waitNanos);
-        if (halfOfHostsHoldTimers()) {
+        if (uplinks.halfHoldTimers()) {
             if (!holding) {
                 keptUpAt = now;
                 agentsThen = state.agents().size();
@@ -73,16 +73,6 @@ public final class Admission {
         } else if (now - heldBackAt > CALM_NANOS) {
             holding = false;
         }
-    }
-
-    private boolean halfOfHostsHoldTimers() {
-        int open = 0;
-        int held = 0;
-        for (Uplinks.Uplink uplink : uplinks.all()) {
-            open += uplink.open ? 1 : 0;
-            held += uplink.open && uplink.timersHeldMicros > 0 ? 1 : 0;
-        }
-        return held > 0 && 2 * held >= open;
     }
 
     public void turnReceived(HostSession session, TurnBytes turn) {

@@ -56,10 +56,10 @@ final class PingQueue {
             holding |= ++lateTicks >= LATE_TICKS;
             spare = 0;
             unpaidTicks += waiting.isEmpty() ? 0 : 1;
-// More and more, the longer that lasts.
-for (int left = unpaidTicks / MOST_UNPAID_TICKS; left > 0 && !waiting.isEmpty(); left--) {
-answerNext();
-}
+            // More and more, the longer that lasts.
+            for (int left = unpaidTicks / MOST_UNPAID_TICKS; left > 0 && !waiting.isEmpty(); left--) {
+                answerNext();
+            }
             return;
         }
         lateTicks = 0;

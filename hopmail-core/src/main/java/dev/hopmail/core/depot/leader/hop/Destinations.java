@@ -56,6 +56,7 @@ final class Destinations {
     private int downHere;
     private boolean roomHere;
     private int meanAgents;
+    private long surveyedAt;
     private long ticks;
 
     Destinations(GroupContext<DepotRecord> context, HostSessions hosts, Departures departures, Shipper shipper) {
@@ -65,23 +66,43 @@ final class Destinations {
         this.shipper = shipper;
     }
 
-    void tick() {
+    /** {@code unwell} is as from {@link WatchedHosts#review}. */
+    void tick(List<HostSession> unwell) {
         ticks++;
         lines.values().forEach(line -> line.review(context.env().nanos()));
         shunnedUntil.values().removeIf(until -> until < ticks);
+        int liveHosts = hosts.sessions().size() - unwell.size();
+        downHere = 0;
+        for (HostSession session : unwell) {
+            ClusterMap.Host host = session.inMap();
+            if (host != null && host.depot() == context.group()) {
+                downHere += session.shunned() ? 1 : 0;
+                liveHosts += isLive(host, session) ? 1 : 0;
+            }
+        }
+        roomHere = 2 * liveHosts >= context.topology().district(context.group()).size();
+    }
+
+    private static boolean isLive(ClusterMap.Host host, HostSession session) {
+        return session.inSession() && !host.draining();
+    }
+
+    /** At most once in a tick, and only when an agent needs a host. */
+    private void survey() {
+        if (surveyedAt == ticks) {
+            return;
+        }
+        surveyedAt = ticks;
         List<ClusterMap.Host> district = context.topology().district(context.group());
         live.clear();
-        downHere = 0;
         int agents = 0;
         for (ClusterMap.Host host : district) {
             HostSession session = hosts.session(host.name());
             agents += session.agents.size();
-            downHere += session.shunned() ? 1 : 0;
-            if (session.inSession() && !host.draining()) {
+            if (isLive(host, session)) {
                 live.add(host);
             }
         }
-        roomHere = 2 * live.size() >= district.size();
         meanAgents = agents / Math.max(1, district.size());
     }
 
@@ -101,6 +122,7 @@ final class Destinations {
 
     /** Null if there is none just now. An agent whose host is {@code down} takes any that there is. */
     ClusterMap.@Nullable Host choose(Resident agent, boolean down) {
+        survey();
         ClusterMap.Host near = live.isEmpty() ? null : lessLoaded();
         // It would stand still until all of it had been sent.
         boolean longBacklog = agent.footprint() > agent.parcelFootprint();

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.hop;
 
+import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.leader.host.HostSessions;
@@ -126,13 +127,12 @@ public final class LeavingHosts {
         ticks++;
         List<HostSession> emptying = new ArrayList<>();
         long version = context.topology().map().version();
-        // Only a new map or a new session can bring a first leaver.
-        boolean quiet = leavers.isEmpty()
-                && version == reviewedVersion
-                && hosts.sessions().size() == reviewedSessions;
+        // Only a new map or a new session can bring another leaver.
+        boolean same = version == reviewedVersion && hosts.sessions().size() == reviewedSessions;
         reviewedVersion = version;
         reviewedSessions = hosts.sessions().size();
-        for (HostSession session : quiet ? List.<HostSession>of() : hosts.sessions()) {
+        for (HostSession session : same ? List.copyOf(leavers.keySet()) : hosts.sessions()) {
+            context.count(Counter.TICK_VISITS);
             ClusterMap.Host host = context.topology().host(session.host);
             if (host == null || host.depot() == context.group()) {
                 leavers.remove(session);
@@ -230,7 +230,7 @@ public final class LeavingHosts {
 
     private long silentTicks(ClusterMap.Host host) {
         Uplinks.Uplink uplink = uplinks.of(host.name());
-        return uplink == null ? uplinks.ticks() : uplink.silentTicks;
+        return uplink == null ? uplinks.ticks() : uplink.silentTicks();
     }
 
     private static boolean isHeard(HostSession session) {

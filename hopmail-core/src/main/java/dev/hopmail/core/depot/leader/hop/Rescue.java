@@ -40,6 +40,7 @@ public final class Rescue {
     private final HostSessions hosts;
     private final Departures departures;
     private final JoiningHosts joining;
+    private final WatchedHosts watched;
     private final Destinations destinations;
     private final Evacuation rescues;
     private final Evacuation drains;
@@ -66,6 +67,7 @@ public final class Rescue {
         this.uplinks = uplinks;
         this.hosts = hosts;
         this.departures = departures;
+        watched = new WatchedHosts(context, uplinks, hosts);
         destinations = new Destinations(context, hosts, departures, shipper);
         rescues = new Evacuation(
                 context,
@@ -150,6 +152,10 @@ public final class Rescue {
         stragglers.stop();
     }
 
+    public void audit() {
+        watched.audit();
+    }
+
     public List<String> hostsDown() {
         return hostsDown;
     }
@@ -160,7 +166,8 @@ public final class Rescue {
         List<ClusterMap.Host> district = context.topology().district(context.group());
         // When most fall silent together the fault is likelier this member's, and another may be about to take over.
         boolean mostSilent = district.size() > 1 && 2 * uplinks.heardLately() <= district.size();
-        destinations.tick();
+        List<HostSession> unwell = watched.review();
+        destinations.tick(unwell);
         if (destinations.roomHere() && !outage.unsettled()) {
             outage.over();
         } else {
@@ -172,7 +179,7 @@ public final class Rescue {
         List<HostSession> dead = new ArrayList<>();
         List<HostSession> draining = new ArrayList<>();
         List<HostSession> missing = new ArrayList<>();
-        for (HostSession session : List.copyOf(hosts.sessions())) {
+        for (HostSession session : unwell) {
             ClusterMap.Host host = session.inMap();
             if (host == null && !context.topology().removedHost(session.host)) {
                 // It is newer than this map, and cannot connect until the map has caught up.
@@ -237,11 +244,11 @@ public final class Rescue {
             return false;
         }
         if (!uplink.open && !uplink.expired) {
-            return uplink.silentTicks > CLOSED_TICKS && ticks > RECONNECT_TICKS;
+            return uplink.silentTicks() > CLOSED_TICKS && ticks > RECONNECT_TICKS;
         }
         long least = context.tuning().hostSilenceMillis() * 1_000_000L / GroupContext.TICK_NANOS;
         long most = least * 3 / 2;
-        return uplink.silentTicks > (mostSilent ? most : Math.clamp(3L * uplink.longestSilence, least, most))
+        return uplink.silentTicks() > (mostSilent ? most : Math.clamp(3L * uplink.longestSilence, least, most))
                 && ticks > RECONNECT_TICKS;
     }
 

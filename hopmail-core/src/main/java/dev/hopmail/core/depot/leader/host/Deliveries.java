@@ -113,6 +113,7 @@ public final class Deliveries {
             }
             if (bytes(next) > Frame.FRAGMENT_BYTES && !hasRoomForIdle(host)) {
                 host.window.hungry.add(agent);
+                host.wake();
                 return;
             }
             send(host, agent, next);

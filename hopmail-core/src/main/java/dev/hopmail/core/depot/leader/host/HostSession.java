@@ -8,6 +8,7 @@ import dev.hopmail.core.depot.state.Traits;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.FrameDraft;
+import dev.hopmail.core.store.ActiveSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,6 +69,9 @@ public final class HostSession {
     /** Ends of parkings that have been proposed and not applied. */
     int releases;
 
+    final int number;
+
+    private final ActiveSet<HostSession> all;
     private final GroupContext<?> context;
     private ClusterMap.@Nullable Host inMap;
     private long lookedUpAt = -1;
@@ -82,12 +86,30 @@ public final class HostSession {
     /** What its last pulse granted. */
     public int turnWindow = Integer.MAX_VALUE;
 
-    HostSession(String host, FrameDraft delivery, GroupContext<?> context, Traits traits) {
+    /** It must be the next that is added to {@code all}. */
+    HostSession(String host, ActiveSet<HostSession> all, FrameDraft delivery, GroupContext<?> context, Traits traits) {
+        this.all = all;
+        this.number = all.size();
         this.traits = traits;
         this.context = context;
         this.host = host;
         this.leases = new Leases(context.env());
         this.delivery = delivery;
+    }
+
+    /** Whether it waits for a welcome, for reloads, or for room for large mail. */
+    boolean needsTicks() {
+        return (!welcomed && uplink != null && uplink.open) || !reloads.isEmpty() || !window.hungry.isEmpty();
+    }
+
+    /** Must follow whatever makes {@link #needsTicks} true. */
+    void wake() {
+        all.wake(number);
+    }
+
+    void reload(DepotRecord.Attach attach) {
+        reloads.add(attach);
+        wake();
     }
 
     public boolean shunned() {

@@ -1,5 +1,6 @@
 package dev.hopmail.core.depot.leader.host;
 
+import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.DepotState;
@@ -9,6 +10,7 @@ import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.FrameDraft;
 import dev.hopmail.core.node.Invariant;
+import dev.hopmail.core.store.ActiveSet;
 import dev.hopmail.core.store.Name;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
@@ -32,6 +34,7 @@ public final class HostSessions {
     private final Consumer<Resident> onLoaded;
     private final Parking parking;
     private final Map<String, HostSession> sessions = new LinkedHashMap<>();
+    private final ActiveSet<HostSession> numbered = new ActiveSet<>();
     private final Name sender = new Name();
     private final FrameDraft delivery = new FrameDraft(Frame.Priority.ORDINARY, false);
     private final Loads loads;
@@ -54,7 +57,11 @@ public final class HostSessions {
     }
 
     public HostSession session(String host) {
-        return sessions.computeIfAbsent(host, _ -> new HostSession(host, delivery, context, state.totals.traits));
+        return sessions.computeIfAbsent(host, _ -> {
+            HostSession session = new HostSession(host, numbered, delivery, context, state.totals.traits);
+            numbered.add(session);
+            return session;
+        });
     }
 
     public @Nullable HostSession find(String host) {
@@ -100,6 +107,7 @@ public final class HostSessions {
             session.turnsPulsed = 0;
             session.turnsApplied = 0;
             session.welcomed = false;
+            session.wake();
             greet(session);
         }
         return session;
@@ -137,6 +145,7 @@ public final class HostSessions {
         }
         session.dismissedAt = context.topology().map().version();
         session.welcomed = false;
+        session.wake();
         session.ready = false;
         session.reloads.clear();
     }
@@ -180,7 +189,7 @@ public final class HostSessions {
             AgentSession stay = AgentSession.of(agent);
             if (!agent.health.isPaused()) {
                 boolean ranThere = lost && !stay.parked && !stay.withheld;
-                session.reloads.add(new DepotRecord.Attach(
+                session.reload(new DepotRecord.Attach(
                         agent.name, agent.incarnation, agent.attachment, ranThere, session.clockAheadMicros()));
             }
             each.accept(agent);
@@ -203,13 +212,15 @@ public final class HostSessions {
     public void tick() {
         parking.tick();
         loads.admit();
-        for (HostSession session : sessions.values()) {
+        numbered.visit(session -> {
+            context.count(Counter.TICK_VISITS);
             greet(session);
             Deliveries.tick(session);
             if (!session.reloads.isEmpty()) {
                 reload(session);
             }
-        }
+            return session.needsTicks();
+        });
     }
 
     /** Sends a new attachment to its host. Nothing else ever does, so no attachment is loaded twice. */
@@ -293,6 +304,7 @@ public final class HostSessions {
     public void audit() {
         int seated = 0;
         for (HostSession session : sessions.values()) {
+            Invariant.check(!session.needsTicks() || numbered.isActive(session.number), "a host that waits is visited");
             long deliveredBytes = 0;
             for (Resident agent : session.agents) {
                 AgentSession stay = AgentSession.of(agent);

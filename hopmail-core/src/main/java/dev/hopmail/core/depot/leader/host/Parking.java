@@ -106,7 +106,7 @@ public final class Parking {
                 }
                 stay.parked = false;
                 stay.withheld = false;
-                session.reloads.add(new DepotRecord.Attach(agent.name, agent.incarnation, agent.attachment, false));
+                session.reload(new DepotRecord.Attach(agent.name, agent.incarnation, agent.attachment, false));
             }
         }
         if (undone) {

@@ -7,6 +7,7 @@ import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Frame;
+import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
@@ -26,6 +27,9 @@ public final class Uplinks {
     private static final int HEARD_TICKS = (int) (2 * HostFrame.Beat.INTERVAL_NANOS / GroupContext.TICK_NANOS);
     private static final int RESTING_TICKS =
             (int) ((HostFrame.Beat.RESTING_BEATS - 1) * HostFrame.Beat.INTERVAL_NANOS / GroupContext.TICK_NANOS);
+    // On a thin line a large frame's parts are further apart than beats, and under a new leader it would begin again.
+    private static final int PART_TICKS = 2 * HEARD_TICKS;
+    private static final int LONGEST_SILENCE_TICKS = 1 << 20;
     // Each answer wakes the host. It gives a link up after seven unanswered beats, so one answer may still be lost.
     private static final int BEATS_PER_ANSWER = 3;
     // Several times the longest wait of a host that dials again.
@@ -37,12 +41,18 @@ public final class Uplinks {
     private static final int REDIAL_TICKS = 400;
 
     /** One host's link, kept after it has closed. */
-    public static final class Uplink {
+    public final class Uplink {
         public final String host;
         public final Link link;
         public boolean open = true;
-        /** Since it was last heard, less the rest that it announced, or, once closed, since then. */
-        public int silentTicks;
+        /** The tick from which {@link #silentTicks} counts. */
+        private long silentFrom = ticks;
+
+        // How it stands in the running counts.
+        private long heardThrough = LapsingCount.NEVER;
+        private long strandedThrough = LapsingCount.NEVER;
+        private int countedOpen;
+        private int countedHolding;
         /** The longest silence that it has lately come back from. */
         public int longestSilence;
 
@@ -100,8 +110,13 @@ public final class Uplinks {
             return beat.askedNanos() != 0 && beats > 1;
         }
 
+        /** Since it was last heard, less the rest that it announced, or, once closed, since then. */
+        public long silentTicks() {
+            return ticks - silentFrom;
+        }
+
         public boolean isHeard() {
-            return open && silentTicks <= HEARD_TICKS;
+            return open && silentTicks() <= HEARD_TICKS;
         }
 
         /** For how many ticks this member has heard the host while that move was under way. */
@@ -117,8 +132,26 @@ public final class Uplinks {
         }
 
         private void heard() {
-            longestSilence = Math.max(longestSilence, silentTicks);
-            silentTicks = resting ? -RESTING_TICKS : 0;
+            longestSilence = Math.clamp(silentTicks(), longestSilence, LONGEST_SILENCE_TICKS);
+            long from = ticks + (resting ? RESTING_TICKS : 0);
+            if (from != silentFrom) {
+                silentFrom = from;
+                recount();
+            }
+        }
+
+        /** Must follow each change to what it reads. */
+        private void recount() {
+            long through = open ? silentFrom + HEARD_TICKS : LapsingCount.NEVER;
+            heardThrough = heardHosts.move(heardThrough, open ? Math.max(through, partAt + PART_TICKS) : through);
+            strandedThrough = strandedHosts.move(strandedThrough, resting ? LapsingCount.NEVER : through);
+            losses += open ? 0 : countedOpen;
+            openHosts -= countedOpen;
+            holdingHosts -= countedHolding;
+            countedOpen = open ? 1 : 0;
+            countedHolding = open && timersHeldMicros > 0 ? 1 : 0;
+            openHosts += countedOpen;
+            holdingHosts += countedHolding;
         }
     }
 
@@ -127,6 +160,11 @@ public final class Uplinks {
     /** Kept while a host is away. */
     private final Map<String, HostClock> clocks = new HashMap<>();
 
+    private final LapsingCount heardHosts = new LapsingCount(RESTING_TICKS + PART_TICKS);
+    private final LapsingCount strandedHosts = new LapsingCount(RESTING_TICKS + HEARD_TICKS);
+    private int openHosts;
+    private int holdingHosts;
+    private long losses;
     private long ticks;
     private long tickedAt;
     private long wakings;
@@ -182,6 +220,7 @@ public final class Uplinks {
                     Math.max(0, uplink.longestSilence - (uplink.resting ? HostFrame.Beat.RESTING_BEATS : 1));
             uplink.certificateExpiry = beat.certificateExpiry();
             uplink.timersHeldMicros = beat.timersHeldMicros();
+            uplink.recount();
             uplink.codeLateSeconds = beat.codeLateSeconds();
             uplink.clockOffsetMicros = beat.micros() - context.env().micros();
             uplink.turnOffsetMicros = uplink.clockOffsetMicros + beat.correctionMicros();
@@ -260,6 +299,7 @@ public final class Uplinks {
     public void close(Uplink uplink) {
         uplink.link.close();
         uplink.open = false;
+        uplink.recount();
     }
 
     public void closed(Link link) {
@@ -267,7 +307,8 @@ public final class Uplinks {
         if (uplink != null) {
             uplink.open = false;
             uplink.expired = link.certificateEnding();
-            uplink.silentTicks = 0;
+            uplink.silentFrom = ticks;
+            uplink.recount();
         }
     }
 
@@ -277,6 +318,7 @@ public final class Uplinks {
         if (uplink != null) {
             uplink.heard();
             uplink.partAt = ticks;
+            uplink.recount();
         }
     }
 
@@ -293,19 +335,32 @@ public final class Uplinks {
         long leaderless = Math.min(context.leaderlessNanos() / GroupContext.TICK_NANOS, USUAL_ELECTION_TICKS);
         for (Uplink uplink : byHost.values()) {
             if (uplink.resting && uplink.open) {
-                uplink.silentTicks = Math.clamp(leaderless, uplink.silentTicks, uplink.silentTicks + RESTING_TICKS);
+                long silent = uplink.silentTicks();
+                uplink.silentFrom = ticks - Math.clamp(leaderless, silent, silent + RESTING_TICKS);
             }
             uplink.resting = false;
+            uplink.recount();
         }
     }
 
     /** For a follower: how many of the hosts that it hears have no leader that answers. */
     public int stranded() {
-        int stranded = 0;
-        for (Uplink uplink : byHost.values()) {
-            stranded += uplink.isHeard() && !uplink.resting ? 1 : 0;
-        }
-        return stranded;
+        return strandedHosts.count();
+    }
+
+    /** Whether at least half of the hosts with open links hold their timers back. */
+    public boolean halfHoldTimers() {
+        return holdingHosts > 0 && 2 * holdingHosts >= openHosts;
+    }
+
+    /** For a leader: how often an uplink has stopped being {@linkplain Uplink#isHeard heard}, or has closed. */
+    public long losses() {
+        return losses;
+    }
+
+    /** Whether tuning gives a host less silence than it may have and still be {@linkplain Uplink#isHeard heard}. */
+    public boolean mayFailWhileHeard() {
+        return context.tuning().hostSilenceMillis() * 1_000_000L < HEARD_TICKS * GroupContext.TICK_NANOS;
     }
 
     /** How often a host has stopped resting. */
@@ -321,14 +376,32 @@ public final class Uplinks {
         long now = context.env().nanos();
         boolean stalled = ticks > 0 && now - tickedAt > STALL_NANOS;
         tickedAt = now;
-        ticks++;
-        for (Uplink uplink : byHost.values()) {
+        if (stalled) {
             // Not one that was silent before, or a member that keeps stalling would never give a dead host up.
-            if (stalled && uplink.silentTicks <= HEARD_TICKS) {
-                uplink.excusedUntil = ticks + REDIAL_TICKS;
-            }
-            uplink.silentTicks = Math.min(uplink.silentTicks + 1, 1 << 20);
+            byHost.values().stream()
+                    .filter(uplink -> uplink.silentTicks() <= HEARD_TICKS)
+                    .forEach(uplink -> uplink.excusedUntil = ticks + 1 + REDIAL_TICKS);
         }
+        ticks++;
+        heardHosts.tick();
+        losses += strandedHosts.tick();
+    }
+
+    /** Checks the running counts, by a pass over every host. */
+    public void audit() {
+        int heard = 0;
+        int stranded = 0;
+        int open = 0;
+        int holding = 0;
+        for (Uplink uplink : byHost.values()) {
+            heard += uplink.isHeard() || (uplink.open && ticks - uplink.partAt <= PART_TICKS) ? 1 : 0;
+            stranded += uplink.isHeard() && !uplink.resting ? 1 : 0;
+            open += uplink.open ? 1 : 0;
+            holding += uplink.open && uplink.timersHeldMicros > 0 ? 1 : 0;
+        }
+        Invariant.check(
+                heard == heardHosts.count() && stranded == stranded() && open == openHosts && holding == holdingHosts,
+                "hosts are counted as they change");
     }
 
     /** Whether its host may only have hung up because this member stood still. */
@@ -345,15 +418,13 @@ public final class Uplinks {
         return byHost.values();
     }
 
-    /** On a thin line a large frame's parts are further apart than beats, and under a new leader it would begin again. */
+    /** How many hosts it hears, or has lately had part of a large frame from. */
     public int heardLately() {
         if (context.mapLacksRevocation()) {
             // It would obey none of them, so another member should lead.
             return 0;
         }
-        return (int) byHost.values().stream()
-                .filter(uplink -> uplink.isHeard() || (uplink.open && ticks - uplink.partAt <= 2 * HEARD_TICKS))
-                .count();
+        return heardHosts.count();
     }
 
     List<Uplink> heard() {

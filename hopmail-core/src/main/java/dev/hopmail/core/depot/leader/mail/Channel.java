@@ -24,9 +24,11 @@ final class Channel {
     /** Large letters have a window of their own, or one of them would shut out all small mail. */
     final boolean bulk;
 
-    final TransmissionList unanswered = new TransmissionList(false, this::awaitedAnswer);
-    final TransmissionList waiting = new TransmissionList(true, this::obstacle);
+    final TransmissionList unanswered;
+    final TransmissionList waiting;
     final DelayWindow window;
+
+    long reviewedAt;
 
     private long unansweredBytes;
     private long grantedBytes;
@@ -42,7 +44,10 @@ final class Channel {
     private final Set<String> lookedUp = new HashSet<>();
     private long lookedUpSince;
 
-    Channel(int number, int group, boolean bulk, GroupContext<?> context) {
+    /** {@code wake} is run whenever it may have come to need ticks. */
+    Channel(int number, int group, boolean bulk, GroupContext<?> context, Runnable wake) {
+        unanswered = new TransmissionList(false, this::awaitedAnswer, wake);
+        waiting = new TransmissionList(true, this::obstacle, wake);
         this.number = number;
         this.group = group;
         this.bulk = bulk;
@@ -52,9 +57,16 @@ final class Channel {
         newestAnswered = now;
         probedBlindlyAt = now;
         review(context, now);
+        wake.run();
+    }
+
+    /** Lone letters need none, since their answers or their own expiry bring them back here. */
+    boolean needsTicks() {
+        return !connected || unanswered.size() > 0 || waiting.size() > 0;
     }
 
     void review(GroupContext<?> context, long now) {
+        reviewedAt = now;
         if (connected) {
             disconnectedAt = now;
         }

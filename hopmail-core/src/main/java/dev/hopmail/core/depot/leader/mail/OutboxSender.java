@@ -500,23 +500,31 @@ public final class OutboxSender {
         }
     }
 
+    /** That group has stopped counting as {@linkplain GroupContext#connected connected}. */
+    public void leaderLost(int group) {
+        channels.disconnected(group);
+    }
+
+    public void auditChannels() {
+        channels.audit();
+    }
+
     public void tick() {
         long now = context.env().nanos();
         lone.tick(now);
-        boolean wentAway = false;
-        for (int i = 0; i < channels.all().size(); i++) {
-            channels.get(i).review(context, now);
-            if (shares.review(channels.get(i), now)) {
-                channels.get(i).waiting.forEach(shares::update);
-                channels.get(i).unanswered.forEach(shares::update);
-                wentAway = true;
+        List<Channel> wentAway = new ArrayList<>();
+        channels.tick(now, channel -> {
+            if (shares.review(channel, now)) {
+                channel.waiting.forEach(shares::update);
+                channel.unanswered.forEach(shares::update);
+                wentAway.add(channel);
             }
-            serve(channels.get(i));
-        }
-        if (wentAway) {
+            serve(channel);
+        });
+        if (!wentAway.isEmpty()) {
             waitlists.forEachAwaitingRoom(this::countParked);
         }
-        backstop.tick(channels.all(), now, transmission -> proceed(transmission, false));
+        backstop.tick(channels.active(), now, transmission -> proceed(transmission, false));
         waitlists.tick(now);
         returns.tick();
         shares.tick();
@@ -549,7 +557,7 @@ public final class OutboxSender {
     /** Says what is being held back, and why. */
     public void addAlerts(List<DepotStatus.Alert> alerts) {
         long now = context.env().nanos();
-        for (Channel channel : channels.all()) {
+        for (Channel channel : channels.active()) {
             if (channel.busyNanos(now) > ALERT_NANOS && channel.waiting.size() > 0) {
                 alerts.add(new DepotStatus.Alert(
                         "mail-held",

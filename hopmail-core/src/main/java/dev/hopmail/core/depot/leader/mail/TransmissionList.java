@@ -12,11 +12,18 @@ final class TransmissionList {
     /** Why their mail is still in its outbox, for operators. */
     final Supplier<String> reason;
 
+    private final Runnable filled;
     private @Nullable Transmission first;
     private @Nullable Transmission last;
     private int size;
 
     TransmissionList(boolean waiting, Supplier<String> reason) {
+        this(waiting, reason, () -> {});
+    }
+
+    /** {@code filled} is run each time that it stops being empty. */
+    TransmissionList(boolean waiting, Supplier<String> reason, Runnable filled) {
+        this.filled = filled;
         this.waiting = waiting;
         this.reason = reason;
     }
@@ -50,7 +57,9 @@ final class TransmissionList {
         added.list = this;
         join(before, added);
         join(added, after);
-        size++;
+        if (size++ == 0) {
+            filled.run();
+        }
     }
 
     void remove(Transmission removed) {
