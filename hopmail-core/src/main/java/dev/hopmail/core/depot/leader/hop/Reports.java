@@ -33,6 +33,8 @@ public final class Reports {
     private static final int REPORTS_PER_TICK = 256;
     // Homes know of nearly all of these already, and mail that misses one has it reported at once.
     private static final int INHERITED_PER_TICK = 32;
+    // From all depots together, to a home's new leader, which has mail to route first.
+    private static final int RETOLD_PER_TICK = 256;
     private static final int LOOKS_PER_TICK = 1_000;
 
     private record Resting(Resident agent, long incarnation, long due) {}
@@ -48,6 +50,7 @@ public final class Reports {
     private Iterator<Resident> unreviewed;
 
     private Predicate<Resident> inDoubt = _ -> true;
+    private int doubtedPerTick = INHERITED_PER_TICK;
 
     /** Unacknowledged, one for each agent, in the order of their retries. */
     private final Map<String, Sent> sent = new LinkedHashMap<>();
@@ -178,11 +181,17 @@ public final class Reports {
         if (!unreviewed.hasNext() && !homesToTell.isEmpty()) {
             Set<Integer> homes = Set.copyOf(homesToTell);
             homesToTell.clear();
+            doubtedPerTick = Math.clamp(
+                    (long) RETOLD_PER_TICK
+                            * homes.size()
+                            / context.topology().depots().size(),
+                    1,
+                    INHERITED_PER_TICK);
             unreviewed = state.totals.directory.iterator();
             inDoubt = agent -> homes.contains(context.topology().homeOf(agent.name));
         }
         for (int looks = 0, told = 0;
-                looks < LOOKS_PER_TICK && told < INHERITED_PER_TICK && unreviewed.hasNext() && now - inheritedDue >= 0;
+                looks < LOOKS_PER_TICK && told < doubtedPerTick && unreviewed.hasNext() && now - inheritedDue >= 0;
                 looks++) {
             Resident agent = unreviewed.next();
             if (!agent.ended && inDoubt.test(agent)) {

@@ -203,6 +203,10 @@ public final class Router {
         if (place.incarnation() != 0 && place.depot() == context.group()) {
             return state.agent(sender);
         }
+        if (place.incarnation() != 0 && !receiver.ended && !context.reachable(place.depot())) {
+            // Its home would mostly name the same depot. It is asked once the hint has gone.
+            return null;
+        }
         boolean byHome = byHome(sender, place, receiver.ended);
         int group = byHome ? context.topology().homeOf(sender.toString()) : place.depot();
         context.send(
