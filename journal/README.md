@@ -58,6 +58,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [The fleet at `d06e631`](fleet-0.3.0.md) |
 | | [Runs on many machines](fleet-runs.md) |
 | | [What idle hosts and groups cost](idle-cost.md) |
+| | [What a server spends whatever its mail](fixed-cost.md) |
 | | [Failover, drains and rescues with 400,000 agents in a depot](large-depots.md) |
 | | [Two beats for a busy leader](two-beats.md) |
 | | [Blocks through the leader, and why a message's cost did not halve](blocks.md) |
