@@ -29,3 +29,4 @@ Neither was built.
 Two of the 17 seeds still miss the test's five minutes, by 9 and 52 s. They copy about 1,500 entries in frames of 100 bytes, over round trips of 3 to 6 s, so they are only slow.
 
 Each thousand seeds of `RaftSimulationTest` now has the same kinds as the first. Before, every seed above 800 had slow members, so a longer run never tried the other kinds.
+Of seeds 1,001 to 9,000, only one of those two slow ones fails now.
