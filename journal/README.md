@@ -164,3 +164,4 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Commands and values that declare what was guessed](declared-commands.md) |
 | | [Two wrong answers that the record check found](exact-gaps-and-deadlines.md) |
 | | [Holds](holds.md) |
+| | [A hop that costs the same whatever waits](mailbox-tails.md) |

@@ -42,7 +42,7 @@ final class Lull {
                         .headStream()
                         .anyMatch(
                                 effect -> !effect.unknown() && effect.attempts().made() < FAILING_ATTEMPTS)
-                : agent.mailbox().size() + agent.outbox().size() + agent.effects.size() > 0;
+                : agent.mailbox().waiting() + agent.outbox().size() + agent.effects.size() > 0;
     }
 
     /** Not counting those that are parked. */

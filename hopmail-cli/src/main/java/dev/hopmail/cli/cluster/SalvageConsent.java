@@ -34,6 +34,7 @@ final class SalvageConsent {
         list("These agents are lost, and their names will be retired", losses.lost());
         list("These agents go back to an earlier stay, and lose all that they did since", losses.outdated());
         list("These agents have a second, older copy, which is dropped", losses.doubled());
+        list("These agents lose so many messages, which they had left in a depot when they hopped", losses.lostMail());
         if (losses.lost().isEmpty() && losses.droppedCopies().isEmpty()) {
             output.progress("No agent is known to be lost.");
         }

@@ -12,6 +12,7 @@ import dev.hopmail.core.group.GroupState;
 import dev.hopmail.core.home.Home;
 import dev.hopmail.core.home.HomeItem;
 import dev.hopmail.core.mail.Backlog;
+import dev.hopmail.core.mail.Segment;
 import dev.hopmail.core.node.SpillDisk;
 import dev.hopmail.core.parcel.Cargo;
 import dev.hopmail.core.parcel.ChannelEnds;
@@ -46,7 +47,8 @@ public final class Verifier {
             long agents, long moving, long retired, long messages, long commands, int bundles, String digest) {}
 
     /** What is kept of an agent. {@code ended} ones wait for their home to know of it. */
-    private record Found(String place, long incarnation, boolean ended, long messages, long commands) {}
+    private record Found(
+            String place, long incarnation, boolean ended, long messages, long commands, List<Segment> segments) {}
 
     private record Shipped(int source, Parcel.Id id, String agent, Found found) {}
 
@@ -56,6 +58,7 @@ public final class Verifier {
     private final List<HomeItem.Name> names = new ArrayList<>();
     private final List<Shipped> parcels = new ArrayList<>();
     private final ChannelEnds ends = new ChannelEnds();
+    private final SegmentCensus segments = new SegmentCensus();
     private final List<String> faults = new ArrayList<>();
     private final long[] digest = new long[2];
     private int bundles;
@@ -120,6 +123,8 @@ public final class Verifier {
         ends.issued(group, depot.outbound.issued());
         depot.outbound.parcels().forEach(parcel -> add(group, parcel, depot.outbound.backlog(parcel.id())));
         ends.landed(group, depot.inbound.landed());
+        segments.add(group, depot.segments);
+        depot.segments.held().values().forEach(letters -> addToDigest(sink -> AgentImages.encode(letters, sink)));
         String place = label(group);
         depot.agents().forEach(agent -> place(agent.name, found(place, agent)));
     }
@@ -130,8 +135,9 @@ public final class Verifier {
                 place,
                 agent.incarnation,
                 agent.ended,
-                (long) agent.mailbox().size() + agent.outbox().size(),
-                agent.effects.size());
+                (long) agent.mailbox().waiting() + agent.outbox().size(),
+                agent.effects.size(),
+                List.copyOf(agent.mailbox().segments()));
     }
 
     private void add(int source, Parcel parcel, @Nullable Backlog backlog) {
@@ -143,15 +149,18 @@ public final class Verifier {
     private Found found(String place, Cargo cargo, @Nullable Backlog backlog) {
         addToDigest(sink -> AgentImages.encode(cargo, backlog, sink));
         if (!(cargo instanceof AgentImage image)) {
-            return new Found(place, 1, false, 0, 0);
+            return new Found(place, 1, false, 0, 0, List.of());
         }
-        long messages = backlog == null ? 0 : backlog.messages();
+        List<Segment> left = image.mailbox().segments();
+        long messages = (backlog == null ? 0 : backlog.messages())
+                + left.stream().mapToLong(Segment::letters).sum();
         return new Found(
                 place,
                 image.incarnation(),
                 image.ended(),
                 messages,
-                image.effects().pending().size());
+                image.effects().pending().size(),
+                left);
     }
 
     private void addToDigest(Consumer<Consumer<byte[]>> pieces) {
@@ -179,6 +188,7 @@ public final class Verifier {
         long messages = agents.values().stream().mapToLong(Found::messages).sum();
         long commands = agents.values().stream().mapToLong(Found::commands).sum();
         long living = agents.values().stream().filter(found -> !found.ended()).count();
+        checkSegments();
         checkNames();
         if (!faults.isEmpty()) {
             throw new BackupException("the groups of cut " + manifest.cut() + " disagree: "
@@ -201,6 +211,19 @@ public final class Verifier {
             faults.add(label(channel.source()) + " has dropped a parcel that " + label(channel.target()) + " lacks");
         }
         return travelling.size();
+    }
+
+    private void checkSegments() {
+        Map<String, List<Segment>> tails = new HashMap<>();
+        agents.forEach((agent, found) -> {
+            for (Segment segment : found.segments()) {
+                tails.put(agent, found.segments());
+                if (!segments.has(agent, segment)) {
+                    faults.add(label(segment.depot()) + " lacks mail that " + agent + " left there");
+                }
+            }
+        });
+        segments.orphans(tails).forEach(agent -> faults.add(agent + " does not know of mail that it left in a depot"));
     }
 
     private void checkNames() {

@@ -4,6 +4,7 @@ import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
+import dev.hopmail.core.flow.Credits;
 import dev.hopmail.core.flow.Grant;
 import dev.hopmail.core.log.Landmark;
 import dev.hopmail.core.node.Env;
@@ -111,6 +112,11 @@ public interface GroupContext<R> {
     boolean hasRoom(int group);
 
     Grant grantFrom(int group);
+
+    /** The credit that this leader grants to that group. */
+    default long grantTo(int group) {
+        return Credits.MOST_BYTES;
+    }
 
     /**
      * Takes that group's credit for a frame whose answer will not come back here, and says whether there was any. Each of its

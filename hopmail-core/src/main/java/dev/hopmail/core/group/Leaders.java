@@ -247,6 +247,10 @@ final class Leaders {
         credits.asked(group, bytes, context.env().nanos());
     }
 
+    int grantTo(int group) {
+        return credits.grantTo(group);
+    }
+
     void took(int group, long bytes) {
         credits.took(group, bytes);
     }

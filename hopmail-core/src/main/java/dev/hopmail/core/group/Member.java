@@ -752,6 +752,11 @@ public final class Member<R> implements Node, GroupContext<R> {
     }
 
     @Override
+    public long grantTo(int sender) {
+        return leaders.grantTo(sender);
+    }
+
+    @Override
     public boolean spendCredit(int target, long bytes) {
         return target == group || leaders.spendCredit(target, bytes);
     }

@@ -37,7 +37,7 @@ public final class Backlog extends Spillable {
 
         /** The agent must have these outside lanes. */
         public void addTo(MailHeader agent) {
-            mailbox.forEach(agent.mailbox()::add);
+            mailbox.forEach(agent.mailbox()::restore);
             agent.outbox().restore(new Outbox.Image(outbox, agent.outbox().issued(), List.of()));
             outside.forEach((sender, slots) -> agent.changeLane(sender, lane -> lane.restore(slots)));
         }
@@ -72,7 +72,7 @@ public final class Backlog extends Spillable {
     /** As it is now. It shares what the agent has spilled, and copies the rest. */
     public static Backlog of(MailHeader agent) {
         Backlog backlog = new Backlog(agent.store);
-        if (agent.mailbox().size() > 0) {
+        if (agent.mailbox().holdsAny()) {
             backlog.add(new Saved(0, agent.mailbox().copy()));
         }
         if (!agent.outbox().isEmpty()) {
@@ -90,6 +90,13 @@ public final class Backlog extends Spillable {
                 backlog.add(new Remembered(backlog.size, sender, lane.copy()));
             }
         });
+        return backlog;
+    }
+
+    /** Of those entries of a mailbox, which it takes over. */
+    static Backlog of(MailStore store, Stretches entries) {
+        Backlog backlog = new Backlog(store);
+        backlog.add(new Saved(0, entries));
         return backlog;
     }
 
@@ -228,6 +235,18 @@ public final class Backlog extends Spillable {
         return piece;
     }
 
+    /** Of a mailbox's entries, those from that position on until their footprints come to so much. */
+    public List<Entry> entries(long from, long footprintBytes) {
+        Stretches saved = letters(parts.getFirst());
+        List<Entry> entries = new ArrayList<>();
+        for (long item = from, sum = 0; item < saved.size() && sum < footprintBytes; item++) {
+            StoredEntry entry = saved.entry((int) item);
+            entries.add(entry.toEntry());
+            sum += entry.footprint();
+        }
+        return entries;
+    }
+
     /** Gives the item's size. */
     private static long copy(Part part, int index, Piece into) {
         return switch (part) {
@@ -261,7 +280,7 @@ public final class Backlog extends Spillable {
         Invariant.check(store.equals(agent.store), "runs stay in their own file");
         for (Part part : parts) {
             switch (part) {
-                case Saved saved -> agent.mailbox().takeAll(saved.entries());
+                case Saved saved -> agent.mailbox().restore(saved.entries());
                 case Unsettled queue -> agent.outbox().takeAll(queue.receiver(), queue.letters(), queue.spawns());
                 case Remembered kept -> agent.changeLane(kept.sender(), lane -> lane.takeAll(kept.lane()));
             }

@@ -27,12 +27,18 @@ public abstract class MailHeader extends Spillable {
     int oldestUnsent;
 
     int mailboxSize;
+    int mailboxNotices;
     long mailboxBytes;
     long mailboxFootprint;
     long returnedFootprint;
     long numbered;
     long taken;
+    long noticesTaken;
     boolean closed;
+
+    /** Null unless it has left letters in a depot. The fields above are then those of its head. */
+    @Nullable
+    Tail tail;
 
     // The outbox is a short list of blocks, and queues for the receivers that need one.
     int oldestListed;
@@ -84,6 +90,11 @@ public abstract class MailHeader extends Spillable {
     /** By sender. */
     protected Map<String, OutsideLane> outsideLanes() {
         return Map.of();
+    }
+
+    /** At most so many of that lane's oldest waiting slots belong to letters that do not wait in the lane's order. */
+    protected long mostOutOfOrder(String sender) {
+        return 0;
     }
 
     /** Changes one of those, and counts the change. */

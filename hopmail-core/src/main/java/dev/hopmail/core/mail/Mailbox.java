@@ -3,19 +3,30 @@ package dev.hopmail.core.mail;
 import static dev.hopmail.core.store.Arena.NONE;
 
 import dev.hopmail.api.Limits;
+import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.store.Arena;
 import dev.hopmail.core.store.Name;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** An agent's saved and unhandled mail, oldest first. A view of its {@link MailHeader}. What has spilled lies in {@link Gaps}, and an entry that is asked for is brought back. */
+/** An agent's saved and unhandled mail, oldest first. If it has a {@link Tail}, its entries and its {@link #size} are those of its head.
+ * A view of its {@link MailHeader}. What has spilled lies in {@link Gaps}, and an entry that is asked for is brought back. */
 public final class Mailbox {
     /** A mailbox as it travels. */
-    public record Image(List<Entry> entries, long numbered, boolean closed) {}
+    public record Image(
+            List<Entry> entries,
+            long numbered,
+            boolean closed,
+            @Since(8) Tail.@Nullable Image tail) {
+        public List<Segment> segments() {
+            return tail == null ? List.of() : tail.segments();
+        }
+    }
 
     private final MailHeader agent;
 
@@ -25,23 +36,67 @@ public final class Mailbox {
 
     /** Fills a new agent's. */
     public void restore(Image image) {
-        image.entries().forEach(this::add);
+        agent.tail = image.tail() == null ? null : new Tail(agent, image.tail());
+        image.entries().forEach(this::restore);
         agent.numbered = image.numbered();
         agent.closed = image.closed();
     }
 
+    /** Adds the next entry that its image was without. */
+    public void restore(Entry entry) {
+        (agent.tail == null ? this : agent.tail.nextToRestore()).add(entry);
+    }
+
+    /** The same for all of those, which it leaves empty. */
+    void restore(Stretches entries) {
+        Tail tail = agent.tail;
+        if (tail != null) {
+            tail.rear().takeAll(entries.splitAt(tail.takeOwed(entries.size())));
+        }
+        takeAll(entries);
+    }
+
     /** Unless it is frozen it borrows from the arena, and must be encoded at once. */
     public Image image(boolean frozen) {
-        if (size() == 0) {
+        if (!holdsAny()) {
             return imageWithoutEntries();
         }
         CopyingList<Entry> entries = new CopyingList<>(StoredEntry::toEntry);
         entries().forEach(entries.stored::add);
-        return new Image(frozen ? List.copyOf(entries) : entries, agent.numbered, agent.closed);
+        if (agent.tail != null) {
+            agent.tail.rear().entries().forEach(entries.stored::add);
+        }
+        return image(frozen ? List.copyOf(entries) : entries);
     }
 
     public Image imageWithoutEntries() {
-        return new Image(List.of(), agent.numbered, agent.closed);
+        return image(List.of());
+    }
+
+    private Image image(List<Entry> entries) {
+        return new Image(entries, agent.numbered, agent.closed, agent.tail == null ? null : agent.tail.image());
+    }
+
+    /** Whether its own depot has any of its entries. */
+    boolean holdsAny() {
+        return footprint() > 0;
+    }
+
+    public @Nullable Tail tail() {
+        return agent.tail;
+    }
+
+    public boolean hasTail() {
+        return agent.tail != null;
+    }
+
+    public Collection<Segment> segments() {
+        return agent.tail == null ? List.of() : agent.tail.segments();
+    }
+
+    /** Where a new letter belongs: itself, or else the rear of its tail. */
+    public Mailbox end() {
+        return agent.tail == null ? this : agent.tail.rear();
     }
 
     private static Arena arena(MailHeader agent) {
@@ -94,8 +149,16 @@ public final class Mailbox {
         }
     }
 
-    /** All its entries, outside the arena. They share what has spilled. */
+    /** Its entries and then those of its rear, outside the arena. They share what has spilled. */
     Stretches copy() {
+        Stretches copy = copyOfHead();
+        if (agent.tail != null) {
+            copy.takeAll(agent.tail.rear().copyOfHead());
+        }
+        return copy;
+    }
+
+    Stretches copyOfHead() {
         Stretches copy = new Stretches(agent.store.spiller, false);
         copy.hold(rowFrom(agent.oldestEntry));
         gaps().forEach(gap -> {
@@ -139,6 +202,7 @@ public final class Mailbox {
     private static void count(MailHeader agent, Stretches entries, int sign) {
         count(agent, sign * entries.size(), sign * entries.bytes(), sign * entries.footprint());
         agent.returnedFootprint += sign * entries.returnedFootprint();
+        agent.mailboxNotices += sign * entries.notices();
     }
 
     private static void count(MailHeader agent, int more, long moreBytes, long moreFootprint) {
@@ -152,8 +216,9 @@ public final class Mailbox {
     private static void count(MailHeader agent, int address, int sign) {
         StoredEntry entry = new StoredEntry(arena(agent), address);
         count(agent, sign, (long) sign * entry.bytes(), (long) sign * entry.footprint());
-        if (entry.isReturned()) {
-            agent.returnedFootprint += (long) sign * entry.footprint();
+        if (!entry.isLetter()) {
+            agent.mailboxNotices += sign;
+            agent.returnedFootprint += entry.isReturned() ? (long) sign * entry.footprint() : 0;
         }
     }
 
@@ -260,8 +325,12 @@ public final class Mailbox {
             before = other;
         }
         unlink(agent, before, address);
-        agent.taken += before == NONE ? 1 : 0;
-        return at(agent, address);
+        StoredEntry entry = at(agent, address);
+        if (before == NONE) {
+            agent.taken++;
+            agent.noticesTaken += entry.isLetter() ? 0 : 1;
+        }
+        return entry;
     }
 
     public void release(StoredEntry taken) {
@@ -287,9 +356,12 @@ public final class Mailbox {
 
     /** Drops its messages, and if asked its returned mail. Word of hops and effects stays, since no agent could go on without it. */
     public void purge(boolean returnedToo) {
-        int before = size();
+        long before = waiting();
+        int noticesBefore = agent.mailboxNotices;
+        discardTail();
         retain(returnedToo ? StoredEntry.WORD_MARK : StoredEntry.NOTICE_MARK);
         agent.taken += before - size();
+        agent.noticesTaken += noticesBefore - agent.mailboxNotices;
     }
 
     /** Drops the entries that have none of those marks. */
@@ -319,7 +391,18 @@ public final class Mailbox {
 
     /** Frees its blocks, when its agent leaves. */
     public void discard() {
+        discardTail();
+        discardHead();
+    }
+
+    void discardHead() {
         retain(0);
+    }
+
+    private void discardTail() {
+        if (agent.tail != null) {
+            agent.tail.discard();
+        }
     }
 
     /** For the leader: counts no entry as sent to the agent's host. */
@@ -363,6 +446,9 @@ public final class Mailbox {
 
     /** As {@link Arena#move}. */
     public void move() {
+        if (agent.tail != null) {
+            agent.tail.rear().move();
+        }
         agent.oldestEntry = StoredEntry.moveList(arena(agent), agent.oldestEntry);
         for (int address = agent.oldestEntry; address != NONE; address = StoredEntry.next(arena(agent), address)) {
             agent.newestEntry = address;
@@ -372,13 +458,15 @@ public final class Mailbox {
 
     /** Its part of {@link Arena#usedBytes}. */
     public long usedBytes() {
-        return blocks().mapToLong(StoredEntry::length).sum();
+        return blocks().mapToLong(StoredEntry::length).sum()
+                + (agent.tail == null ? 0 : agent.tail.rear().usedBytes());
     }
 
     long runs() {
-        return size() == 0
+        long own = size() == 0
                 ? 0
                 : gaps().mapToLong(gap -> Gaps.of(agent, gap.address).runs()).sum();
+        return own + (agent.tail == null ? 0 : agent.tail.rear().runs());
     }
 
     /** When its oldest entry was sent, or 0 if that is a notice or there is none. It reads no run. */
@@ -393,17 +481,22 @@ public final class Mailbox {
         return agent.taken;
     }
 
+    /** The letters among those. Notices pass a tail, so only this count tells when its letters have been handled. */
+    public long lettersTaken() {
+        return agent.taken - agent.noticesTaken;
+    }
+
     /** As {@link Arena#foresee}, for the oldest entry. */
     public void foresee() {
         StoredEntry.foresee(arena(agent), agent.oldestEntry);
     }
 
     public boolean full() {
-        return size() >= Limits.MAILBOX_MESSAGES || bytes() >= Limits.QUEUE_BYTES;
+        return waiting() >= Limits.MAILBOX_MESSAGES || waitingBytes() >= Limits.QUEUE_BYTES;
     }
 
     public boolean halfFull() {
-        return size() >= Limits.MAILBOX_MESSAGES / 2 || bytes() >= Limits.QUEUE_BYTES / 2;
+        return waiting() >= Limits.MAILBOX_MESSAGES / 2 || waitingBytes() >= Limits.QUEUE_BYTES / 2;
     }
 
     public void close() {
@@ -437,7 +530,30 @@ public final class Mailbox {
         return agent.mailboxBytes;
     }
 
+    /** How many entries it has, with those of its tail. */
+    public int waiting() {
+        return agent.tail == null ? size() : (int) Math.min(Integer.MAX_VALUE, size() + agent.tail.size());
+    }
+
+    public int lettersWaiting() {
+        return waiting() - agent.mailboxNotices;
+    }
+
+    public boolean headHasLetters() {
+        return size() > agent.mailboxNotices;
+    }
+
+    /** The payloads of all that waits. */
+    public long waitingBytes() {
+        return agent.tail == null ? bytes() : bytes() + agent.tail.bytes();
+    }
+
+    /** That of all that its own depot holds of it. */
     public long footprint() {
+        return agent.tail == null ? headFootprint() : headFootprint() + agent.tail.footprint();
+    }
+
+    public long headFootprint() {
         return agent.mailboxFootprint;
     }
 

@@ -118,10 +118,7 @@ final class Slots {
     @SuppressWarnings("EnumOrdinal") // Only this process reads it back.
     void setStage(int index, Stage stage) {
         Page page = page(index);
-        if (page.run != SpillFile.NONE) {
-            page.bytes = read(page).clone();
-            free(page);
-        }
+        load(page);
         page.bytes[offset(index) + STAGE] = (byte) stage.ordinal();
     }
 
@@ -157,6 +154,26 @@ final class Slots {
             gone.forEach(this::free);
             gone.clear();
             dropped = size == 0 ? 0 : dropped % perPage;
+        }
+    }
+
+    /** Keeps only so many of its first slots. */
+    void truncate(int kept) {
+        if (kept == 0) {
+            dropFirst(size);
+            return;
+        }
+        List<Page> gone = pages.subList(Math.ceilDiv(dropped + kept, perPage), pages.size());
+        gone.forEach(this::free);
+        gone.clear();
+        size = kept;
+        load(pages.getLast());
+    }
+
+    private void load(Page page) {
+        if (page.run != SpillFile.NONE) {
+            page.bytes = read(page).clone();
+            free(page);
         }
     }
 

@@ -29,6 +29,7 @@ final class Stretch {
     int bytes;
     int footprint;
     int returnedFootprint;
+    int notices;
 
     /** Of those entries of that run, whose place the caller fills in. */
     Stretch(Run entries, int from, int until) {
@@ -54,6 +55,7 @@ final class Stretch {
         bytes = other.bytes;
         footprint = other.footprint;
         returnedFootprint = other.returnedFootprint;
+        notices = other.notices;
     }
 
     /** Fewer than all. */
@@ -73,6 +75,7 @@ final class Stretch {
 
     private void count(StoredEntry entry, int sign) {
         bytes += sign * entry.bytes();
+        notices += entry.isLetter() ? 0 : sign;
         footprint += sign * entry.footprint();
         returnedFootprint += entry.isReturned() ? sign * entry.footprint() : 0;
     }

@@ -21,6 +21,7 @@ final class Stretches {
     private int head;
 
     private int size;
+    private int notices;
     private int runs;
     private long bytes;
     private long footprint;
@@ -61,6 +62,7 @@ final class Stretches {
         // It takes about as much itself, while it has any.
         spiller.indexBytes -= size > 0 ? Stretch.FOOTPRINT : 0;
         size += sign * stretch.size();
+        notices += sign * stretch.notices;
         runs += stretch.held == null ? sign : 0;
         bytes += (long) sign * stretch.bytes;
         footprint += (long) sign * stretch.footprint;
@@ -300,6 +302,31 @@ final class Stretches {
         }
     }
 
+    /** Takes out its notices, and gives them. It reads only the runs that have one. */
+    Stretches takeNotices() {
+        Stretches taken = new Stretches(spiller, ofAgent);
+        for (Stretch stretch : cut(head)) {
+            if (stretch.notices == 0) {
+                add(stretch);
+            } else {
+                addCopies(stretch, StoredEntry::isLetter);
+                taken.addCopies(stretch, entry -> !entry.isLetter());
+                free(stretch);
+            }
+        }
+        return taken;
+    }
+
+    /** What was spilled is spilled again. */
+    private void addCopies(Stretch stretch, Predicate<StoredEntry> wanted) {
+        Out blocks = new Out(0);
+        entriesOf(stretch).filter(wanted).forEach(entry -> entry.copyTo(blocks));
+        Run run = Run.take(blocks);
+        if (run.bytes.length > 0 && (stretch.held != null || !spill(run))) {
+            hold(run);
+        }
+    }
+
     /** Adds all of another's entries, and leaves it empty. */
     void takeAll(Stretches other) {
         other.cut(other.head).forEach(this::add);
@@ -322,6 +349,10 @@ final class Stretches {
 
     int size() {
         return size;
+    }
+
+    int notices() {
+        return notices;
     }
 
     long bytes() {

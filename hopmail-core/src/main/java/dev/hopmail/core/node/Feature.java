@@ -30,7 +30,10 @@ public enum Feature {
     PLANNED_LEADERS(8),
 
     /** A group grants credit to the groups that send to it. */
-    RECEIVER_CREDIT(8);
+    RECEIVER_CREDIT(8),
+
+    /** A parcel carries the head of a mailbox, and the rest follows. */
+    MAILBOX_TAILS(8);
 
     private final int level;
 

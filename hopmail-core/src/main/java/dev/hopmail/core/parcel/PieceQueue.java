@@ -4,16 +4,16 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.function.Predicate;
 
-/** The parcels that have a piece for one depot. They take turns to spend that depot's credit. */
-final class PieceQueue<S> {
+/** The parcels or mailboxes that have a piece to go from one depot to another. They take turns to spend the receiver's credit. */
+public final class PieceQueue<S> {
     private final SequencedSet<S> waiting = new LinkedHashSet<>();
     private long unansweredBytes;
 
-    void add(S shipment) {
+    public void add(S shipment) {
         waiting.add(shipment);
     }
 
-    void remove(S shipment) {
+    public void remove(S shipment) {
         waiting.remove(shipment);
     }
 
@@ -26,12 +26,12 @@ final class PieceQueue<S> {
     }
 
     /** Adds unanswered bytes, or takes them away. */
-    void charge(long bytes) {
+    public void charge(long bytes) {
         unansweredBytes += bytes;
     }
 
     /** {@code sendPiece} sends at most one, and says whether its parcel has another that may follow. */
-    void serve(long grantedBytes, Predicate<S> sendPiece) {
+    public void serve(long grantedBytes, Predicate<S> sendPiece) {
         while (!waiting.isEmpty() && unansweredBytes < grantedBytes) {
             S next = waiting.removeFirst();
             if (sendPiece.test(next)) {

@@ -1,6 +1,7 @@
 package dev.hopmail.core.restore;
 
 import dev.hopmail.client.Location;
+import dev.hopmail.core.backup.SegmentCensus;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Restore;
 import dev.hopmail.core.depot.Depot;
@@ -14,6 +15,7 @@ import dev.hopmail.core.home.HomeItem;
 import dev.hopmail.core.lock.CommandNote;
 import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.mail.Lanes;
+import dev.hopmail.core.mail.Segment;
 import dev.hopmail.core.parcel.Cargo;
 import dev.hopmail.core.parcel.Inbound;
 import dev.hopmail.core.parcel.Newborn;
@@ -23,6 +25,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -36,7 +39,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Census {
     /** An agent's newest copy. {@code parcel} is null if it is resident, and {@code ended} says that it has retired. It has recorded that many {@code effects}. */
-    record Whereabouts(Location location, @Nullable Shipment parcel, boolean ended, long era, long effects) {
+    record Whereabouts(
+            Location location,
+            @Nullable Shipment parcel,
+            boolean ended,
+            long era,
+            long effects,
+            List<Segment> segments) {
         private Stay stay() {
             return new Stay(era, location.incarnation());
         }
@@ -67,6 +76,10 @@ final class Census {
     /** Known to have moved on from the copy that is left. */
     final SortedSet<String> outdated = new TreeSet<>();
 
+    /** By agent, the segments of its tail that no depot has. */
+    final SortedMap<String, List<Segment>> lostMail = new TreeMap<>();
+
+    private final SegmentCensus segments = new SegmentCensus();
     private final Remains remains;
     private final Map<String, Whereabouts> agents = new HashMap<>();
     private final Map<Integer, List<Inbound.Landed>> landed = new TreeMap<>();
@@ -92,6 +105,26 @@ final class Census {
             countHome(group.id(), remains.replay(group.kind(), group.id()).service());
         }
         pointedAt.forEach(this::expect);
+        agents.forEach(this::countTail);
+    }
+
+    private void countTail(String agent, Whereabouts copy) {
+        for (Segment segment : copy.segments()) {
+            // Another era may have used its number for other mail.
+            if (!segments.has(agent, segment) || remains.eraOf(segment.depot()) != copy.era()) {
+                lostMail.computeIfAbsent(agent, _ -> new ArrayList<>()).add(segment);
+            }
+        }
+    }
+
+    /** Whether that depot's segment is in the tail of its agent. */
+    boolean needs(int depot, Segment.Id id) {
+        Whereabouts copy = agents.get(id.agent());
+        return copy != null
+                && copy.segments().stream()
+                        .filter(segment -> segment.depot() == depot && segment.number() == id.number())
+                        .anyMatch(segment ->
+                                !lostMail.getOrDefault(id.agent(), List.of()).contains(segment));
     }
 
     private static List<ClusterMap.Group> ofKind(ClusterMap map, ClusterMap.Kind kind) {
@@ -107,7 +140,8 @@ final class Census {
                             null,
                             agent.ended,
                             remains.eraOf(depot),
-                            agent.effects.recorded()));
+                            agent.effects.recorded(),
+                            List.copyOf(agent.mailbox().segments())));
             countLanes(() -> agent.lanes().image(false));
         }
         state.pointers.forEach((agent, pointer) -> pointedAt.merge(
@@ -119,6 +153,7 @@ final class Census {
                     depot, whole ? new Parcel(parcel.id(), AgentImages.of(state, parcel)) : parcel, whole));
         }
         landed.put(depot, state.inbound.landed());
+        segments.add(depot, state.segments);
         evenness.sent(depot, state.outbound.issued(), state.outbound.parcels());
         evenness.landed(depot, state.inbound.landed());
         evenness.restsOn(depot, state.heard);
@@ -139,9 +174,11 @@ final class Census {
                         : new Location(((Newborn) cargo).host(), id.group(), 1);
                 long effects =
                         cargo instanceof AgentImage image ? image.effects().recorded() : 0;
+                List<Segment> left =
+                        cargo instanceof AgentImage image ? image.mailbox().segments() : List.of();
                 found(
                         cargo.name(),
-                        new Whereabouts(location, shipment, false, remains.eraOf(shipment.source()), effects));
+                        new Whereabouts(location, shipment, false, remains.eraOf(shipment.source()), effects, left));
                 if (cargo instanceof AgentImage image) {
                     countLanes(image::lanes);
                 }

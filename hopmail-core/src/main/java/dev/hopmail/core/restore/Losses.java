@@ -2,6 +2,7 @@ package dev.hopmail.core.restore;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Restore;
+import dev.hopmail.core.mail.Segment;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -17,6 +18,7 @@ import java.util.function.Predicate;
  * @param lost agents of which no copy is left. Their names are retired.
  * @param outdated agents that had moved on from the only copy that is left
  * @param doubled agents of which an older copy is dropped
+ * @param lostMail agents that lose messages which they had left in a depot, each with their number
  */
 public record Losses(
         List<String> silentServers,
@@ -27,7 +29,8 @@ public record Losses(
         List<String> conflicts,
         List<String> lost,
         List<String> outdated,
-        List<String> doubled) {
+        List<String> doubled,
+        List<String> lostMail) {
     static Losses of(ClusterMap map, Remains remains, Census census, List<String> silent) {
         boolean salvage = remains.source() == Restore.Source.SALVAGE;
         return new Losses(
@@ -48,7 +51,13 @@ public record Losses(
                 census.evenness.conflicts(),
                 List.copyOf(census.lost),
                 List.copyOf(census.outdated),
-                List.copyOf(census.doubled));
+                List.copyOf(census.doubled),
+                census.lostMail.entrySet().stream()
+                        .map(lost -> lost.getKey() + " ("
+                                + lost.getValue().stream()
+                                        .mapToLong(Segment::letters)
+                                        .sum() + ")")
+                        .toList());
     }
 
     private static boolean mayLackItsEnd(Remains remains, int group) {

@@ -85,6 +85,12 @@ final class Rewrite {
         }
         sources.values().forEach(DepotState::close);
         checkResidents(group, replayed.state());
+        depot.keepSegments(id -> census.needs(group, id));
+        census.lostMail.forEach((agent, segments) -> {
+            if (replayed.state().agent(agent) != null) {
+                depot.loseSegments(agent, segments);
+            }
+        });
         if (remains.source() == Restore.Source.SALVAGE) {
             depot.awaitNoFirstMessages();
             replayed.state().agents().forEach(this::numberAboveSavedMail);

@@ -24,6 +24,7 @@ import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.parcel.Cargo;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.parcel.ParcelFrame;
+import dev.hopmail.core.parcel.SegmentFrame;
 import dev.hopmail.core.roster.protocol.DistrictFrame;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.RosterFrame;
@@ -53,6 +54,7 @@ public final class WireTypes implements Unions {
                                 HoldFrame.class,
                                 RouteFrame.class,
                                 ParcelFrame.class,
+                                SegmentFrame.class,
                                 HostFrame.class,
                                 DepotFrame.class,
                                 TrunkFrame.class),

@@ -4,6 +4,8 @@ import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.depot.state.AgentImages;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
+import dev.hopmail.core.mail.Backlog;
+import dev.hopmail.core.mail.Segment;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.sim.cluster.SimCluster;
 import dev.hopmail.sim.cluster.SimServer;
@@ -55,6 +57,7 @@ public final class DepotsAgree {
 
     private void compare(Moment moment, List<DepotState> states) {
         states.forEach(DepotState::checkTotals);
+        states.getFirst().agents().forEach(this::noteTail);
         if (states.stream().map(DepotState::spilledBytes).distinct().count() > 1) {
             cluster.world().reach("members that have spilled differently are compared");
             if (states.stream().map(DepotsAgree::digest).distinct().count() > 1) {
@@ -64,8 +67,23 @@ public final class DepotsAgree {
         }
     }
 
+    private void noteTail(Resident agent) {
+        if (agent.mailbox().segments().stream().map(Segment::depot).distinct().count() > 1) {
+            cluster.world().reach("a tail lies in several depots");
+        }
+        if (agent.outside.values().stream()
+                .anyMatch(lane -> lane.imageWithoutSlots().omitted() != null)) {
+            cluster.world().reach("a lane has omitted slots");
+        }
+    }
+
     private static long digest(DepotState state) {
         long sum = 0;
+        for (Backlog letters : state.segments.held().values()) {
+            CRC32C crc = new CRC32C();
+            AgentImages.encode(letters, crc::update);
+            sum += crc.getValue();
+        }
         for (Resident agent : state.agents()) {
             CRC32C crc = new CRC32C();
             AgentImages.encode(agent, crc::update);

@@ -6,6 +6,7 @@ import dev.hopmail.core.codec.Codec;
 import dev.hopmail.core.depot.Depot;
 import dev.hopmail.core.depot.state.DepotItem;
 import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.depot.state.Segments;
 import dev.hopmail.core.group.Chunks;
 import dev.hopmail.core.group.Service;
 import dev.hopmail.core.log.LogStatus;
@@ -39,7 +40,7 @@ public final class Progress {
         await(() -> ledger.owed().or(this::unwell));
     }
 
-    /** Waits until no mail, effect, lane, pointer, parcel, due return or retired agent is left anywhere. */
+    /** Waits until no mail, effect, lane, pointer, parcel, segment, due return or retired agent is left anywhere. */
     public void awaitRest() {
         await(() -> ledger.owed().or(this::unwell).or(this::leftover));
     }
@@ -92,6 +93,12 @@ public final class Progress {
                             + held.returnsDue()
                     > 0) {
                 return Optional.of("depot " + depot + " still holds something: " + Printer.print(held));
+            }
+            Segments segments = ((Depot) leader.service()).state().segments;
+            if (!segments.held().isEmpty() || !segments.spent().isEmpty()) {
+                return Optional.of("depot " + depot + " still holds the segments "
+                        + segments.held().keySet() + ", and has spent "
+                        + segments.spent().keySet());
             }
         }
         if (agents != ledger.living().size()) {

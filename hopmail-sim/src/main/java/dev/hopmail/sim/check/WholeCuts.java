@@ -13,6 +13,7 @@ import dev.hopmail.core.home.HomeItem;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.RawValues;
+import dev.hopmail.core.mail.Segment;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.sim.cluster.SimSpill;
 import dev.hopmail.sim.world.World;
@@ -36,6 +37,7 @@ public final class WholeCuts extends Checker {
 
     private record Turn(String agent, int number) {}
 
+    private final World world;
     private final AppliedOnce appliedOnce;
     /** Each agent's state after each of its turns. */
     private final Map<String, List<Long>> digests = new TreeMap<>();
@@ -47,6 +49,7 @@ public final class WholeCuts extends Checker {
 
     WholeCuts(World world, AppliedOnce appliedOnce) {
         super(world);
+        this.world = world;
         this.appliedOnce = appliedOnce;
     }
 
@@ -104,6 +107,7 @@ public final class WholeCuts extends Checker {
         final Map<String, AgentImage> agents = new TreeMap<>();
         final Set<String> retired = new HashSet<>();
         final Set<Long> letters = new HashSet<>();
+        final Map<Segment.Id, List<Entry>> segments = new HashMap<>();
 
         Cut(long number) {
             this.number = number;
@@ -111,6 +115,7 @@ public final class WholeCuts extends Checker {
 
         void add(GroupState state) {
             if (state.service() instanceof Depot depot) {
+                depot.state().segments.held().forEach((id, mail) -> segments.put(id, mail.entries(0, Long.MAX_VALUE)));
                 AgentImages.of(depot.state()).forEach(image -> add(image, true));
                 for (Parcel parcel : depot.state().outbound.parcels()) {
                     add(AgentImages.of(depot.state(), parcel), false);
@@ -143,6 +148,12 @@ public final class WholeCuts extends Checker {
                     turns == 0 || turns > states.size() || states.get(turns - 1) == Step.digest(values),
                     () -> this + " has " + image.name() + " in a state that turn " + turns + " did not leave");
             image.mailbox().entries().forEach(this::note);
+            for (Segment segment : image.mailbox().segments()) {
+                world.reach("a cut has a mailbox with a tail");
+                segments.getOrDefault(segment.idFor(image.name()), List.of()).stream()
+                        .skip(segment.next())
+                        .forEach(this::note);
+            }
             for (List<Outbox.Outgoing> queue : image.outbox().queues().values()) {
                 for (Outbox.Outgoing outgoing : queue) {
                     note(outgoing.letter());

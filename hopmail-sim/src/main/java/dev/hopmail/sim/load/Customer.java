@@ -51,6 +51,17 @@ final class Customer {
         }
     }
 
+    /** Gives an agent a backlog that is longer than a lane's window, with questions among it. */
+    void flood(String agent, int letters) {
+        for (int i = 0; i < letters; i++) {
+            if (stage.dice.chance(0.1)) {
+                ask(agent);
+            } else {
+                send(agent);
+            }
+        }
+    }
+
     private void send(String agent) {
         Letter letter = ledger.outsideLetter(name, stream, agent);
         if (stage.extras.unruly() && stage.dice.chance(0.5)) {
@@ -120,7 +131,7 @@ final class Customer {
                 _ -> {});
     }
 
-    private void move(String agent) {
+    void move(String agent) {
         if (!agent.startsWith("pinned")) {
             String host = stage.dice.pick(stage.hosts);
             stage.ledger.effectsOnce().moving(agent, host);

@@ -11,9 +11,11 @@ import dev.hopmail.sim.world.Dice;
  * @param memoryBytes one server's memory budget until the cluster heals, or 0 for an ample one
  * @param freeze how likely a host is to freeze between its last check of a command and its write
  * @param unruly callers cancel their futures and close without waiting, and copies of orders come late
+ * @param flood how many letters a client sends at once to an agent that has been paused for them, or 0
  */
-public record Extras(boolean recall, double stay, double purge, long memoryBytes, double freeze, boolean unruly) {
-    public static final Extras NONE = new Extras(false, 0, 0, 0, 0, false);
+public record Extras(
+        boolean recall, double stay, double purge, long memoryBytes, double freeze, boolean unruly, int flood) {
+    public static final Extras NONE = new Extras(false, 0, 0, 0, 0, false, 0);
 
     /** From dice of their own, so that a new extra changes no seed that goes without it. */
     public static Extras draw(long seed) {
@@ -24,6 +26,7 @@ public record Extras(boolean recall, double stay, double purge, long memoryBytes
                 dice.chance(0.15) ? 0.5 : 0,
                 dice.chance(0.15) ? dice.anyScale(24 << 10, 256 << 10) : 0,
                 dice.chance(0.25) ? 0.02 : 0,
-                dice.chance(0.25));
+                dice.chance(0.25),
+                dice.chance(0.15) ? dice.between(300, 900) : 0);
     }
 }

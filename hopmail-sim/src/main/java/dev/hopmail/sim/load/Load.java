@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Starts a run's agents and clients, and at its end checks that everything has drained. */
 public final class Load {
     private static final List<String> SENDERS = List.of("ops/a", "ops/b");
+    private static final String FLOODER = "ops/flood";
     private static final Duration OPERATOR_TIMEOUT = Duration.ofSeconds(2);
 
     private final Stage stage;
@@ -60,6 +61,9 @@ public final class Load {
         if (stage.extras.unruly()) {
             new LateOrders(stage, cluster.network(), console).round();
         }
+        if (stage.extras.flood() > 0) {
+            world.after(stage.dice.anyScale(500 * World.MILLI, 6 * World.SECOND), this::flood);
+        }
         for (int left = stage.dice.between(1, 3); left > 0; left--) {
             runClient(cluster.addClientMachine());
         }
@@ -69,6 +73,16 @@ public final class Load {
         for (int i = 0; i < count; i++) {
             operator.create(prefix + i);
         }
+    }
+
+    /** The operator's next round resumes the agent. It is then moved about, so that it hops with its backlog whatever its habits. */
+    private void flood() {
+        String agent = "worker-1";
+        ClientNode client = cluster.connect(cluster.addClientMachine(), Duration.ofSeconds(5));
+        Customer customer = new Customer(stage, client, FLOODER);
+        Runnable send = () -> customer.flood(agent, stage.busy() ? stage.extras.flood() : 0);
+        stage.call(agent, () -> console.pause(agent), _ -> send.run(), _ -> send.run());
+        world.repeat(300 * World.MILLI, stage::busy, () -> customer.move(agent));
     }
 
     /** Runs a client on the machine, and a new one each time that it dies. */
@@ -97,6 +111,9 @@ public final class Load {
             ledger.oneIncarnation().read(agent, turns, await(readResuming(agent)));
             for (String sender : SENDERS) {
                 await(console.openLane(sender, agent).thenCompose(console::closeLane));
+            }
+            if (stage.extras.flood() > 0) {
+                await(console.openLane(FLOODER, agent).thenCompose(console::closeLane));
             }
         }
     }

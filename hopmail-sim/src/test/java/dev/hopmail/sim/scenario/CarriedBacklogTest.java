@@ -6,28 +6,43 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.client.Source;
+import dev.hopmail.core.node.Release;
+import dev.hopmail.core.node.Tuning;
+import dev.hopmail.sim.cluster.SimCluster;
+import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.fault.RollingUpgrade;
 import dev.hopmail.sim.world.SimMachine;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** A backlog makes each hop dearer. That must not keep an agent behind a load that it can bear. */
+/** Hops must not keep an agent behind a load that it can bear. Below level 8 a backlog makes each dearer, so its mailbox has a lower cap. */
 class CarriedBacklogTest {
     private static final StateKey<Integer> COUNT = StateKey.of("count", Integer.class);
 
-    private final Substations grid = new Substations(1, 2);
+    private static Consumer<SimCluster> atLevel(int level) {
+        return cluster -> {
+            if (level < Release.CURRENT.newest()) {
+                cluster.machines().forEach(machine -> machine.install(RollingUpgrade.PREVIOUS));
+                cluster.hosts().forEach(SimHost::reportRelease);
+            }
+        };
+    }
 
-    private int count(String agent) {
+    private static int count(Substations grid, String agent) {
         return grid.await(grid.client.peek(agent)).get(COUNT).orElse(0);
     }
 
     /** It gets 200 messages a second, and every fortieth needs a command in the other district. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 15})
-    void anAgentWithErrandsCatchesUpAfterAnAbsenceOf(int seconds) {
+    @CsvSource({"0, 7", "15, 7", "0, 8", "15, 8"})
+    void anAgentWithErrandsCatchesUpAfterAnAbsenceOf(int seconds, int level) {
+        Substations grid = new Substations(1, 2, Map.of(), atLevel(level));
         grid.cluster
                 .network()
                 .bandwidth(
@@ -59,15 +74,15 @@ class CarriedBacklogTest {
 
         grid.runSeconds(5 + 3 * seconds);
 
-        int sent = count("feeder");
+        int sent = count(grid, "feeder");
         assertThat(sent).as("the load went on").isGreaterThan(190 * (5 + 4 * seconds));
-        assertThat(sent - count(CREW)).as("messages not handled").isLessThan(100);
+        assertThat(sent - count(grid, CREW)).as("messages not handled").isLessThan(100);
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 5})
-    void aSourcesOldRecordLowersTheCapOnlyOnceItHasBeenCarriedFar(int moves) {
-        Rig rig = Rig.brisk();
+    @CsvSource({"1, 7, false", "5, 7, true", "5, 8, false"})
+    void aSourcesOldRecordLowersTheCapOnlyBelowLevel8AndOnceItHasBeenCarriedFar(int moves, int level, boolean capped) {
+        Rig rig = new Rig(3, 3, 6, 2, Tuning.DEFAULT, atLevel(level));
         rig.create("a", "host-1");
         Runnable move = () -> rig.move("a", rig.hostOf("a").equals("host-1") ? "host-5" : "host-1");
         IntStream.range(0, 6).forEach(_ -> move.run());
@@ -84,6 +99,6 @@ class CarriedBacklogTest {
         rig.runSeconds(3);
 
         assertThat(receipts.getLast().isDone() && receipts.getLast().join().acknowledged())
-                .isEqualTo(moves == 1);
+                .isEqualTo(!capped);
     }
 }

@@ -29,6 +29,8 @@ import dev.hopmail.core.depot.leader.hop.JoiningHosts;
 import dev.hopmail.core.depot.leader.hop.LeavingHosts;
 import dev.hopmail.core.depot.leader.hop.Reports;
 import dev.hopmail.core.depot.leader.hop.Rescue;
+import dev.hopmail.core.depot.leader.hop.SegmentKeeper;
+import dev.hopmail.core.depot.leader.hop.TailFetcher;
 import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.leader.host.CanaryWatch;
 import dev.hopmail.core.depot.leader.host.Deploys;
@@ -85,6 +87,7 @@ import dev.hopmail.core.node.Observer;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.parcel.ParcelFrame;
 import dev.hopmail.core.parcel.Position;
+import dev.hopmail.core.parcel.SegmentFrame;
 import dev.hopmail.core.parcel.Shipper;
 import dev.hopmail.core.roster.protocol.DistrictFrame;
 import dev.hopmail.core.roster.protocol.MapCheck;
@@ -137,6 +140,8 @@ public final class DepotLeader implements DepotEvents {
     private final HostSessions hosts;
     private final WindDown windDown;
     private final Shipper shipper;
+    private final SegmentKeeper segments;
+    private final TailFetcher tails;
     private final Reports reports;
     private final Deploys deploys;
     private final CanaryWatch canaries;
@@ -196,6 +201,8 @@ public final class DepotLeader implements DepotEvents {
         hosts = new HostSessions(context, state, earlyDelivery, this::loaded);
         windDown = new WindDown(context, hosts, admission);
         shipper = new Shipper(context, state.outbound, id -> context.proposeLazily(new DepotRecord.Landed(id)));
+        segments = new SegmentKeeper(context, state.segments);
+        tails = new TailFetcher(context, segments, memory);
         reports = new Reports(context, state);
         deploys = new Deploys(context, uplinks);
         canaries = new CanaryWatch(context, state, uplinks);
@@ -220,7 +227,7 @@ public final class DepotLeader implements DepotEvents {
         reviews = new Reviews(
                 context.env(),
                 List.of(departures, effects, unknownOutcomes, alertEvents),
-                List.of(new HopWaits(context.env()), new Rests(context), recalls, roomRequests, clientRequests));
+                List.of(new HopWaits(context.env()), new Rests(context), recalls, roomRequests, clientRequests, tails));
         holds = new HoldKeeper(context, state, hosts, reviews::mark);
         rounds = new AgentScan(context.env(), state, survey, this::heldUp);
         revokedLanes = new RevokedLanes(context, state.totals.directory);
@@ -350,6 +357,10 @@ public final class DepotLeader implements DepotEvents {
             case ParcelFrame.Probe probe -> context.afterCommit(() -> answerProbe(group, probe));
             case ParcelFrame.Missing missing -> shipper.missing(group, missing);
             case ParcelFrame.Have have -> shipper.acknowledged(group, have);
+            case SegmentFrame.Ask ask -> segments.asked(group, ask);
+            case SegmentFrame.Piece piece -> tails.take(group, piece);
+            case SegmentFrame.Spent spent -> segments.spent(group, spent);
+            case SegmentFrame.Freed freed -> segments.freed(freed);
             default -> {}
         }
     }
@@ -609,6 +620,7 @@ public final class DepotLeader implements DepotEvents {
 
     public void leaderChanged(int group) {
         shipper.leaderChanged(group);
+        tails.leaderChanged(group);
         outboxes.channelEnded(group);
         reports.leaderChanged(group);
         joiningHosts.leaderChanged(group);
@@ -627,6 +639,8 @@ public final class DepotLeader implements DepotEvents {
         recalls.tick();
 
         shipper.tick();
+        segments.tick();
+        tails.tick();
         boolean rushed = rush.tick();
         if (!rushed || ticks % 8 == 0) {
             reports.tick();
@@ -708,6 +722,7 @@ public final class DepotLeader implements DepotEvents {
         joiningHosts.addAlerts(heldBack);
         uplinks.addAlerts(heldBack);
         outboxes.addAlerts(heldBack);
+        tails.addAlerts(heldBack);
         rejections.addAlerts(heldBack);
         ReachAlerts.add(context, heldBack);
         return Census.status(
@@ -795,6 +810,15 @@ public final class DepotLeader implements DepotEvents {
     @Override
     public void freezing(Resident agent) {
         outboxes.abandon(agent);
+        var _ = tails.forget(agent);
+    }
+
+    @Override
+    public void fetched(Resident agent) {
+        context.count(Counter.TAIL_PIECES);
+        tails.fetched(agent);
+        hosts.fetched(agent);
+        reviews.mark(agent);
     }
 
     @Override
@@ -865,7 +889,8 @@ public final class DepotLeader implements DepotEvents {
         }
         if (Departures.concerns(agent)
                 || ClientRequests.concerns(agent)
-                || (consumed != null && RoomRequests.concerns(agent))) {
+                || (consumed != null
+                        && (RoomRequests.concerns(agent) || agent.mailbox().hasTail()))) {
             reviews.mark(agent);
         }
     }

@@ -83,7 +83,7 @@ public record AgentImage(
                 newborn.host(),
                 0,
                 Memory.Image.EMPTY,
-                new Mailbox.Image(mail, 1, false),
+                new Mailbox.Image(mail, 1, false, null),
                 new Lanes.Image(PackedLanes.of(lanes), newborn.floor(), 0, Map.of()),
                 new Outbox.Image(Map.of(), 0, List.of()),
                 Map.of(),
@@ -120,7 +120,7 @@ public record AgentImage(
     /** Without all that {@link AgentParts} writes apart. */
     AgentImage bare() {
         Map<String, OutsideLane.Image> emptyLanes = new LinkedHashMap<>(outside);
-        emptyLanes.replaceAll((_, lane) -> new OutsideLane.Image(lane.epoch(), lane.token(), lane.last(), List.of()));
+        emptyLanes.replaceAll((_, lane) -> lane.withoutSlots());
         return new AgentImage(
                 name,
                 type,
@@ -128,7 +128,7 @@ public record AgentImage(
                 host,
                 turns,
                 Memory.Image.EMPTY,
-                new Mailbox.Image(List.of(), mailbox.numbered(), mailbox.closed()),
+                new Mailbox.Image(List.of(), mailbox.numbered(), mailbox.closed(), mailbox.tail()),
                 new Lanes.Image(PackedLanes.of(Map.of()), lanes.floor(), lanes.sweeps(), lanes.barred()),
                 new Outbox.Image(Map.of(), outbox.issued(), outbox.recalls()),
                 emptyLanes,

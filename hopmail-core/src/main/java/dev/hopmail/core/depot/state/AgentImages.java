@@ -29,7 +29,14 @@ public final class AgentImages {
         Out out = new Out(256);
         Labelled.write(Codec.of(Cargo.class), out, cargo, Codec.FORMAT);
         sink.accept(out.toBytes());
-        for (long from = 0; backlog != null && from < backlog.size(); ) {
+        if (backlog != null) {
+            encode(backlog, sink);
+        }
+    }
+
+    /** The same for a backlog alone. */
+    public static void encode(Backlog backlog, Consumer<byte[]> sink) {
+        for (long from = 0; from < backlog.size(); ) {
             Backlog.Piece piece = backlog.piece(from, PIECE_BYTES);
             sink.accept(Codec.of(Backlog.Piece.class).encode(piece));
             from += piece.size();

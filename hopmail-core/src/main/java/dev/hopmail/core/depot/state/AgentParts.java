@@ -192,7 +192,7 @@ final class AgentParts {
                 .values()
                 .forEach((key, value) -> agent.memory().put(Name.of(key), value.array(), value.from(), value.length()));
         part.memory().timers().forEach(agent.memory()::apply);
-        part.mailbox().forEach(agent.mailbox()::add);
+        part.mailbox().forEach(agent.mailbox()::restore);
         agent.outbox().restore(new Outbox.Image(part.outbox(), agent.outbox().issued(), List.of()));
     }
 

@@ -131,7 +131,7 @@ public final class ClientRules {
                 : post.digest();
         if (post.number() <= lane.last()) {
             OutsideLane.Slot slot = lane.slot(post.number());
-            return slot == null ? tooOld(post.number()) : repeat(lane, slot, post);
+            return slot == null || !slot.hasDigest() ? tooOld(post.number()) : repeat(lane, slot, post);
         }
         if (agent.mailbox().closed()) {
             return retired(agent);
@@ -237,7 +237,7 @@ public final class ClientRules {
     /** What the audit trail says of an order. */
     private String detail(Resident agent, AgentRequest.Command command) {
         if (command.verb() == AgentRequest.Verb.PURGE) {
-            return agent.mailbox().size() + " were in its mailbox";
+            return agent.mailbox().waiting() + " were in its mailbox";
         }
         if (command.verb() == AgentRequest.Verb.RECALL || command.verb() == AgentRequest.Verb.DISCARD) {
             ReceiverQueue queue = agent.outbox().queueFor(command.argument());
@@ -368,8 +368,9 @@ public final class ClientRules {
                 if (!agent.health.isPaused()) {
                     return agent.name + " is running; pause it first, and look at what would be dropped";
                 }
+                TailRules.spendAll(rules, agent);
                 agent.mailbox().purge(rules.follows(OldRule.PURGE_DROPS_RETURNS));
-                agent.outside.values().forEach(OutsideLane::skipAllWaiting);
+                agent.outside.keySet().forEach(sender -> agent.changeLane(sender, OutsideLane::skipAllWaiting));
             }
             case RETIRE -> {
                 agent.retire();

@@ -54,6 +54,9 @@ public interface DepotEvents {
 
     default void pieceTaken(int source, long number, @Nullable Resident landed) {}
 
+    /** Letters of its tail have joined the head of its mailbox. */
+    default void fetched(Resident agent) {}
+
     default void buried(Resident agent) {}
 
     /** {@code consumed} is null unless the input was in the mailbox. */

@@ -12,6 +12,7 @@ import dev.hopmail.core.mail.Backlog;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.Outbox;
 import dev.hopmail.core.mail.OutsideLane;
+import dev.hopmail.core.mail.Segment;
 import dev.hopmail.core.parcel.Inbound;
 import dev.hopmail.core.parcel.OldPieces;
 import dev.hopmail.core.parcel.Parcel;
@@ -76,6 +77,16 @@ public sealed interface DepotItem {
     /** More of the backlog of a parcel that is being shipped. It may come before that parcel. */
     @Tag(42)
     record ShippingMail(Parcel.Id id, Backlog.Piece piece) implements DepotItem {}
+
+    /** More of a segment that this depot holds. */
+    @Tag(140)
+    @Since(8)
+    record LeftMail(Segment.Id segment, Backlog.Piece piece) implements DepotItem {}
+
+    /** A segment that its holder has yet to free. */
+    @Tag(141)
+    @Since(8)
+    record SpentSegment(Segment.Id segment, int holder) implements DepotItem {}
 
     /** Left by a departing host: where the agent went. It outlives the host. {@code departure} counts its depot's parcels. */
     @Tag(3)

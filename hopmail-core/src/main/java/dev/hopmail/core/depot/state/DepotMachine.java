@@ -87,6 +87,9 @@ public final class DepotMachine {
             case DepotRecord.Receive receive -> hops.receive(receive);
             case DepotRecord.ReceiveOld receive -> hops.receive(receive);
             case DepotRecord.Landed landed -> rules.state.outbound.landed(landed.parcel());
+            case DepotRecord.Fetched fetched -> TailRules.fetched(rules, fetched.piece());
+            case DepotRecord.FreeSegments spent -> spent.segments().forEach(rules.state.segments::free);
+            case DepotRecord.ForgetSegments freed -> freed.segments().forEach(rules.state.segments::forget);
             case DepotRecord.Expire expire -> hops.expire(expire);
             case DepotRecord.Bury bury -> hops.bury(bury);
             case DepotRecord.Heard heard -> LogPosition.raise(rules.state.heard, heard.positions());

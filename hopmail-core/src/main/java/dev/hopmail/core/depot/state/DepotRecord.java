@@ -9,9 +9,11 @@ import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.hold.UnknownOutcome;
 import dev.hopmail.core.log.LogPosition;
+import dev.hopmail.core.mail.Segment;
 import dev.hopmail.core.parcel.OldPieces;
 import dev.hopmail.core.parcel.Parcel;
 import dev.hopmail.core.parcel.ParcelFrame;
+import dev.hopmail.core.parcel.SegmentFrame;
 import dev.hopmail.core.route.Envelope;
 import dev.hopmail.core.uplink.Crash;
 import dev.hopmail.core.uplink.HostFrame;
@@ -61,6 +63,7 @@ public sealed interface DepotRecord {
      * @param evensOut nothing forces it, so it is dropped unless {@link Binding#freeToReturn} still holds
      * @param hostAheadMicros as in {@link Attach}, of the host that it leaves
      * @param hostRemoved that host was removed before the agent had run there, so even one that stays may go
+     * @param headBytes the footprint of the letters that its parcel carries, or 0 for all that this depot has
      */
     @Tag(6)
     record Depart(
@@ -72,7 +75,8 @@ public sealed interface DepotRecord {
             int chain,
             @Since(3) boolean evensOut,
             @Since(4) long hostAheadMicros,
-            @Since(REMOVAL_LEVEL) boolean hostRemoved)
+            @Since(REMOVAL_LEVEL) boolean hostRemoved,
+            @Since(8) int headBytes)
             implements DepotRecord {
         public static final int REMOVAL_LEVEL = 7;
 
@@ -86,7 +90,8 @@ public sealed interface DepotRecord {
                     chain,
                     evensOut,
                     hostAheadMicros,
-                    hostRemoved);
+                    hostRemoved,
+                    headBytes);
         }
     }
 
@@ -110,6 +115,21 @@ public sealed interface DepotRecord {
 
     @Tag(9)
     record Landed(Parcel.Id parcel) implements DepotRecord {}
+
+    /** Adds the next letters of a resident's tail to its mailbox. */
+    @Tag(140)
+    @Since(8)
+    record Fetched(SegmentFrame.Piece piece) implements DepotRecord {}
+
+    /** Drops segments that this depot holds, and that their agents are done with. */
+    @Tag(141)
+    @Since(8)
+    record FreeSegments(List<Segment.Id> segments) implements DepotRecord {}
+
+    /** The depots that held these spent segments have freed them. */
+    @Tag(142)
+    @Since(8)
+    record ForgetSegments(List<Segment.Id> segments) implements DepotRecord {}
 
     /** Removes a pointer to exactly that incarnation. */
     @Tag(10)

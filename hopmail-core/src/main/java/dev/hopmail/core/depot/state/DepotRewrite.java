@@ -3,6 +3,7 @@ package dev.hopmail.core.depot.state;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.group.SteadyTime;
 import dev.hopmail.core.mail.Backlog;
+import dev.hopmail.core.mail.Segment;
 import dev.hopmail.core.parcel.Cargo;
 import dev.hopmail.core.parcel.Newborn;
 import dev.hopmail.core.route.Body;
@@ -13,7 +14,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
- * Turns a depot's replayed state into the first state of a new era. It has agents and an audit trail, and no parcels,
+ * Turns a depot's replayed state into the first state of a new era. It has agents, their segments and an audit trail, and no parcels,
  * pointers or attachments, so it depends on nothing that other groups or hosts remember.
  */
 public final class DepotRewrite {
@@ -50,6 +51,16 @@ public final class DepotRewrite {
             var _ = SourceRules.ingest(rules, agent, ingest, ticket.caller());
             state.recount(agent);
         }
+    }
+
+    /** Drops the segments that no agent's tail has. */
+    public void keepSegments(Predicate<Segment.Id> needed) {
+        state.segments.keepOnly(needed);
+    }
+
+    /** Takes segments that a salvage lacks out of that resident's tail. */
+    public void loseSegments(String name, List<Segment> lost) {
+        TailRules.lose(rules, Objects.requireNonNull(state.agent(name)), lost);
     }
 
     /** Among logs of different moments, a creator may no longer have the message that its agent waits for. */

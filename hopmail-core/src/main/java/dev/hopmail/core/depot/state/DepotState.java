@@ -35,6 +35,7 @@ public final class DepotState {
 
     public final Outbound outbound = new Outbound();
     public final Inbound inbound;
+    public final Segments segments = new Segments();
     /** Oldest first. An agent has a pointer here only while it is not resident. */
     public final SequencedMap<String, DepotItem.Pointer> pointers = new LinkedHashMap<>();
 
@@ -194,7 +195,7 @@ public final class DepotState {
     public void checkTotals() {
         totals.checkTraits();
         Invariant.check(
-                totals.mail.inMailboxes() == sum(agent -> agent.mailbox().size())
+                totals.mail.inMailboxes() == sum(agent -> agent.mailbox().waiting())
                         && totals.mail.inOutboxes()
                                 == sum(agent -> agent.outbox().size())
                         && totals.effects() == sum(agent -> agent.effects.size())
@@ -249,6 +250,7 @@ public final class DepotState {
                 + auditFootprint
                 + outbound.footprint()
                 + inbound.footprint()
+                + segments.footprint()
                 + holds.book.footprint()
                 + unknownOutcomes.footprint();
     }
@@ -349,6 +351,8 @@ public final class DepotState {
         outbound.parcels().forEach(parcel -> fixed.add(new DepotItem.Shipping(parcel)));
         outbound.copyBacklogs((id, backlog) -> stream(backlog, piece -> new DepotItem.ShippingMail(id, piece)));
         inbound.copyBacklogs((backlog, kept) -> stream(backlog, kept.andThen(DepotItem.LandingMail::new)));
+        segments.held().forEach((id, letters) -> stream(letters.copy(), piece -> new DepotItem.LeftMail(id, piece)));
+        segments.spent().forEach((id, holder) -> fixed.add(new DepotItem.SpentSegment(id, holder)));
         Iterator<DepotItem> first = fixed.iterator();
         Iterator<Resident> unread = totals.directory.iterator();
         ArrayDeque<Resident> left = new ArrayDeque<>();
@@ -423,6 +427,8 @@ public final class DepotState {
             case DepotItem.CededHosts kept -> cededHosts.putAll(kept.mapVersions());
             case DepotItem.LandingMail(Inbound.KeptMail kept) -> inbound.restore(kept);
             case DepotItem.ShippingMail mail -> outbound.restore(mail.id(), mail.piece(), totals.mail);
+            case DepotItem.LeftMail mail -> segments.restore(mail, totals.mail);
+            case DepotItem.SpentSegment spent -> segments.spend(spent.segment(), spent.holder());
             case DepotItem.Heard kept -> heard.putAll(kept.positions());
             case DepotItem.Retirements kept -> retirements.putAll(kept.positions());
             case DepotItem.Harm kept -> harm.put(kept);

@@ -64,6 +64,7 @@ final class HopRules {
             seat(agent);
             return;
         }
+        TailRules.leave(rules, agent, depart.headBytes());
         rules.events.departed(agent, from, depart, freeze(agent, depart.depot(), depart.chain()));
     }
 

@@ -359,6 +359,12 @@ public final class Resident extends AgentHeader {
         return outside;
     }
 
+    /** Only an order sends a skipped letter again. A source's records would pass for the letters of a lane of the same name. */
+    @Override
+    protected long mostOutOfOrder(String sender) {
+        return sources.containsKey(sender) ? Integer.MAX_VALUE : ordersJudged;
+    }
+
     @Override
     protected void changeLane(String sender, Consumer<OutsideLane> change) {
         super.changeLane(sender, change.andThen(lane -> keptBytes += lane.recount()));
@@ -407,7 +413,7 @@ public final class Resident extends AgentHeader {
             countName(sender, -1);
             keptBytes -= Footprint.NAME;
         }
-        OutsideLane lane = new OutsideLane(new OutsideLane.Image(0, 0, last, List.of()), store());
+        OutsideLane lane = new OutsideLane(new OutsideLane.Image(0, 0, last, List.of(), null), store());
         putLane(sender, lane);
         keptBytes += lane.recount();
         return lane;
@@ -446,7 +452,7 @@ public final class Resident extends AgentHeader {
 
     /** True only if it has no arrival, mail, effect or hop before it, as is so of nearly all agents of a large depot. */
     public boolean atRest() {
-        return arrival == null && putOff == null && mailbox().size() == 0 && !Traits.has(traits, Traits.UNUSUAL);
+        return arrival == null && putOff == null && mailbox().waiting() == 0 && !Traits.has(traits, Traits.UNUSUAL);
     }
 
     /** Whether it stands still until its hop or move ends. */

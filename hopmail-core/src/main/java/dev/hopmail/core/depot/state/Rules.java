@@ -7,6 +7,7 @@ import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.group.SteadyTime;
 import dev.hopmail.core.mail.EncodedContent;
 import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.mail.Mailbox;
 import org.jspecify.annotations.Nullable;
 
 /** What every rule shares: the state, its listener, and the steps that several kinds of record take. */
@@ -70,22 +71,25 @@ public final class Rules {
     }
 
     void save(Resident agent, Entry entry) {
-        agent.mailbox().add(entry);
-        saved(agent);
+        // Notices need no order with letters, and so never wait for another depot.
+        Mailbox mailbox = entry instanceof Entry.Letter ? agent.mailbox().end() : agent.mailbox();
+        mailbox.add(entry);
+        saved(agent, mailbox);
     }
 
     /** Saves a letter that is sent now. */
     void save(Resident agent, Resident sender, long seq, EncodedContent content) {
-        agent.mailbox().add(sender, seq, micros, content);
-        saved(agent);
+        Mailbox end = agent.mailbox().end();
+        end.add(sender, seq, micros, content);
+        saved(agent, end);
     }
 
-    private void saved(Resident agent) {
+    private void saved(Resident agent, Mailbox into) {
         if (agent.mailbox().full()) {
             state.recount(agent);
         }
         if (listening()) {
-            events.saved(agent, agent.mailbox().newest());
+            events.saved(agent, into.newest());
         }
     }
 
@@ -113,7 +117,7 @@ public final class Rules {
     void endIfDrained(Resident agent) {
         if (agent.mailbox().closed()
                 && !agent.ended
-                && agent.mailbox().size() == 0
+                && agent.mailbox().waiting() == 0
                 && agent.outbox().isEmpty()
                 && agent.effects.size() == 0) {
             OrderEnd.settle(agent, depot());

@@ -10,6 +10,7 @@ import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.depot.state.compat.Format7Marks;
 import dev.hopmail.core.depot.state.compat.OldRule;
 import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.source.Deduplicator;
 import dev.hopmail.core.source.EpochMark;
@@ -184,6 +185,10 @@ public final class SourceRules {
         List<String> sources = under(agent, name);
         if (acceptsRepeats) {
             sources.forEach(agent::forgetSource);
+            if (Feature.MAILBOX_TAILS.existsAt(rules.format)) {
+                // Nothing else would tell the records that still wait from the letters of a lane of the same name.
+                sources.stream().filter(agent.outside::containsKey).forEach(agent::closeLaneKeepingNumber);
+            }
         } else {
             Map<String, SourceMark> next = new LinkedHashMap<>();
             for (String source : sources) {

@@ -58,7 +58,7 @@ public record Suspicion(long micros, int entries, List<String> timers) {
     Suspicion afterTurn(Resident agent, Input input, long nowMicros) {
         int entriesLeft = Math.min(
                 Math.max(0, entries - (input.kind() == Input.Kind.ENTRY ? 1 : 0)),
-                agent.mailbox().size());
+                agent.mailbox().waiting());
         List<String> timersLeft = input.kind() == Input.Kind.TIMER
                 ? timers.stream().filter(name -> !name.equals(input.key())).toList()
                 : timers;

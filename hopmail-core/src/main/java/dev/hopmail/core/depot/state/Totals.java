@@ -68,6 +68,7 @@ public final class Totals {
                 || !agent.wantedHost.isEmpty()
                 || Binding.strayed(agent)
                 || agent.mailbox().full()
+                || agent.mailbox().hasTail()
                 || agent.outbox().mayBeBacklogged();
     }
 

@@ -87,7 +87,7 @@ public final class MemoryGuard {
 
     /** Whether it would handle a message at once. That empties an outbox somewhere, so it is let in even past the budget. */
     public boolean wouldConsume(Resident agent) {
-        return agent.mailbox().size() == 0 && agent.attachment != 0 && headroom.left() > -headroom.budget() / 8;
+        return agent.mailbox().waiting() == 0 && agent.attachment != 0 && headroom.left() > -headroom.budget() / 8;
     }
 
     /** A reading that there is no room for counts as a failed attempt. */

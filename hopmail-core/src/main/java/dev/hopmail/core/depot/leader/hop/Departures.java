@@ -351,7 +351,8 @@ public final class Departures implements Reviewer {
                 chain,
                 evensOut,
                 ahead,
-                cameTooLate(agent)));
+                cameTooLate(agent),
+                TailFetcher.headBytes(context)));
         if (host.depot() != context.group()) {
             shipper.reserve(host.depot(), agent.parcelFootprint());
         }

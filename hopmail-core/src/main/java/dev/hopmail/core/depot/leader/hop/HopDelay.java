@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * that always left at once would therefore finish none of it. So its next hop waits a second for all of it, and beyond
  * that for the first message, the first timer and each device's first command, however slow they are.
  *
- * <p>A hop also copies the mailbox through the logs. With a hop for each few messages of a long backlog, the agent would fall
+ * <p>A hop also takes far longer than a message. With a hop for each few messages of a long backlog, the agent would fall
  * further behind for ever. So it first works off a backlog that it brought, and later requests replace the one that waits.
  */
 public final class HopDelay {
@@ -59,7 +59,7 @@ public final class HopDelay {
         loadedNanos = now;
         begunNanos = now;
         mailFrom = agent.mailbox().taken();
-        mailThrough = mailFrom + agent.mailbox().size();
+        mailThrough = mailFrom + agent.mailbox().waiting();
         effectsThrough = agent.effects.recorded();
         firstEffects = agent.effects.size() == 0
                 ? Set.of()
@@ -94,7 +94,7 @@ public final class HopDelay {
                 return true;
             }
         }
-        boolean mailLeft = agent.mailbox().size() > 0 && agent.mailbox().taken() < mailThrough;
+        boolean mailLeft = mailAtHand(agent, now) > 0 && agent.mailbox().taken() < mailThrough;
         if (askedBy != null && backlogLeft(agent, now) > 0) {
             return true;
         }
@@ -122,11 +122,15 @@ public final class HopDelay {
         return mailThrough - mailFrom >= BACKLOG_MESSAGES
                         && now - loadedNanos < BACKLOG_NANOS
                         && !Binding.hasErrand(agent)
-                ? Math.clamp(
-                        mailThrough - agent.mailbox().taken(),
-                        0,
-                        agent.mailbox().size())
+                ? Math.clamp(mailThrough - agent.mailbox().taken(), 0, mailAtHand(agent, now))
                 : 0;
+    }
+
+    /** It waits only a moment for mail that it has left in a depot, since that may be out of reach. */
+    private int mailAtHand(Resident agent, long now) {
+        return now - loadedNanos < PATIENCE_NANOS
+                ? agent.mailbox().waiting()
+                : agent.mailbox().size();
     }
 
     private boolean reloading(Resident agent) {

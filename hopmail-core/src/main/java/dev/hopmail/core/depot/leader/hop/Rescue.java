@@ -101,7 +101,7 @@ public final class Rescue {
 
     /** It has been saved mail, so it is rescued ahead of agents that nobody waits for. */
     public void gotMail(Resident agent) {
-        HostSession host = rescuing && agent.mailbox().size() == 1 ? AgentSession.of(agent).host : null;
+        HostSession host = rescuing && agent.mailbox().waiting() == 1 ? AgentSession.of(agent).host : null;
         if (host != null && host.down) {
             rescues.hurry(agent);
         }

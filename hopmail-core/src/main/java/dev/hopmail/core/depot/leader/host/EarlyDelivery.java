@@ -87,6 +87,7 @@ public final class EarlyDelivery {
                 && stay.host != null
                 && stay.host.inSession()
                 && !agent.mailbox().hasUnsent()
+                && !agent.mailbox().hasTail()
                 && (stay.delivered + stay.handed == 0 || Deliveries.hasRoom(stay.host))
                 && stay.delivered + stay.handed + stay.previews.size() < WINDOW
                 && agent.wantedHost.isEmpty()

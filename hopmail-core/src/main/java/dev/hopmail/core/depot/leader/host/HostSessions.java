@@ -274,6 +274,14 @@ public final class HostSessions {
         }
     }
 
+    /** Letters of its tail have joined its mailbox. */
+    public void fetched(Resident agent) {
+        AgentSession stay = AgentSession.of(agent);
+        if (stay.loaded && stay.host != null) {
+            Deliveries.feed(stay.host, agent);
+        }
+    }
+
     public void consumed(Resident agent, StoredEntry entry) {
         AgentSession stay = AgentSession.of(agent);
         if (stay.loaded && stay.host != null) {

@@ -5,6 +5,7 @@ import dev.hopmail.core.depot.state.CarriedMail;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.mail.StoredEntry;
 import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Feature;
 
 /**
  * The cap on a mailbox, by which an agent that is too slow slows its senders. Mail that gathers while the agent is absent says
@@ -28,11 +29,11 @@ public final class MailboxRoom {
     }
 
     /**
-     * A move between depots copies the mailbox, so an agent that has to keep moving gets slower the further behind it is, and
+     * Below level 8 a move between depots copies the mailbox, so an agent that has to keep moving gets slower the further behind it is, and
      * might never catch up. So one that has carried a message through several moves is laden, and new mail waits with its senders.
      */
     public static void landed(Resident agent, Env env) {
-        if (CarriedMail.hasComeFar(agent)) {
+        if (!env.levels().has(Feature.MAILBOX_TAILS) && CarriedMail.hasComeFar(agent)) {
             AgentSession stay = AgentSession.of(agent);
             stay.laden = true;
             env.schedule(LADEN_NANOS, () -> stay.laden = false);
@@ -55,7 +56,7 @@ public final class MailboxRoom {
     /** What is left of its {@link #cap}. */
     public static long free(Resident agent) {
         AgentSession stay = AgentSession.of(agent);
-        long fill = fill(agent.mailbox().size(), agent.mailbox().bytes());
+        long fill = fill(agent.mailbox().waiting(), agent.mailbox().waitingBytes());
         measure(agent, stay, fill);
         if (isAbsent(agent, stay)) {
             return CAP;
@@ -66,8 +67,8 @@ public final class MailboxRoom {
     /** Call it once the entry is in the mailbox. */
     static void saved(Resident agent, AgentSession stay, StoredEntry entry) {
         if (isAbsent(agent, stay)) {
-            long messages = agent.mailbox().size();
-            long bytes = agent.mailbox().bytes();
+            long messages = agent.mailbox().waiting();
+            long bytes = agent.mailbox().waitingBytes();
             long before = fill(messages - 1, bytes - entry.bytes());
             measure(agent, stay, before);
             stay.excusedFill += fill(messages, bytes) - before;

@@ -99,7 +99,7 @@ public final class Census {
                 phase(agent),
                 alerts.isEmpty() ? "" : alerts.getFirst().detail(),
                 agent.turns,
-                agent.mailbox().size(),
+                agent.mailbox().waiting(),
                 agent.outbox().size(),
                 agent.lanes().size() + agent.outside.size(),
                 agent.memory().timerCount(),
@@ -189,7 +189,7 @@ public final class Census {
     static void addForMailbox(Resident agent, List<DepotStatus.Alert> alerts) {
         if (agent.mailbox().full()) {
             alerts.add(new DepotStatus.Alert(
-                    "backlog", agent.name, agent.mailbox().size() + " messages wait in its mailbox"));
+                    "backlog", agent.name, agent.mailbox().waiting() + " messages wait in its mailbox"));
         }
     }
 

@@ -24,6 +24,7 @@ import dev.hopmail.core.depot.state.OrderEnd;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.depot.state.SourceRules;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.mail.Mailbox;
 import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.roster.protocol.MapCheck;
 import dev.hopmail.core.route.Body;
@@ -42,8 +43,20 @@ public final class ClientRequests implements Reviewer {
     // Clients repeat their calls, so a waiter need not last, and the oldest can give way.
     private static final int MAX_WAITERS = 4_096;
 
-    /** A call that waits. A read waits until the mailbox has given up {@code taken} entries. */
-    private record Waiter(Resident agent, Envelope envelope, Body.Query query, long taken) {}
+    /** A call that waits. A read waits until the mailbox has given up {@code taken} entries, and {@code lettersTaken} letters. */
+    private record Waiter(Resident agent, Envelope envelope, Body.Query query, long taken, long lettersTaken) {
+        /** At least as many entries as are still ahead of it, and at least as many letters. */
+        long ahead() {
+            Mailbox mailbox = agent.mailbox();
+            return Math.max(taken - mailbox.taken(), lettersTaken - mailbox.lettersTaken());
+        }
+
+        boolean waitsForMail() {
+            Mailbox mailbox = agent.mailbox();
+            return (mailbox.waiting() > 0 && mailbox.taken() < taken)
+                    || (mailbox.lettersWaiting() > 0 && mailbox.lettersTaken() < lettersTaken);
+        }
+    }
 
     /** The clients that wait for one of an agent's turns, or for its move. Never empty. */
     private record Waiters(List<Waiter> list) implements AgentSession.Part {}
@@ -219,7 +232,8 @@ public final class ClientRequests implements Reviewer {
                 agent,
                 envelope,
                 query,
-                agent.mailbox().taken() + Math.min(ahead, agent.mailbox().size()));
+                agent.mailbox().taken() + Math.min(ahead, agent.mailbox().waiting()),
+                agent.mailbox().lettersTaken() + Math.min(ahead, agent.mailbox().lettersWaiting()));
         if (!settle(agent, waiter)) {
             AgentSession stay = AgentSession.of(agent);
             if (stay.waiters == null) {
@@ -272,8 +286,8 @@ public final class ClientRequests implements Reviewer {
         for (Waiter waiter : waiters) {
             Body.Query query = waiter.query();
             if (query.op() instanceof AgentRequest.Look look) {
-                long ahead = waiter.taken() - waiter.agent().mailbox().taken();
-                query = new Body.Query(query.ticket(), new AgentRequest.Look(look.view(), ahead));
+
+                query = new Body.Query(query.ticket(), new AgentRequest.Look(look.view(), waiter.ahead()));
             }
             router.route(Envelope.of(waiter.envelope().to(), 0, query));
         }
@@ -281,7 +295,7 @@ public final class ClientRequests implements Reviewer {
 
     private boolean settle(Resident agent, Waiter waiter) {
         Answer answer = switch (waiter.query().op()) {
-            case AgentRequest.Look look -> look(agent, look.view(), waiter.taken());
+            case AgentRequest.Look look -> look(agent, look.view(), waiter);
             case AgentRequest.Match match ->
                 new Criteria(match.query(), context.topology()).answerFor(agent, context.group());
             case AgentRequest.AwaitReply await -> reply(agent, await);
@@ -302,15 +316,13 @@ public final class ClientRequests implements Reviewer {
         return answer != null;
     }
 
-    private @Nullable Answer look(Resident agent, AgentRequest.View view, long taken) {
+    private @Nullable Answer look(Resident agent, AgentRequest.View view, Waiter waiter) {
         // However long its lanes take to be swept, so that no view shows an agent that another has called retired.
         if (agent.ended) {
             return ClientRules.retired(agent);
         }
         Location location = Census.location(agent, context.group());
-        if (view == AgentRequest.View.SETTLED_STATE
-                && agent.mailbox().size() > 0
-                && agent.mailbox().taken() < taken) {
+        if (view == AgentRequest.View.SETTLED_STATE && waiter.waitsForMail()) {
             return agent.health.isPaused() ? paused(agent) : null;
         }
         return switch (view) {

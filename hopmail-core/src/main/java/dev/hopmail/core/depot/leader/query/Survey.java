@@ -105,7 +105,7 @@ public final class Survey {
     }
 
     private static long messages(Resident agent) {
-        return (long) agent.mailbox().size() + agent.outbox().size();
+        return (long) agent.mailbox().waiting() + agent.outbox().size();
     }
 
     private static long waitingBytes(Resident agent) {

@@ -1,0 +1,38 @@
+package dev.hopmail.core.parcel;
+
+import dev.hopmail.core.codec.Since;
+import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.flow.Credits;
+import dev.hopmail.core.mail.Entry;
+import dev.hopmail.core.mail.Segment;
+import dev.hopmail.core.node.Frame;
+import java.util.List;
+
+/** Between an agent's depot and one that holds a {@link Segment} of its mail. */
+public sealed interface SegmentFrame extends Frame {
+    /** Asks for the letters from that position on, until their footprints come to so much. */
+    @Tag(234)
+    @Since(8)
+    record Ask(Segment.Id segment, long from, long footprint) implements SegmentFrame {}
+
+    @Tag(235)
+    @Since(8)
+    record Piece(Segment.Id segment, long from, List<Entry> letters) implements SegmentFrame {
+        /** In its target's credit. */
+        public long cost() {
+            return letters.stream()
+                    .mapToLong(letter -> Credits.cost(letter.bytes()))
+                    .sum();
+        }
+    }
+
+    /** Its sender has committed that these are no longer needed. */
+    @Tag(236)
+    @Since(8)
+    record Spent(List<Segment.Id> segments) implements SegmentFrame {}
+
+    /** Their holder has committed that it no longer has them. */
+    @Tag(237)
+    @Since(8)
+    record Freed(List<Segment.Id> segments) implements SegmentFrame {}
+}
