@@ -197,10 +197,9 @@ public final class Ledger implements Observer {
         return checkers.all.stream()
                 .flatMap(checker -> checker.owed().map(what -> checker.name() + ": " + what).stream())
                 .findFirst()
-                // A creation that was recalled is made again by the operator, some seconds later.
+                // The operator may still be repeating a creation that was refused or recalled.
                 .or(() -> living().stream()
-                        .filter(name -> checkers.oneIncarnation.turns(name) == 0
-                                && checkers.neverLost.creationWasRecalled(name))
+                        .filter(name -> checkers.oneIncarnation.turns(name) == 0)
                         .map(name -> name + " has had no turn")
                         .findFirst());
     }
