@@ -115,7 +115,7 @@ final class SampleRun {
                 act.effect(),
                 "a",
                 incarnation,
-                act.target(),
+                Witness.device("a", act.verb(), act.target()),
                 asked.token(),
                 reaction,
                 millis,

@@ -14,12 +14,12 @@ public final class OldOrders {
     private OldOrders() {}
 
     static String read(Turn turn, Task task, Object query) {
-        return turn.read(DeviceRead.of(Witness.CONNECTOR, task.target(), query)
+        return turn.read(DeviceRead.of(Witness.CONNECTOR, Witness.device(turn, task), query)
                 .before(turn.now().plusMillis(task.millis())));
     }
 
     static String operate(Turn turn, String connector, Task task, Object command) {
-        Effect effect = Effect.of(connector, task.target(), command);
+        Effect effect = Effect.of(connector, Witness.device(turn, task), command);
         String named = Witness.namedHost(task.target());
         Effect placed = named.isEmpty() ? effect : effect.at(named);
         return turn.effect(

@@ -18,13 +18,13 @@ public final class Orders {
     }
 
     static String read(Turn turn, Task task, Object query) {
-        return turn.read(DeviceRead.at(host(turn, task), Witness.CONNECTOR, task.target(), query)
+        return turn.read(DeviceRead.at(host(turn, task), Witness.CONNECTOR, Witness.device(turn, task), query)
                 .within(Duration.ofMillis(task.millis())));
     }
 
     /** Deadlines of both kinds take turns, by the parity of their length. */
     static String operate(Turn turn, String connector, Task task, Object command) {
-        Effect effect = Effect.at(host(turn, task), connector, task.target(), command);
+        Effect effect = Effect.at(host(turn, task), connector, Witness.device(turn, task), command);
         if (task.millis() == 0) {
             return turn.effect(task.verb() == Verb.OPERATE ? effect.withoutDeadline() : effect);
         }

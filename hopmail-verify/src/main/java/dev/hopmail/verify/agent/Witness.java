@@ -67,6 +67,17 @@ public final class Witness implements Agent {
         return StateKey.of(STEP_KEY + number, Step.class);
     }
 
+    /** The device that a task's target stands for. Each agent and connector has its own, or one's unknown outcome would hold it against the rest. */
+    public static String device(String agent, Errand.Verb verb, String target) {
+        return target.equals(STUBBORN)
+                ? target
+                : agent + (verb == Errand.Verb.OPERATE_PLAIN ? "/plain/" : "/") + target;
+    }
+
+    static String device(Turn turn, Task task) {
+        return device(turn.self(), task.verb(), task.target());
+    }
+
     /** The host that a device's name binds its commands to, or empty. */
     public static String namedHost(String device) {
         return device.indexOf(AT_HOST) < 0 ? "" : device.substring(device.indexOf(AT_HOST) + 1);

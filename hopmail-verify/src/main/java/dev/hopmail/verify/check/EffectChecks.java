@@ -3,6 +3,7 @@ package dev.hopmail.verify.check;
 import dev.hopmail.api.Outcome.Status;
 import dev.hopmail.verify.agent.Errand.Verb;
 import dev.hopmail.verify.agent.Step.Cause;
+import dev.hopmail.verify.agent.Witness;
 import dev.hopmail.verify.check.Ledger.Output;
 import dev.hopmail.verify.evidence.Evidence.Guard;
 import dev.hopmail.verify.evidence.Evidence.Operation;
@@ -90,7 +91,12 @@ final class EffectChecks {
         return operation.storesIds() == (effect.act().verb() != Verb.OPERATE_PLAIN)
                 && operation.id().equals(effect.act().effect())
                 && operation.agent().equals(effect.agent())
-                && operation.device().equals(effect.act().target())
+                && operation
+                        .device()
+                        .equals(Witness.device(
+                                effect.agent(),
+                                effect.act().verb(),
+                                effect.act().target()))
                 && operation.incarnation() >= effect.step().incarnation();
     }
 
