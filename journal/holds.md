@@ -46,4 +46,4 @@ Within a depot the device is held from the very entry that makes the outcome unk
 
 ## Numbers
 
-`EmergencyStopTest` stops 5,000 simulated hosts in 20 districts, at rest and while the depots commit under a third of what they are offered. STOPTIMES
+`EmergencyStopTest` stops 5,000 simulated hosts in 20 districts, at rest and while the depots commit under a third of what they are offered. The caller heard that it was in force after 0.14 s and 1.75 s of simulated time. It has not been timed on real machines.
