@@ -90,6 +90,24 @@ class WaitsEndTest {
         assertThat(rig.awaitDiary("reporter", 400)).hasSize(400);
     }
 
+    /** The archive's last depot must pass the letter to a home, which grants it less than that. */
+    @Test
+    void aLargeLetterThatFollowsAnOldHintComesBack() {
+        limitMemory(24 << 20);
+        rig.create("reporter", "host-1");
+        rig.create("archive", "host-3");
+        rig.on("note", (turn, _) -> turn.send("archive", "hello"));
+        rig.on("order", (turn, _) -> turn.send("archive", padded("report", 1_000_000)));
+        rig.send("reporter", "note");
+        rig.awaitDiary("archive", 1);
+        rig.await(rig.client.retire("archive"));
+        rig.runSeconds(3);
+
+        rig.send("reporter", "order");
+
+        assertThat(rig.awaitDiary("reporter", 3)).contains("returned report");
+    }
+
     @Test
     void returnedMailDoesNotPassTheMessageThatCreatedItsAgent() {
         limitMemory(16 << 20);

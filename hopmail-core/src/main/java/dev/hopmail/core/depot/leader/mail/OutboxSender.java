@@ -16,6 +16,7 @@ import dev.hopmail.core.node.FeedAddress;
 import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.route.Body;
 import dev.hopmail.core.route.Envelope;
+import dev.hopmail.core.route.Place;
 import dev.hopmail.core.route.RouteFrame;
 import dev.hopmail.core.store.Name;
 import java.util.ArrayList;
@@ -184,6 +185,12 @@ public final class OutboxSender {
     private Channel channelFor(Transmission transmission, int next) {
         String receiver = transmission.queue.receiver();
         transmission.place = router.bestPlace(transmission.queue.entry(next).peer(receiverName), transmission.place);
+        if (transmission.vacated != 0
+                && transmission.place.incarnation() <= transmission.vacated
+                && context.reachable(context.topology().homeOf(receiver))) {
+            // That depot had no credit to pass it to the home, and may never have for so large a letter.
+            transmission.place = Place.UNKNOWN;
+        }
         int group = transmission.queue.spawn(next) != null || transmission.place.incarnation() == 0
                 ? context.topology().homeOf(receiver)
                 : transmission.place.depot();
@@ -352,6 +359,7 @@ public final class OutboxSender {
         if (!transmission.acknowledge(seq, now)) {
             return;
         }
+        transmission.vacated = 0;
         settle(transmission, envelope, seq);
         TransmissionList list = transmission.list;
         if (transmission.unansweredLetters > 0 && list != null) {
@@ -394,6 +402,11 @@ public final class OutboxSender {
     /** The mail was not saved, and nobody has kept it. */
     private void goBack(Transmission transmission, Body.Response response) {
         boolean wasSent = transmission.unansweredLetters > 0;
+        if (response.place().incarnation() != 0) {
+            transmission.vacated = 0;
+        } else if (response.verdict() == Body.Verdict.MOVED) {
+            transmission.vacated = Math.max(transmission.vacated, transmission.place.incarnation());
+        }
         transmission.rewind(++rounds);
         int next = transmission.queue.indexAfter(transmission.sentSeq);
         boolean refused = switch (response.verdict()) {

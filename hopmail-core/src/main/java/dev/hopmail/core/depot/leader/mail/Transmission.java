@@ -44,6 +44,9 @@ public final class Transmission implements ReceiverQueue.Tracker {
     /** The newest place known of the receiver. A hint would expire during a long wait. */
     Place place = Place.UNKNOWN;
 
+    /** The receiver's incarnation at a depot that has turned its mail back, and knows of no other place. Otherwise 0. */
+    long vacated;
+
     /** The letter whose round trip is being timed, or 0. */
     long timedSeq;
 
