@@ -20,7 +20,8 @@ Three real servers with 429 idle hosts ran under async-profiler. Each figure bel
 Those are milliseconds a second for each simulated server, under light mail. The profiler gave most of the first walk to the call that follows it, so that row includes the call.
 Removing one walk over hosts at first only moved its cache misses to the next: with the first two gone, `Rescue` rose from 2.2 to 4.1.
 
-A real idle server took 130 ms a second before these changes. Ticks were a fifth of that, and sockets, TLS and polling about half.
+**A real idle server of a small cluster showed no gain in all.** With three servers and 429 hosts it took 130 ms a second before and 132 after, in single runs on a busy machine, with other changes in between.
+Ticks fell from 20% of that to 15%. Sockets, TLS and polling are about half. Three servers have next to no channels or peers, and no real run has had 200.
 
 No deadline has changed. The simulator's audits compare each running count and each set with a full pass, in every test.
 One thing is a little looser: a change in what all grants have in common is passed over until it reaches a 32nd, so a grant may be off by 2.15 times and not 2 before its sender is told at once.
