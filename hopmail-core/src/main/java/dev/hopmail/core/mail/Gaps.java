@@ -78,9 +78,13 @@ final class Gaps {
         // Enough come with it to pay for the walk, and so few that many mailboxes can drain at once.
         int last = before;
         int count = 0;
-        for (long bytes = 0;
-                count <= walked / 4 && count < rest.size() && bytes < agent.store.spiller.runBytes;
-                count++) {
+        long share = agent.store.spiller.shareToLoad();
+        for (long bytes = 0; count < rest.size() && bytes < agent.store.spiller.runBytes; count++) {
+            boolean paysForWalk = count <= walked / 4;
+            if (!paysForWalk
+                    && (count >= rest.sizeOfFirst() || bytes + rest.entry(count).length() > share)) {
+                break;
+            }
             StoredEntry entry = rest.entry(count);
             last = insertAfter(agent, last, entry.copyTo(agent.store.arena));
             bytes += entry.length();

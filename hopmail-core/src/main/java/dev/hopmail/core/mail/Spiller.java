@@ -19,6 +19,7 @@ public final class Spiller {
     private static final int LEAST_STEP_BYTES = 64 << 10;
     private static final int TICK_STEP_BYTES = 512 << 10;
     private static final int LEAST_LOADED_BYTES = 256 << 10;
+    private static final int LOAD_SHARES = 512;
     private static final int VISIT_BYTES = 64;
     private static final int RETRY_BYTES = 1 << 20;
     /** A snapshot can afford to copy this much of one queue. */
@@ -205,7 +206,19 @@ public final class Spiller {
 
     /** Whether more may be brought back before it is needed. */
     boolean mayLoadAhead() {
-        return loadedBytes < Math.max(disk.sizes().cacheBytes(), LEAST_LOADED_BYTES);
+        return roomToLoad() > 0;
+    }
+
+    /**
+     * How much a mailbox may bring back along with the entry that it needs. Otherwise, once more mailboxes drain than the cache
+     * has runs, each entry would cost a whole run's read. The share shrinks as more of them drain, so none is left without.
+     */
+    long shareToLoad() {
+        return roomToLoad() / LOAD_SHARES;
+    }
+
+    private long roomToLoad() {
+        return Math.max(disk.sizes().cacheBytes(), LEAST_LOADED_BYTES) - loadedBytes;
     }
 
     boolean wasJustRead(int run) {

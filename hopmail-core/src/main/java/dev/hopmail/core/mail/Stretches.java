@@ -199,6 +199,11 @@ final class Stretches {
                 : entry(index).seq();
     }
 
+    /** How many entries lie in its first run. */
+    int sizeOfFirst() {
+        return list.get(head).size();
+    }
+
     long oldestMicros() {
         return list.get(head).firstMicros;
     }

@@ -103,12 +103,13 @@ public final class Deliveries {
             return;
         }
         while (stay.delivered < AGENT_ENTRIES && stay.deliveredBytes < AGENT_BYTES) {
-            StoredEntry next = agent.mailbox().nextUnsent();
-            if (next == null) {
-                return;
-            }
             if (stay.delivered > 0 && !hasRoom(host)) {
                 // Its next commit brings it back here.
+                return;
+            }
+            // Only now, since it may have to be read from disk.
+            StoredEntry next = agent.mailbox().nextUnsent();
+            if (next == null) {
                 return;
             }
             if (bytes(next) > Frame.FRAGMENT_BYTES && !hasRoomForIdle(host)) {
