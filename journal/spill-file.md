@@ -44,5 +44,9 @@ The file was half as large again as the backlog, since short runs that have been
 The servers had caught up 3 s after the leader's kill, and 8 s after the power cut. The backlog drained in order at 35,500 a second, so **the run failed** the limit of 50,000. The cause was not traced.
 The full 5 GiB has not been run, for lack of disk.
 
+A later profile found the cause. With 2,000 mailboxes draining in turn, the cache never still had a mailbox's run, so each member read and checked 32 KiB for each letter of 1 KiB. That was two thirds of a depot's thread.
+A mailbox now brings further letters back with the one that it needs, up to a 512th of the room that is left for that. In `SpilledDrainTest`, 80,000 letters had taken 75,279 reads, and now take under 20,000.
+A leader also no longer reads a letter for which its host has no room. With both changes the same script passed on four cores: the backlog drained at 63,000 a second.
+
 In `faults/memory/one-long-queue MIB=1000`, 1,036,000 messages waited for one receiver on heaps of 384 MiB. With 128 MiB, `backup verify` took 10 s and the restore 54 s.
 All three servers then found their spill files damaged and rebuilt, and the queue drained in order in 43 s.
