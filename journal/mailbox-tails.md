@@ -23,6 +23,8 @@ The last 20% is mostly the head: a short backlog runs out, and so spends more of
 | A client's lane | 447, 540 | 1.17 |
 | An agent that goes on sending 100 a second | 350, 431 | 1.14 |
 
+`faults/memory/laden-hops` does the same on real processes, with a client's backlog. In one run each, a message cost 610 and 740 log bytes with tails, and 1,219 and 19,730 with 0.6.0. That is 1.21 times against 16.2.
+
 ## The model
 
 `models/tails.cpp` came first. It has crashes, repeated and late pieces, hops back, purges and retirement. The rules passed, up to 19 million states with four letters and three hops, and each of twelve removed rules fails.
