@@ -128,10 +128,15 @@ public final class SourceSimulation {
             long backedUpAt = stormyAt.exceptionally(_ -> calmAt).getNow(calmAt);
             world.runFor(3 * World.SECOND);
             cluster.administrator().suspend();
-            SimRestore restore = new SimRestore(cluster);
-            var planned = restore.plan(Remains.of(Backup.open(store)));
-            upgrade.restoring(planned.map().era(), backedUpAt);
-            cluster.administrator().resume(restore.run(planned).map());
+            try {
+                restore(cluster, upgrade, store, backedUpAt);
+            } catch (HopmailException refusal) {
+                // An order that was still on its way has added a server. The refusal says to run it again.
+                if (!String.valueOf(refusal.getMessage()).contains("has been added since the restore began")) {
+                    throw refusal;
+                }
+                restore(cluster, upgrade, store, backedUpAt);
+            }
             world.reach("a cut was restored");
         }
         upgrade.finish();
@@ -139,6 +144,13 @@ public final class SourceSimulation {
         world.runFor(3 * World.SECOND);
         producing = false;
         check(cluster);
+    }
+
+    private static void restore(SimCluster cluster, RollingUpgrade upgrade, MemoryStore store, long backedUpAt) {
+        SimRestore restore = new SimRestore(cluster);
+        var planned = restore.plan(Remains.of(Backup.open(store)));
+        upgrade.restoring(planned.map().era(), backedUpAt);
+        cluster.administrator().resume(restore.run(planned).map());
     }
 
     private void order(SimCluster cluster, RosterRequest request) {
