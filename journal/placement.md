@@ -41,11 +41,12 @@ Each was seen in the simulator.
 | A server whose hosts are near has a good line | A follower hears its hosts seldom, so old round trips excused a line that had turned slow | Only hosts of its own region count, and the latest round trip must be short too |
 | A placement is good or bad by one limit | Heirs were replaced whenever the depots' loads wavered | What is placed stays until it is a quarter of a depot over |
 | A relieved server never leads during its rest | With three servers that turned slow in turn, the third had nobody to go to | In a small cluster, rests do not hold up a leader that had borne its load |
+| Only a line of 80 ms is gross | A small cluster's home stayed behind a long line, since that server's hosts were near | That margin is for large clusters, whose lines are noisy. Small ones have 20 ms |
 | Handovers are independent | When two depots moved in one round, one message waited 211 ms. Each new leader looks first for the other's old one, and again after 150 ms | A leader also asks the first member in the map |
 
 ## Limits
 
 - The planner made placement larger, not smaller: about 3,000 lines against 2,300. Headroom, heirs and ranks are new, and leaders kept their own rule for gross stalls.
-- A home now stays on a server that is far from the others together with its hosts.
+- In a large cluster a home stays on a server that is far from the others, unless that costs it 80 ms.
 - In a cluster of two regions there are too few free servers for each depot of a lost region. Such a loss stalls half the groups anyway.
 - The rests of relieved servers are in the memory of the roster's leader. After it changes, a server may be tried once more than it should.

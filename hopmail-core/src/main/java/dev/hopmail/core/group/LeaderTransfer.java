@@ -17,7 +17,7 @@ final class LeaderTransfer {
     private final Peers peers;
     private final StandbyLinks standbyLinks;
     private final GroupHealth health;
-    private final Tenure tenure = new Tenure();
+    private final Tenure tenure = new Tenure(this::large);
     private final Lag lag = new Lag();
     final SlownessGauge gauge;
     private @Nullable Handover handover;
@@ -98,6 +98,10 @@ final class LeaderTransfer {
         }
         String why = context.leading() ? tenure.objectionTo(first, gauge.strict(), context.server()) : "";
         return why.isEmpty() ? "" : first + " is slow: " + why;
+    }
+
+    private boolean large() {
+        return Layout.leavesHeadroom(context.topology().serversWithDepots());
     }
 
     private List<String> members() {
@@ -189,8 +193,8 @@ final class LeaderTransfer {
             return;
         }
         // An election goes to the longest log, which need not be on the server that has room for it.
-        boolean heirsHaveRoom = Layout.leavesHeadroom(context.topology().serversWithDepots())
-                && !context.topology().district(context.group()).isEmpty();
+        boolean heirsHaveRoom =
+                large() && !context.topology().district(context.group()).isEmpty();
         for (String member : members.subList(0, heirsHaveRoom && members.indexOf(context.server()) > 1 ? 2 : 1)) {
             if (handover == null
                     && !health.onProbation(member)

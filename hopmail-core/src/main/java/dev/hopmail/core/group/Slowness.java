@@ -13,29 +13,27 @@ public record Slowness(long lineNanos, long stallNanos, long diskNanos, long hos
     // The gap between leaving and returning keeps a leader from swinging.
     private static final long GROSS_NANOS = 20_000_000;
     private static final long RETURN_NANOS = 10_000_000;
-    /** On a busy network, sound lines differ by tens of milliseconds from one second to the next. */
-    private static final int LINE_DISCOUNT = 4;
 
     boolean outclassedBy(Slowness other) {
         return lineNanos + stallNanos + diskNanos
                 > 2 * (other.lineNanos + other.stallNanos + other.diskNanos) + WEAK_MARGIN_NANOS;
     }
 
-    boolean grosslyBehind(Slowness other) {
-        return against(other) > 2 * other.against(other) + GROSS_NANOS;
+    boolean grosslyBehind(Slowness other, int lineDiscount) {
+        return against(other, lineDiscount) > 2 * other.against(other, lineDiscount) + GROSS_NANOS;
     }
 
     boolean stallsGrosslyBeside(Slowness other) {
         return stallNanos >= 4 * other.stallNanos + GROSS_NANOS;
     }
 
-    boolean nearlyAsQuickAs(Slowness other) {
-        return against(other) <= other.against(other) * 3 / 2 + RETURN_NANOS;
+    boolean nearlyAsQuickAs(Slowness other, int lineDiscount) {
+        return against(other, lineDiscount) <= other.against(other, lineDiscount) * 3 / 2 + RETURN_NANOS;
     }
 
     /** A line is no handicap as far as the other is further from the hosts. */
-    private long against(Slowness other) {
-        return (lineNanos - Math.clamp(other.hostsNanos - hostsNanos, 0, lineNanos)) / LINE_DISCOUNT
+    private long against(Slowness other, int lineDiscount) {
+        return (lineNanos - Math.clamp(other.hostsNanos - hostsNanos, 0, lineNanos)) / lineDiscount
                 + stallNanos
                 + diskNanos;
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ final class Tenure {
 
     private record Report(GroupFrame.Hearing hearing, long at) {}
 
+    private final BooleanSupplier large;
     private final Map<String, Report> reports = new TreeMap<>();
     /** By member, the intervals for which it has been fit to lead. */
     private final Map<String, Integer> fitFor = new TreeMap<>();
@@ -43,6 +45,15 @@ final class Tenure {
     private long restNanos;
     private String whyLeft = "";
 
+    Tenure(BooleanSupplier large) {
+        this.large = large;
+    }
+
+    /** On a large cluster's busy network, sound lines differ by tens of milliseconds from one second to the next. */
+    private int lineDiscount() {
+        return large.getAsBoolean() ? 4 : 1;
+    }
+
     void heard(String member, GroupFrame.Hearing hearing, long now) {
         reports.put(member, new Report(hearing, now));
     }
@@ -51,8 +62,8 @@ final class Tenure {
     List<String> relief(List<String> members, Slowness own, int ownHosts, long now) {
         reports.values().removeIf(report -> now - report.at() > REPORT_LIFE_NANOS);
         List<String> quicker = members.stream()
-                .filter(member ->
-                        hearsAboutAsMany(member, ownHosts) && own.grosslyBehind(evenDisk(strict(member), own)))
+                .filter(member -> hearsAboutAsMany(member, ownHosts)
+                        && own.grosslyBehind(evenDisk(strict(member), own), lineDiscount()))
                 .toList();
         if (soundIntervals < RETURN_PATIENCE) {
             soundIntervals = quicker.isEmpty() ? soundIntervals + 1 : 0;
@@ -108,7 +119,7 @@ final class Tenure {
             return "";
         }
         GroupFrame.Hearing other = hearingOf(member);
-        if (!other.lenient().nearlyAsQuickAs(evenDisk(own, own))) {
+        if (!other.lenient().nearlyAsQuickAs(evenDisk(own, own), lineDiscount())) {
             return other.lenient().explain(own, ownName);
         }
         return other.resting().isEmpty() ? "" : "when it last led, " + other.resting();

@@ -263,7 +263,7 @@ class StarvedServerTest {
         load(500);
         fleet.start();
         fleet.runTo(30);
-        assertThat(ledBy(server(0))).isEqualTo(preferring(server(0))).contains(fleet.depotOf("host-1"));
+        assertThat(ledBy(server(0))).containsExactly(fleet.depotOf("host-1"));
         assertThat(termOf(fleet.depotOf("host-1"))).isOne();
     }
 

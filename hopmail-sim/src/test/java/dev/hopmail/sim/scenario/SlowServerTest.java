@@ -62,7 +62,7 @@ final class SlowServerTest {
     void leadersLeaveALongLineOnceAndComeBackWhenItIsMended(String kind) {
         SimServer slow =
                 rig.leaderOf(kind.equals("depot") ? depot : kind.equals("home") ? rig.home() : ClusterMap.ROSTER);
-        leavesAndReturns(slow, 10, rig.network.lengthen(slow.machine(), 15 * World.MILLI));
+        leavesAndReturns(slow, rig.network.lengthen(slow.machine(), 15 * World.MILLI));
     }
 
     /** The leader's round trips rise by 28 ms, which counts as slow, and that between the others by 18, which does not. */
@@ -80,16 +80,16 @@ final class SlowServerTest {
     @Test
     void leadersLeaveAThinLine() {
         SimServer slow = rig.leaderOf(depot);
-        leavesAndReturns(slow, 5, rig.network.bandwidth(List.of(slow.machine()), MBIT / 2));
+        leavesAndReturns(slow, rig.network.bandwidth(List.of(slow.machine()), MBIT / 2));
     }
 
-    private void leavesAndReturns(SimServer slow, int seconds, Runnable mend) {
+    private void leavesAndReturns(SimServer slow, Runnable mend) {
         List<Integer> its = rig.cluster.founding().map().groups().stream()
                 .filter(group ->
                         group.members().getFirst().equals(slow.machine().name()))
                 .map(ClusterMap.Group::id)
                 .toList();
-        rig.runSeconds(seconds);
+        rig.runSeconds(5);
         assertThat(ledBy(slow)).isEmpty();
         long terms = terms();
         int before = turns;
