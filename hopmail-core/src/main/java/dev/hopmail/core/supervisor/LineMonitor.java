@@ -113,7 +113,8 @@ final class LineMonitor {
             long evident = (trips.muchLonger(nanos) ? nanos : trips.usualNanos()) + repeat;
             unexcused.put(name, evident);
             lenient.put(name, surge.excuses() ? trips.usualNanos() : evident);
-            lately.put(name, surge.excuses() ? trips.usualNanos() : Math.max(nanos, evident));
+            // Without losses, which come and go on lines that are all alike. Leaders leave a lossy line by themselves.
+            lately.put(name, surge.excuses() ? trips.usualNanos() : nanos);
             strict.put(name, nanos + (trips.losses.any(now) ? PacketLosses.REPEAT_NANOS : 0));
         }));
         members.linesMeasured(new LineQuality(

@@ -43,6 +43,8 @@ public final class HostMoves {
     private static final int LEAST_HOSTS_TO_MERGE = 3;
     // After an overload of the whole cluster, the first leader to recover is not given the backlog of the last.
     private static final long RECOVERY_NANOS = SECONDS.toNanos(15);
+    // The depots that take in a dark district's agents are busy for a while, and moving their hosts would add to that.
+    private static final long RESCUE_NANOS = SECONDS.toNanos(30);
     private static final long RETURN_NANOS = MINUTES.toNanos(10);
 
     /** Why hosts move. */
@@ -87,6 +89,9 @@ public final class HostMoves {
 
     /** A leader in another region adds to every message's time, so that is only for one that does not keep up. */
     Batch shed() {
+        if (survey.depots().values().stream().anyMatch(depot -> depot.darkenedAge() < RESCUE_NANOS)) {
+            return Batch.NONE;
+        }
         List<Integer> calm = topology.depots().stream().filter(this::calm).toList();
         for (int source : topology.depots()) {
             if (calm.isEmpty() || !survey.knows(source) || survey.depot(source).hotReports() < HOT_REPORTS) {

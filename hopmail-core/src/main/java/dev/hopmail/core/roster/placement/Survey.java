@@ -69,7 +69,8 @@ public record Survey(
      * @param work in proportion to its hosts' over the last minute or so, or as it was before an outage
      * @param hotReports those in a row in which its leader was very busy
      * @param hotAge counted from its first report at the earliest
-     * @param outageAge since a quarter of its hosts were last missing
+     * @param darkenedAge since a quarter of its hosts last went missing
+     * @param outageAge since they were last missing
      * @param stuckAge since a host last failed to move there
      */
     public record Depot(
@@ -80,6 +81,7 @@ public record Survey(
             int hotReports,
             long hotAge,
             long behindAge,
+            long darkenedAge,
             long outageAge,
             long stuckAge) {}
 

@@ -60,6 +60,9 @@ public final class Surveyor {
         Long behindAt;
 
         @Nullable
+        Long darkenedAt;
+
+        @Nullable
         Long outageAt;
 
         @Nullable
@@ -118,6 +121,7 @@ public final class Surveyor {
         // A leader's first report has no hosts, and moving ones are left out.
         boolean whole = 4 * report.hosts().size() >= 3 * districtSize;
         depot.shortReports = whole || depot.outdated > 0 ? 0 : depot.shortReports + 1;
+        depot.darkenedAt = depot.shortReports == 2 ? now : depot.darkenedAt;
         depot.outageAt = depot.shortReports > 2 ? now : depot.outageAt;
         depot.outdated = Math.max(0, depot.outdated - 1);
         long work = 0;
@@ -216,6 +220,7 @@ public final class Surveyor {
                 depot.hotReports,
                 age(depot.hotAt),
                 age(depot.behindAt),
+                age(depot.darkenedAt),
                 age(depot.outageAt),
                 age(depot.stuckAt));
     }

@@ -61,7 +61,16 @@ final class PlacementPlannerTest {
         depots.put(
                 depot,
                 new Survey.Depot(
-                        true, busy, false, 1_000, hotReports, LONG_AGO, Survey.NEVER, outageAge, Survey.NEVER));
+                        true,
+                        busy,
+                        false,
+                        1_000,
+                        hotReports,
+                        LONG_AGO,
+                        Survey.NEVER,
+                        outageAge,
+                        outageAge,
+                        Survey.NEVER));
     }
 
     private Survey survey() {
@@ -218,6 +227,18 @@ final class PlacementPlannerTest {
         GRID.depots().stream()
                 .filter(depot -> GRID.regionOf(depot).equals("region-4"))
                 .forEach(depot -> report(depot, 5, LONG_AGO));
+        assertThat(plan().hosts().moves()).isNotEmpty();
+    }
+
+    @Test
+    void noHostIsShedWhileADarkDistrictsAgentsAreBeingRescued() {
+        int hot = GRID.depots().getFirst();
+        GRID.district(hot).forEach(host -> hostWork.put(host.name(), 40L));
+        report(hot, 95, Survey.NEVER);
+        report(GRID.depots().getLast(), 5, 0);
+        assertThat(plan().hosts().moves()).isEmpty();
+
+        report(GRID.depots().getLast(), 5, MINUTES.toNanos(1));
         assertThat(plan().hosts().moves()).isNotEmpty();
     }
 }

@@ -57,7 +57,9 @@ public final class WorkReports {
             moving = topology.movingHosts();
             districtSize = topology.district(context.group()).size();
             eager = INTERVALS_AFTER_A_MOVE;
-        } else if (behind || work.busy() >= DistrictFrame.Work.CALM) {
+        } else if (behind
+                || work.busy() >= DistrictFrame.Work.CALM
+                || 4 * work.hosts().size() < 3 * districtSize) {
             // Also the next, which may say that this has ended.
             eager = Math.max(eager, 2);
         }
