@@ -36,6 +36,9 @@ Most of the members moved to give a depot a leader in its own region again, or a
 | 21 servers, two stopped a third of the time | 20.1 | 92.5 | 22.1 |
 | 21 servers, two stopped 70% of the time | 20.1 | 88.7 | 22.7 |
 | 200 servers, twenty stopped a third of the time | 20.2 | 100.0 | 22.3 |
+| 200 servers, twenty stopped 70% of the time | 20.2 | 98.2 | 22.2 |
+
+On 21 uneven servers under steady load, nothing moved from the 200th second to the 300th. Over a whole hour the map **changed five times**, so that goal is not met.
 
 On real processes, `lead-is-given-to-member-that-cannot-win` passed five runs of five on four crowded cores, with no election in any.
 

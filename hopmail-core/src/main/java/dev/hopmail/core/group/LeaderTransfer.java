@@ -117,7 +117,12 @@ final class LeaderTransfer {
                 service.hostsHeard(),
                 context.env().nanos());
         outclassed = !relief.isEmpty();
-        tenure.countFit(members().getFirst(), gauge.strict(), service.hostsHeard());
+        tenure.countFit(
+                members().getFirst(),
+                context.server(),
+                gauge.strict(),
+                service.hostsHeard(),
+                context.env().nanos());
         String leader = log.leader();
         if (context.leading() && leaveIfUnreachable()) {
             return;

@@ -82,10 +82,14 @@ final class Tenure {
     }
 
     /** Called once an interval, after {@link #relief}. A follower counts too, so that as a new leader it knows its heirs. */
-    void countFit(String first, Slowness own, int ownHosts) {
+    void countFit(String first, String self, Slowness own, int ownHosts, long now) {
         if (!first.equals(lastFirst)) {
             // The roster has chosen it, perhaps because of the backlog.
             fitFor.computeIfPresent(first, (_, count) -> count >= RETURN_PATIENCE ? BEHIND_PATIENCE : count);
+            if (lastFirst.equals(self) && !hasLeft) {
+                // The roster found it slow, so a stall when it leads again is a relapse.
+                leftForSlowness("", now);
+            }
             lastFirst = first;
         }
         intervalsInOffice = Math.min(intervalsInOffice + 1, LEAST_TENURE);
