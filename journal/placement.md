@@ -39,6 +39,7 @@ Most of the members moved to give a depot a leader in its own region again, or a
 | 200 servers, twenty stopped 70% of the time | 20.2 | 98.2 | 22.2 |
 
 On 21 uneven servers under steady load, nothing moved from the 200th second to the 300th. Over a whole hour the map **changed five times**, so that goal is not met.
+In a second, shorter run, a starved server had a few good seconds and was made heir to two depots. A server must now be quick over a minute too. The hour has not been run since.
 
 On real processes, `lead-is-given-to-member-that-cannot-win` passed five runs of five on four crowded cores, with no election in any.
 

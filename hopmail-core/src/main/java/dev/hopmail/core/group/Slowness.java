@@ -23,6 +23,10 @@ public record Slowness(long lineNanos, long stallNanos, long diskNanos, long hos
         return against(other, lineDiscount) > 2 * other.against(other, lineDiscount) + GROSS_NANOS;
     }
 
+    boolean stallsBeside(Slowness other) {
+        return stallNanos > 2 * other.stallNanos + WEAK_MARGIN_NANOS;
+    }
+
     boolean stallsGrosslyBeside(Slowness other) {
         return stallNanos >= 4 * other.stallNanos + GROSS_NANOS;
     }

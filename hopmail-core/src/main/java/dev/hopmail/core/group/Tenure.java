@@ -77,7 +77,10 @@ final class Tenure {
         // Stalls have taken a second to show, and each further interval puts all its mail into the tail.
         boolean stalls = better.stream().anyMatch(member -> own.stallsGrosslyBeside(strict(member)));
         int weight = stalls ? 4 * SLOW_WEIGHT : SLOW_WEIGHT;
-        slowScore = Math.clamp(slowScore + (better.isEmpty() ? -1L : weight), 0, SLOW_SCORE);
+        // Lesser stalls count too, since gross ones begin as such. Alone they end nothing.
+        boolean slow =
+                !better.isEmpty() || reports.keySet().stream().anyMatch(member -> own.stallsBeside(strict(member)));
+        slowScore = Math.clamp(slowScore + (slow ? weight : -1L), 0, SLOW_SCORE);
         return slowScore == SLOW_SCORE ? better : List.of();
     }
 

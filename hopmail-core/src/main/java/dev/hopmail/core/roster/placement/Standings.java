@@ -165,8 +165,12 @@ final class Standings {
         return nanos > Math.max(2 * median, median + SLOW_MARGIN_NANOS);
     }
 
+    private static boolean near(long nanos, long median) {
+        return nanos <= Math.max(median * 3 / 2, median + SOUND_MARGIN_NANOS);
+    }
+
     private boolean quick(Survey.Server server) {
-        return server.highNanos() <= Math.max(medianNanos * 3 / 2, medianNanos + SOUND_MARGIN_NANOS);
+        return near(server.highNanos(), medianNanos);
     }
 
     boolean weak(String name) {
@@ -174,7 +178,10 @@ final class Standings {
     }
 
     boolean sound(String name) {
-        return looksSound(name) && !resting(name);
+        // Among many servers, some slow one always has a few good seconds.
+        return looksSound(name)
+                && !resting(name)
+                && (!large || near(server(name).lastingNanos(), medianLastingNanos));
     }
 
     private boolean looksSound(String name) {
