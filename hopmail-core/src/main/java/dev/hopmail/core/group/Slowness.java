@@ -19,8 +19,10 @@ public record Slowness(long lineNanos, long stallNanos, long diskNanos, long hos
                 > 2 * (other.lineNanos + other.stallNanos + other.diskNanos) + WEAK_MARGIN_NANOS;
     }
 
+    /** Where lines are quiet, a stall of half the margin is clear enough. */
     boolean grosslyBehind(Slowness other, int lineDiscount) {
-        return against(other, lineDiscount) > 2 * other.against(other, lineDiscount) + GROSS_NANOS;
+        return against(other, lineDiscount) > 2 * other.against(other, lineDiscount) + GROSS_NANOS
+                || (lineDiscount == 1 && stallNanos > 4 * other.stallNanos + GROSS_NANOS / 2);
     }
 
     boolean stallsBeside(Slowness other) {
