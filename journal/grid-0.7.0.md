@@ -42,7 +42,9 @@ A server spent 159 µs and 4.06 segments on a message.
 1. **The planner does not see a slow processor.** It measures stalls and lines. Server-181 had neither, but needed about twice the CPU for its work, with a quarter of a core withheld. Depot 104 was moved there and overloaded, left in the blackout,
    was handed back, and fell 24 s behind. That probably set the last window's tail. The planner shed hosts, where the leader should have moved.
 2. **Slowness comes and goes,** so the planner made about 150 moves in five minutes, and one depot's heir changed three times in a minute. Each ten seconds' slow messages came from other servers.
-3. **2,193 hosts were declared down although they ran.** They came in bursts from single depots, several of whose servers had just turned slow. Few if any of their agents moved.
+3. **2,193 hosts were declared down although they ran.** The first guess was stalled leaders. But each burst followed a move of the leader's own member by a fraction of a second: hosts hung up on a server
+   as soon as the map dropped it from their depot. They now stay until another server leads (`MembershipScenariosTest.hostsStayWithALeaderWhoseServerIsLeavingUntilAnotherLeads`). The grid has not run since.
+   Such a leader now goes on while its successor is copied, where a follower used to take over by accident. In that test one reply still waits 306 ms, since a tiny depot is copied before its hosts have heard of the new server.
 4. **The mesh is the larger half of a leader's packets:** 14,900 segments a second with servers, a fifth of them bare, against 12,500 with hosts. That count includes logs. The tunnel took 1.25 cores, and the server 0.84.
 5. **A tenth of all mail took a second leg,** against 2% in the twentieth. With 140 depots, a depot less often has a fresh hint for a receiver.
 6. **The cold start left a depot 30 s behind,** and the warm-up's first 45 s had a p99 of seconds. The planner does not act that early.

@@ -259,10 +259,11 @@ final class DepotLinks {
         return district != null && line.depot != district.depot() && line.depot == servedBy;
     }
 
+    /** A leader whose server is leaving the depot serves the host until another does. */
     private boolean isWanted(Line line) {
         return district != null
                 && line.depot == district.depot()
-                && district.members().contains(line.server);
+                && (district.members().contains(line.server) || (uplink != null && uplink.equals(line.link)));
     }
 
     private void dropUnwanted() {

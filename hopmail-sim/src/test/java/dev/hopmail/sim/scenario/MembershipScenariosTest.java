@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.core.call.Counter;
 import dev.hopmail.core.client.ClientNode;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.log.Landmark;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
@@ -58,6 +59,30 @@ class MembershipScenariosTest {
         agents.forEach(agent -> assertThat(rig.diary(agent)).isEqualTo(mail));
         assertThat(rig.count(Counter.HOSTS_FAILED)).isZero();
         assertThat(longest.get()).as("the longest wait for a reply").isLessThan(World.SECOND);
+    }
+
+    /** A member that has left takes its counters along, so this looks at what leaders announce. */
+    @Test
+    void hostsStayWithALeaderWhoseServerIsLeavingUntilAnotherLeads() {
+        List<String> agents = List.of("host-1", "host-3", "host-5");
+        agents.forEach(host -> rig.create(host, host));
+        rig.runSeconds(3);
+        List<String> down = new ArrayList<>();
+        rig.network.tap((_, _, frame, _) -> {
+            if (frame instanceof GroupFrame.Leading word) {
+                down.addAll(word.hostsDown());
+            }
+            return true;
+        });
+        int depot = rig.depotOf("host-1");
+        SimServer leader = rig.leaderOf(depot);
+
+        rig.cluster.administrator().replace(leader, () -> {});
+        for (int i = 0; leader.members().containsKey(depot) || i < 100; i++) {
+            rig.await(rig.sender.ask("host-1", "m" + i));
+        }
+
+        assertThat(down).isEmpty();
     }
 
     @Test
