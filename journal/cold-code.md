@@ -44,6 +44,22 @@ The last row bounds what any schedule for that compiler can gain: about 60% of t
 It would only move the compiler's work before the first message. After a power cut every server is cold, and mail would wait for the rehearsal too.
 A single server that returns already runs a follower's code under load before it is given a lead.
 
+## Beside 0.6.0
+
+These ran alternately, each on six cores beside four other workloads. The later build is `9fe41dc0`, which has all of 0.7.0's changes until then.
+
+| | 0.6.0 | Now | Goal |
+|---|---|---|---|
+| `cold-start`: thousands a second in the first 10 s | 38, 35, 47 | 40, 45, 41 | |
+| In the last 10 s, which end after 40 | 103, 118, 119 | 91, 98, 94 | |
+| The first, of the last | 37, 30, 39% | 44, 46, 44% | 70% |
+| `power-cut-quarter`: recovery, s | 20.6, 16.4, 17.1 | 17.1, 13.8, 13.9 | 8 |
+| `leader-kill`: recovery, ms | 1,703, 1,765, 648 | 1,577, 603, 759 | 1,000 |
+| Its longest wait, ms | 3,535, 985, 810 | 896, 749, 782 | 2,000 |
+
+**The rate under overload after 30 s is a sixth lower than 0.6.0's,** so most of the better share is no gain. The cause was not traced. Later optimising may be part of it, though the two runs above showed no such price.
+`leader-kill` was sized as 80% of the 70,000 a second of the earlier rounds. In this one the cores carried more, so it was about 60%. A kill at a true 80% has not been measured.
+
 ## A power cut on 32 cores
 
 `power-cut.toml` ran alternately with 0.6.0, with the cut after 18 s of load. With cores to spare, the compilers' schedule changes nothing.

@@ -30,6 +30,21 @@ The others are from `EvacuationTest`.
 | Others' p99, while 3,000 idle agents are rescued | 136 | 50 | The gentle window |
 | Until 25,000 idle agents have run, on quick processors | 380 | 520 | Its price |
 
+## On real processes
+
+`experiments/recovery/dark-region.toml` ran alternately with 0.6.0, on six cores beside four other workloads. The later build is `9fe41dc0`, which has all of 0.7.0's changes until then.
+A blackout probes every agent, so all have work. The last two rows cut the region off instead, which sends no probes.
+
+| ms | 0.6.0 | Now | Goal |
+|---|---|---|---|
+| Blackout: recovery | 7,512, 5,861, 6,103 | 6,455, 5,698, 6,447 | |
+| Bystanders' p99.9 | 1,350, 1,007, 766 | 684, 428, 665 | 500 |
+| Cut off: the longest wait | 6,091, 5,698, 5,607 | **9,626**, 4,182, 4,452 | 4,000 |
+| Bystanders' p99.9 | 961, 695, 972 | 779, 509, 595 | 500 |
+
+**The goals are missed.** The run of 9.6 s was not traced, since its logs were not kept. Of 4 s, noticing the outage takes 2.4. In a profile on four cores the rest was short of CPU,
+with [compilers](cold-code.md) taking two fifths of the servers' share, while the dark district's leader used under a quarter of a core.
+
 ## What did not help, or was left
 
 - A shorter queue for agents with work, of 1.25 times the path's delay and 40 ms, changed no simulated figure by more than 3%. The least window of 256 moves is what fills the queues.
@@ -54,3 +69,13 @@ In the simulator, 150 hosts were killed and started again on three servers (`Cro
 | 120 | No message in 60 s | 15.5 |
 
 Below the cliff the old way was quicker. The cause was not traced. A queue that stays over 10 s still wastes handshakes, and takes about 20,000 of them at one server.
+
+`crowd-start.toml` and `crowd-return.toml` ran at a quarter of their size and shortened, with 1,000 hosts on four cores. These are single runs, and the five checks held in each.
+
+| | Goodput while the backlog grew, of the best | While it drained | Caught up after |
+|---|---|---|---|
+| A cold start, before this change | 43% for 4 s | 88% | 16 s |
+| All hosts are killed for 2 s, before it | 13% | 86% | 25 s |
+| The same, after it and other changes | 20% | 97% | The longest wait fell from 23 s to 16 |
+
+So nothing collapses, but **70% is missed** while the handshakes last, which take most of the cores for several seconds. Fewer handshakes for each host would shorten that. The full size has not been run.
