@@ -62,3 +62,20 @@ half the segments, and a p99.9 of 100 ms. A leader's thread takes 45 µs a messa
 ## Wrong guess
 
 That the tick of 2 ms would give the 12% that it gave with 167 hosts a server. At 250 it gave 2%, which is noise.
+
+## What waited that should not have
+
+A second reader tested the promise that hops never wait, in the simulator, with a budget of 250 ms. The first test had moved small agents, once each.
+
+| Case | No gaps | With gaps | Cause | Now |
+|---|---|---|---|---|
+| An agent of 16 MiB moves | 87 ms | 451 ms | The answers to its pieces waited, and their window takes 10 ms for a queue | Only the last answer may wait |
+| One agent moves 11 times | 238 ms | 466 ms | At its chain's limit it needs its home's answer, and both the report and the answer waited | Neither waits. That gave 298 ms |
+| The same | 238 ms | 298 ms | Batches were a sixth of any gap | They are at most 3.2 ms apart, as under the default budget |
+
+Both cases now take less than a quarter longer than with no gaps. Each report may cost two more packets, which was not measured on real servers.
+
+Hosts and servers of 0.6.0 hold every frame for the time that they are told, and were told at most 8 ms. They would have held commands for 29 ms. So there is no cadence below level 8.
+
+Budgets of up to 10 s lost nothing in the simulator, but it does not model the pace of reads, which would have been 0.4 s. Past 250 ms a letter's round trip can also pass the
+300 ms that a channel's window takes for a queue. Such budgets are refused.

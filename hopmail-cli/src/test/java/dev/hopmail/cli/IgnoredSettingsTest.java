@@ -104,6 +104,12 @@ class IgnoredSettingsTest {
     }
 
     @Test
+    void aBudgetForGatheringThatWindowsWouldTakeForAQueueIsRefused() {
+        assertThat(refusal("server", "server-0", "--tuning", "gatherMillis=251"))
+                .contains("gatherMillis must be at most 250");
+    }
+
+    @Test
     void aHostWithSeedsStillReadsItsClusterFilesConnectors() throws IOException {
         Path toml = Files.writeString(
                 folder.resolve("machines.toml"),

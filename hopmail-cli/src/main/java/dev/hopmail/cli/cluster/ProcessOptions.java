@@ -107,6 +107,10 @@ final class ProcessOptions {
             if (value == 0 && NEVER_ZERO.contains(key)) {
                 throw new IllegalArgumentException("--tuning " + key + " must be at least 1; 0 does not turn it off");
             }
+            if (key.equals("gatherMillis") && value > Tuning.MOST_GATHER_MILLIS) {
+                throw new IllegalArgumentException(
+                        "--tuning gatherMillis must be at most " + Tuning.MOST_GATHER_MILLIS + ", not " + value);
+            }
         });
         try {
             Object[] values = new Object[parts.length];

@@ -62,6 +62,7 @@ public final class ServerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        Tuning tuning = process.tuning();
         ClusterFolder folder = process.folder.folder();
         ClusterMap seed = folder.map();
         ClusterMap.Server self = new Topology(seed).server(process.name);
@@ -78,7 +79,6 @@ public final class ServerCommand implements Callable<Integer> {
             // Before it joins its groups, which would otherwise see it come and go.
             Addresses.parse(http);
         }
-        Tuning tuning = process.tuning();
         Network network = process.network(Identity.Role.SERVER);
         Observer observer = network.hooks().observer(trace);
         // There is no orderly shutdown: all that was acknowledged is synced, and one way to stop is one way to test.

@@ -15,6 +15,9 @@ public final class Gathering {
     private static final double TRUNK_SHARE = 1 - DELIVERY_SHARE - TIMER_SHARE;
 
     private static final int BATCHES_IN_A_GAP = 6;
+    /** What the default budget comes to. Commands, hops and pings wait for batches too, so a larger budget must not add to it. */
+    private static final long MOST_BATCH_NANOS = 3_200_000;
+
     private static final long REVIEW_NANOS = 200_000_000;
     /** A busy leader's bursts are about this far apart anyway. */
     private static final long LEAST_GAP_NANOS = 2_000_000;
@@ -76,7 +79,7 @@ public final class Gathering {
 
     /** The least time between batches that is small beside those gaps. */
     long batchNanos() {
-        return uplinks.gapNanos / BATCHES_IN_A_GAP;
+        return Math.min(uplinks.gapNanos / BATCHES_IN_A_GAP, MOST_BATCH_NANOS);
     }
 
     boolean reviewDue(long now) {

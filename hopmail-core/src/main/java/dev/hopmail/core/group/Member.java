@@ -27,6 +27,7 @@ import dev.hopmail.core.log.StateMachine;
 import dev.hopmail.core.log.Testimony;
 import dev.hopmail.core.node.BytePool;
 import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.FrameBytes;
 import dev.hopmail.core.node.Identity;
@@ -205,7 +206,8 @@ public final class Member<R> implements Node, GroupContext<R> {
                     .filter(member -> !member.equals(server))
                     .forEach(member -> greetings.greet(member, peers.linkTo(peers.peer(member, group))));
         }
-        if (gathering.reviewDue(env.nanos())) {
+        // The release before would hold every frame for a gap that it was told of, commands and hops too.
+        if (gathering.reviewDue(env.nanos()) && env.levels().has(Feature.CADENCE)) {
             gathering.review(
                     env.nanos(),
                     topology.district(group).size(),

@@ -29,6 +29,9 @@ public enum Feature {
     /** Servers report their delays to the roster, which places leaders by them. */
     PLANNED_LEADERS(8),
 
+    /** A busy leader tells hosts and other groups how far apart to keep their packets of mail. */
+    CADENCE(8),
+
     /** A group grants credit to the groups that send to it. */
     RECEIVER_CREDIT(8),
 

@@ -31,6 +31,9 @@ public record Tuning(
     public static final Tuning DEFAULT =
             new Tuning(120_000, 20_000, 1_000, 2, 1_500, 30_000, 128 << 10, 1_000, 10_000, 32, 80, 3_000);
 
+    /** With more, a channel's window would take the gaps for a queue. */
+    public static final int MOST_GATHER_MILLIS = 250;
+
     public Tuning withGathering(int millis, int packets) {
         return new Tuning(
                 pointerTtlMillis,

@@ -66,9 +66,10 @@ public sealed interface ParcelFrame extends Frame {
     /** The target has committed all before that place. At the end, the parcel has landed. */
     @Tag(51)
     record Have(long number, Position next) implements ParcelFrame, Control {
+        /** The next pieces wait for any but the last, and their window would take the wait for a queue. */
         @Override
         public boolean gathers() {
-            return true;
+            return next.isEnd();
         }
     }
 }

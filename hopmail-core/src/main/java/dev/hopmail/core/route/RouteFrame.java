@@ -100,14 +100,9 @@ public sealed interface RouteFrame extends Frame
         }
     }
 
-    /** Tells a home where an agent is. */
+    /** Tells a home where an agent is. It waits for no packet, since that agent's next hop may be waiting for the answer. */
     @Tag(44)
     record Report(String agent, Location location) implements RouteFrame {
-        @Override
-        public boolean gathers() {
-            return true;
-        }
-
         @Override
         public long orderKey() {
             return agent.hashCode();
@@ -150,7 +145,7 @@ public sealed interface RouteFrame extends Frame
     record Recorded(String agent, long incarnation) implements RouteFrame {
         @Override
         public boolean gathers() {
-            return true;
+            return incarnation == RETIRED;
         }
 
         @Override

@@ -3,11 +3,17 @@ package dev.hopmail.sim.overload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.node.Tuning;
+import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.fault.RollingUpgrade;
 import dev.hopmail.sim.world.Capacity;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Mail waits to share packets only under load and within the budget, and nothing else waits with it. */
@@ -22,6 +28,7 @@ final class GatheringTest {
     private static final class Run {
         final Fleet fleet;
         final Team all;
+        final ClientNode client;
 
         Run(int budgetMillis, int rateEach) {
             fleet = new Fleet(
@@ -36,6 +43,8 @@ final class GatheringTest {
             all.rate(0, DEPOTS * rateEach).rate(5, 0);
             fleet.start();
             fleet.runTo(2);
+            client = fleet.cluster.connect(fleet.cluster.addClientMachine(), Duration.ofMinutes(1));
+            fleet.world.await(client.status(), World.SECOND);
         }
 
         double packetsForEachMessage() {
@@ -43,6 +52,12 @@ final class GatheringTest {
             long applied = fleet.traffic.applied();
             fleet.runTo(5);
             return (double) (fleet.cluster.network().packets() - packets) / (fleet.traffic.applied() - applied);
+        }
+
+        long moveMillis(String agent, int host) {
+            long start = fleet.now();
+            fleet.world.await(client.move(agent, fleet.hosts.get(host)), 2 * World.SECOND);
+            return (fleet.now() - start) / World.MILLI;
         }
 
         double p99() {
@@ -70,16 +85,62 @@ final class GatheringTest {
         assertThat(slowestMoveMillis(new Run(250, BUSY))).isLessThan(slowestMoveMillis(new Run(0, BUSY)) + 40);
     }
 
+    /** It reaches its chain's limit again and again, and may then leave only once its home has answered. */
+    @Test
+    void anAgentThatKeepsHoppingDoesNotWait() {
+        assertThat(journeyMillis(new Run(250, BUSY))).isLessThan(journeyMillis(new Run(0, BUSY)) * 5 / 4);
+    }
+
+    @Test
+    void aLargeAgentsPiecesDoNotWait() {
+        assertThat(heavyMoveMillis(new Run(250, BUSY))).isLessThan(heavyMoveMillis(new Run(0, BUSY)) * 5 / 4);
+    }
+
+    /** Its hosts and servers would hold every frame for that long, commands and hops too. */
+    @Test
+    void theReleaseBeforeIsToldOfNoGap() {
+        Fleet fleet = new Fleet(
+                3,
+                1,
+                8,
+                4,
+                Capacity.UNLIMITED,
+                SimServer.AMPLE_MEMORY,
+                Tuning.DEFAULT.withGathering(80, 10),
+                cluster -> cluster.machines().forEach(machine -> machine.install(RollingUpgrade.PREVIOUS)));
+        fleet.team("all", 32, fleet.hosts).rate(0, 1_000).rate(3, 0);
+        Set<Long> told = new HashSet<>();
+        fleet.cluster.network().onHandled((_, _, frame) -> {
+            if (frame instanceof DepotFrame.Pulse pulse) {
+                told.add(pulse.gatherNanos());
+            } else if (frame instanceof GroupFrame.Leading leading) {
+                told.add(leading.gatherNanos());
+            }
+        });
+        fleet.start();
+        new FlowChecks(fleet).drainsBy(5);
+
+        assertThat(told).containsExactly(0L);
+    }
+
     private static long slowestMoveMillis(Run run) {
-        Fleet fleet = run.fleet;
-        ClientNode client = fleet.cluster.connect(fleet.cluster.addClientMachine(), Duration.ofMinutes(1));
-        fleet.world.await(client.status(), World.SECOND);
-        long slowest = 0;
-        for (int i = 0; i < 10; i++) {
-            long start = fleet.now();
-            fleet.world.await(client.move(run.all.agent(i), fleet.hosts.get(fleet.hosts.size() - 1 - i)), World.SECOND);
-            slowest = Math.max(slowest, fleet.now() - start);
-        }
-        return slowest / World.MILLI;
+        return IntStream.range(0, 10)
+                .mapToLong(i -> run.moveMillis(run.all.agent(i), DEPOTS * HOSTS_EACH - 1 - i))
+                .max()
+                .orElseThrow();
+    }
+
+    private static long journeyMillis(Run run) {
+        return IntStream.range(1, DEPOTS)
+                .mapToLong(depot -> run.moveMillis(run.all.agent(0), depot * HOSTS_EACH))
+                .sum();
+    }
+
+    private static long heavyMoveMillis(Run run) {
+        Team heavy = run.fleet.team("heavy", 1, run.fleet.hosts);
+        heavy.stateBytes = 16 << 20;
+        run.fleet.create(heavy, World.SECOND);
+        run.fleet.runTo(3);
+        return run.moveMillis(heavy.agent(0), HOSTS_EACH);
     }
 }

@@ -17,6 +17,7 @@ final class Talker implements Agent {
     static final String TYPE = "Talker";
 
     private static final StateKey<byte[]> PLAN = StateKey.bytes("p");
+    private static final StateKey<byte[]> BALLAST = StateKey.bytes("b");
     private static final int SENDS_PER_TURN = 16;
 
     /** When its next message falls due, and how many it has sent. */
@@ -44,6 +45,9 @@ final class Talker implements Agent {
         if (turn.get(PLAN).isEmpty()) {
             Team team = fleet.teamOf(turn.self());
             new Plan(team.dueAfter(0, dice), 0).save(turn);
+            if (team.stateBytes > 0) {
+                turn.set(BALLAST, new byte[team.stateBytes]);
+            }
             catchUp(turn, team);
             planHop(turn, team);
         }

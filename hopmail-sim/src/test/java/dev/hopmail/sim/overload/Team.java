@@ -22,6 +22,7 @@ final class Team {
     long hopNanos;
     long workNanos;
     int payloadBytes = 100;
+    int stateBytes;
 
     private final NavigableMap<Long, Double> rates = new TreeMap<>(Map.of(0L, 0.0));
 
