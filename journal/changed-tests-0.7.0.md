@@ -75,3 +75,12 @@ These were read by someone who had not changed them.
 
 Two scripts were then changed by that reader, and nobody else has checked them. `salvage-misses-fork-without-election` now admits its host when the restore says that it is held.
 `drill-spares-the-cluster-in-use` had forced a take-over past frozen servers and expected them to serve on, which they no longer do. It now has that take-over refused, and makes a real drill.
+
+## Credit and the cadence
+
+These were read by someone who had not changed them.
+
+| Test | Verdict | What passes that did not |
+|---|---|---|
+| `GatheringTest`, for `SlowServerTest.framesGatherOnlyWhileABusyServersRoundTripsVary` | Rightly replaced, but it had holes | A wait on a calm line under load, and of up to 80 ms in place of 8, both by design. It moved only small agents, once each, and so missed [two waits](cadence.md#what-waited-that-should-not-have). It now has those cases |
+| `SlowerPathTest.anOverloadThatFollowsGoesBackToItsSource` | Stricter on the backlog's size, and **weaker** below 1,000 messages | A backlog that grows but stays under 1,000, which is a seventh of a second's mail. A backlog of 10,000 or more that shrinks no longer passes |
