@@ -402,7 +402,10 @@ public final class OutboxSender {
     /** The mail was not saved, and nobody has kept it. */
     private void goBack(Transmission transmission, Body.Response response) {
         boolean wasSent = transmission.unansweredLetters > 0;
-        if (response.place().incarnation() != 0) {
+        long named = response.place().incarnation();
+        // A home and a depot that cannot reach each other would each send it to the other, again and again.
+        boolean triedThere = named != 0 && named <= transmission.vacated;
+        if (named != 0) {
             transmission.vacated = 0;
         } else if (response.verdict() == Body.Verdict.MOVED) {
             transmission.vacated = Math.max(transmission.vacated, transmission.place.incarnation());
@@ -415,7 +418,7 @@ public final class OutboxSender {
             case MOVED ->
                 wasSent
                         && next < transmission.queue.size()
-                        && channelFor(transmission, next).group == transmission.sentTo;
+                        && (channelFor(transmission, next).group == transmission.sentTo || triedThere);
             default -> true;
         };
         if (refused && next < transmission.queue.size()) {
