@@ -84,3 +84,24 @@ These were read by someone who had not changed them.
 |---|---|---|
 | `GatheringTest`, for `SlowServerTest.framesGatherOnlyWhileABusyServersRoundTripsVary` | Rightly replaced, but it had holes | A wait on a calm line under load, and of up to 80 ms in place of 8, both by design. It moved only small agents, once each, and so missed [two waits](cadence.md#what-waited-that-should-not-have). It now has those cases |
 | `SlowerPathTest.anOverloadThatFollowsGoesBackToItsSource` | Stricter on the backlog's size, and **weaker** below 1,000 messages | A backlog that grows but stays under 1,000, which is a seventh of a second's mail. A backlog of 10,000 or more that shrinks no longer passes |
+
+## Holds, and the last changes to sources and bridges
+
+A model that wrote none of these changes read their diffs.
+
+| Test | Verdict | What passes that did not |
+|---|---|---|
+| `SourceReceiptsTest.aRecordThatWasGivenUpIsNeverADuplicate` | Stricter | An acknowledgment of a saved record between merged holes, which is the fix. The 6 that were given up must now be `number-reused` |
+| `aRestartIsNoticed…` and `aCounterAndAClock…`, now declared | Stricter | Nothing. Undeclared, they could not fail |
+| `KafkaClientsTest`, `MqttProgressTest` | Stricter | Nothing. Each demands the new refusal, and then all that it did before |
+| `upgraded-bridges-lose-their-progress`, `bridge-upgraded-after-finalising-reports-a-gap` | As strict on data, **weaker** on serving, by design | A new bridge that refuses to start without `--source-prefix`. Only the two unit tests above see that refusal |
+| The simulator's `Deadlines` | Stricter | Nothing. While no clock was set it allows 2 ms, where it allowed 250 |
+| `try_restore`, `SimRestore.run`, `Disaster`, the record check's restore and three scripts that release the stop | As strict | A restored cluster that sends no command until the release, by design. The locks are still judged with no stop to hide them |
+| `full-disks-miss-the-switch`, `ProcessesTest` | Stricter | Nothing. The stop must be there |
+| `restore-killed-at-each-step` | As strict | Nothing. It releases a stop if there is one, so it does not show that each finished restore left one |
+| The simulator's `EffectsOnce` | **Weaker**, a little | A command that is given up for a hold which has been released, or which covers only other hosts. It reads the hold's device from the outcome's own text. `HoldsTest` has both cases as scenarios |
+| The record check's judge of effects, with E29 | **Weaker**, a little | The same, for a released hold or a resolved outcome: E29 checks that the cause existed at that device, but not when |
+| `hopmail verify` | As strict | Nothing. Its agents no longer share devices, so it does not try one agent's unknown outcome against another. The record check does |
+| `FrameQueueTest` | As strict | Nothing |
+
+That reader then made `restore-of-a-trial` release the stop after each of its restores, with no change to its verdict. Nobody else has checked that.
