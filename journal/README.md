@@ -164,4 +164,5 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Commands and values that declare what was guessed](declared-commands.md) |
 | | [Two wrong answers that the record check found](exact-gaps-and-deadlines.md) |
 | | [Holds](holds.md) |
+| | [Loopholes in holds](loopholes-in-holds.md) |
 | | [A hop that costs the same whatever waits](mailbox-tails.md) |

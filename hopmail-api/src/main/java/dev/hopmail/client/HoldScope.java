@@ -1,6 +1,7 @@
 package dev.hopmail.client;
 
 import dev.hopmail.api.Limits;
+import java.text.Normalizer;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -11,11 +12,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param region that of the host which would send the command
  * @param host the one that would send it
- * @param device its device's name, under any connector
+ * @param device its device's name, under any connector and in any spelling that {@link #fold} makes equal
  */
 public record HoldScope(String region, String host, String device) {
     /** An emergency stop. */
     public static final HoldScope EVERYTHING = new HoldScope("", "", "");
+
+    private static final int MINUS_SIGN = 0x2212;
 
     /** With null for each name that is not given. An empty one is refused, since it would widen the hold unawares. */
     public static HoldScope of(@Nullable String region, @Nullable String host, @Nullable String device) {
@@ -53,7 +56,24 @@ public record HoldScope(String region, String host, String device) {
     }
 
     public boolean coversDevice(String name) {
-        return device.isEmpty() || device.equals(name);
+        return device.isEmpty() || fold(device).equals(fold(name));
+    }
+
+    /**
+     * The form in which holds compare devices' names. It ignores case, spaces, invisible characters, the kind of dash and
+     * how an accent is encoded, since a name that was typed or pasted would otherwise protect nobody.
+     */
+    public static String fold(String name) {
+        StringBuilder folded = new StringBuilder();
+        Normalizer.normalize(name, Normalizer.Form.NFKC).codePoints().forEach(point -> {
+            int type = Character.getType(point);
+            if (type == Character.DASH_PUNCTUATION || point == MINUS_SIGN) {
+                folded.append('-');
+            } else if (type != Character.FORMAT && !Character.isSpaceChar(point)) {
+                folded.appendCodePoint(Character.toLowerCase(Character.toUpperCase(point)));
+            }
+        });
+        return folded.toString();
     }
 
     /** Its name for people, such as "device tie in region east". */

@@ -83,7 +83,9 @@ public final class HoldCommand {
                                 ? "It is in force: no attempt starts at what it covers."
                                 : "It is PENDING, so commands may still be sent. See: hopmail hold list");
                 explain(output, status);
-                if (status.attempts().isEmpty() && status.inForce()) {
+                if (status.attempts().isEmpty()
+                        && status.inForce()
+                        && status.depotsLacking().isEmpty()) {
                     output.line("No earlier attempt is under way.");
                 }
             });
@@ -155,7 +157,7 @@ public final class HoldCommand {
         }
         if (!status.depotsLacking().isEmpty()) {
             output.line(hold + " is not confirmed by these depots, and spreads to them by itself: "
-                    + numbers(status.depotsLacking()));
+                    + numbers(status.depotsLacking()) + ". They may know of more attempts that can still land.");
         }
         if (!status.rosterHasIt()) {
             output.line(hold + " is not confirmed by the roster, and cannot be released until it is.");

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
@@ -63,7 +64,7 @@ final class HoldCalls {
             requireHosts(topology, place.scope());
             HoldCalls call =
                     new HoldCalls(env, calls, place, standing -> HoldTally.isSettled(standing, calls.knownTopology()));
-            return call.run(wait.toNanos(), call::isPlaced).thenApply(HoldCalls::placed);
+            return call.run(TimeUnit.NANOSECONDS.convert(wait), call::isPlaced).thenApply(HoldCalls::placed);
         });
     }
 
@@ -88,6 +89,11 @@ final class HoldCalls {
     }
 
     private HoldStatus placed() {
+        // A depot may still have a hold that was released, or have forgotten its id, and is about to drop it.
+        HopmailException refusal = refusals.get(ClusterMap.ROSTER);
+        if (refusal != null && refusal.problem() == Problem.CONFLICT) {
+            throw refusal;
+        }
         return tally().statuses().stream()
                 .findFirst()
                 .orElseThrow(() -> failure("the hold may or may not be placed, and is not in force"));

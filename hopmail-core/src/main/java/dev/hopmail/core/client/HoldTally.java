@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Works out from the groups' answers where each hold is in force. Silence counts as lacking it. */
@@ -65,6 +66,11 @@ final class HoldTally {
         return holds.values().stream().map(this::statusOf).toList();
     }
 
+    private Stream<HoldStatus.OpenAttempt> covered(HoldScope scope, List<HoldStatus.OpenAttempt> attempts) {
+        return attempts.stream()
+                .filter(attempt -> scope.coversDevice(attempt.device()) && topology.mayCover(scope, attempt.host()));
+    }
+
     private HoldStatus statusOf(Hold hold) {
         HoldScope scope = hold.scope();
         Set<String> pending = new TreeSet<>();
@@ -81,8 +87,14 @@ final class HoldTally {
             }
             HoldAnswer.Standing standing = Objects.requireNonNull(answers.get(depot));
             waitedFor(standing, aged, topology).forEach(pending::add);
-            standing.attempts().stream()
-                    .filter(attempt -> scope.coversDevice(attempt.device()) && topology.mayCover(scope, attempt.host()))
+            covered(scope, standing.attempts()).forEach(attempts::add);
+        }
+        if (!lacking.isEmpty()) {
+            Set<String> listed =
+                    attempts.stream().map(HoldStatus.OpenAttempt::command).collect(Collectors.toSet());
+            answers.values().stream()
+                    .flatMap(standing -> covered(scope, standing.elsewhere()))
+                    .filter(attempt -> !listed.contains(attempt.command()))
                     .forEach(attempts::add);
         }
         return new HoldStatus(

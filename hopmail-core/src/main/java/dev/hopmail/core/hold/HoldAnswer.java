@@ -16,6 +16,7 @@ public sealed interface HoldAnswer extends Answer {
      *
      * @param waitMicros for each host that has not synced its holds: how long its lease may outlast a hold's commit
      * @param attempts those that one of these holds covers
+     * @param elsewhere the same for unknown outcomes of agents in other depots, which alone know if they can still land
      * @param mapVersion the newest that the group has heard of
      * @param depots those in use, by its map
      */
@@ -25,6 +26,7 @@ public sealed interface HoldAnswer extends Answer {
             List<Aged> holds,
             Map<String, Long> waitMicros,
             List<HoldStatus.OpenAttempt> attempts,
+            List<HoldStatus.OpenAttempt> elsewhere,
             long mapVersion,
             List<Integer> depots)
             implements HoldAnswer {}

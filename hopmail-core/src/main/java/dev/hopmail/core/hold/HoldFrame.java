@@ -28,7 +28,7 @@ public sealed interface HoldFrame extends Frame {
     @Since(8)
     record Changed() implements HoldFrame, Control {}
 
-    /** From a depot to the others, while the roster has not taken those holds. */
+    /** From a depot to the others, with each emergency stop, and the holds that the roster has not taken. */
     @Tag(203)
     @Since(8)
     record Spread(List<Hold> holds) implements HoldFrame {}

@@ -75,6 +75,9 @@ public sealed interface HoldRequest extends Request {
         Stream.of(hold.id(), hold.caller(), scope.region(), scope.host(), scope.device())
                 .filter(name -> !name.isEmpty())
                 .forEach(name -> Limits.checkText("a hold's device, host or region", name));
+        if (!scope.device().isEmpty() && HoldScope.fold(scope.device()).isEmpty()) {
+            throw new IllegalArgumentException("a device's name must not be blank");
+        }
         for (String text : List.of(hold.person(), hold.reason())) {
             if (text.isBlank()
                     || text.length() > Hold.TEXT_CHARS

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class HoldSet {
     private final Map<String, Hold> byId = new LinkedHashMap<>();
 
-    /** Those on any device are under the empty name. */
+    /** By folded name. Those on any device are under the empty one. */
     private final Map<String, List<Hold>> byDevice = new HashMap<>();
 
     private long digest;
@@ -37,7 +37,8 @@ public final class HoldSet {
         if (byId.putIfAbsent(hold.id(), hold) != null) {
             return false;
         }
-        byDevice.computeIfAbsent(hold.scope().device(), _ -> new ArrayList<>()).add(hold);
+        byDevice.computeIfAbsent(HoldScope.fold(hold.scope().device()), _ -> new ArrayList<>())
+                .add(hold);
         digest += digestOf(hold);
         footprint += footprintOf(hold);
         return true;
@@ -47,7 +48,8 @@ public final class HoldSet {
         Hold hold = byId.remove(id);
         if (hold != null) {
             byDevice.computeIfPresent(
-                    hold.scope().device(), (_, holds) -> holds.remove(hold) && holds.isEmpty() ? null : holds);
+                    HoldScope.fold(hold.scope().device()),
+                    (_, holds) -> holds.remove(hold) && holds.isEmpty() ? null : holds);
             digest -= digestOf(hold);
             footprint -= footprintOf(hold);
         }
@@ -79,7 +81,8 @@ public final class HoldSet {
     /** Those that cover a device of that name at some host, the narrowest first. */
     public Stream<Hold> on(String device) {
         return Stream.concat(
-                byDevice.getOrDefault(device, List.of()).stream(), byDevice.getOrDefault("", List.of()).stream());
+                byDevice.getOrDefault(HoldScope.fold(device), List.of()).stream(),
+                byDevice.getOrDefault("", List.of()).stream());
     }
 
     /** Those that cover some command of that host. */

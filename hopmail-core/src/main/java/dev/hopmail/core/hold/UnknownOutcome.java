@@ -11,7 +11,7 @@ import dev.hopmail.core.store.Footprint;
 public record UnknownOutcome(String id, String agent, long number, String host, String connector, String device) {
     /** Whether a command for a device of the same name, with that host and connector, is for this very device. */
     public boolean sharesDeviceWith(String otherHost, String otherConnector) {
-        return (host.isEmpty() || otherHost.isEmpty()) ? connector.equals(otherConnector) : host.equals(otherHost);
+        return host.equals(otherHost) || ((host.isEmpty() || otherHost.isEmpty()) && connector.equals(otherConnector));
     }
 
     public long footprint() {

@@ -132,7 +132,7 @@ final class DeviceChanges {
     private void change(String host, List<String> devices, String action, String detail) {
         if (!devices.isEmpty()) {
             requireFree(host, devices);
-            devices.forEach(device -> HoldDesk.requireStillHeld(decision.state, device, register.hostOf(device), host));
+            devices.forEach(device -> HoldDesk.requireStillHeld(decision.state, device, host));
             markFormerHosts(host, devices);
             decision.records.add(new RosterRecord.Assigned(host, devices));
             decision.audit(action, Names.summary(devices), detail);

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -67,6 +68,7 @@ final class HoldDesk {
                         .toList(),
                 Map.of(),
                 List.of(),
+                List.of(),
                 state.version(),
                 state.founded() ? state.topology().usedDepots() : List.of());
     }
@@ -102,14 +104,23 @@ final class HoldDesk {
     }
 
     /** A hold on a host or region stays where it is, so a device must not be rewired from under one. */
-    static void requireStillHeld(RosterState state, String device, String from, String to) {
+    static void requireStillHeld(RosterState state, String device, String to) {
+        String assigned = state.register.hostOf(device);
+        (assigned.isEmpty() ? state.directory.reporters(device) : Set.of(assigned))
+                .forEach(from -> requireStillHeld(state, device, from, to));
+    }
+
+    private static void requireStillHeld(RosterState state, String device, String from, String to) {
         Topology topology = state.topology();
         List<Hold> holds = state.holds.book.active().on(device).toList();
         Optional<Hold> left = holds.stream()
-                .filter(hold -> hold.scope().namesPlace() && !from.isEmpty() && topology.mayCover(hold.scope(), from))
+                .filter(hold -> hold.scope().namesPlace() && topology.mayCover(hold.scope(), from))
                 .filter(hold -> to.isEmpty() || !topology.mayCover(hold.scope(), to))
                 .findFirst();
-        if (left.isPresent() && holds.stream().noneMatch(hold -> hold.scope().equals(HoldScope.ofDevice(device)))) {
+        if (left.isPresent()
+                && holds.stream()
+                        .noneMatch(hold -> !hold.scope().namesPlace()
+                                && !hold.scope().device().isEmpty())) {
             throw new HopmailException(
                     Problem.CONFLICT,
                     left.get().label() + " covers " + device + " only while " + from

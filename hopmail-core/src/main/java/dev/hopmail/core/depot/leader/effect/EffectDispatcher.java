@@ -362,7 +362,11 @@ public final class EffectDispatcher implements Reviewer {
         }
         boolean noRoom = effect.act().read()
                 && (progress.reads() >= READS_AT_ONCE || agent.mailbox().full());
-        long wait = noRoom || offLimits.awaitsHolds(effect) || heldByPause(agent, effect) || heldByDrain(agent, effect)
+        long wait = noRoom
+                        || offLimits.awaitsHolds(effect)
+                        || offLimits.awaitsHost(agent, effect)
+                        || heldByPause(agent, effect)
+                        || heldByDrain(agent, effect)
                 ? POLL_NANOS
                 : nanosUntilRetry(progress, effect);
         if (wait > 0) {

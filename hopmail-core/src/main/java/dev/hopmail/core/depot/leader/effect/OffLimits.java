@@ -1,6 +1,7 @@
 package dev.hopmail.core.depot.leader.effect;
 
 import dev.hopmail.client.Hold;
+import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.DepotHolds;
 import dev.hopmail.core.depot.state.DepotRecord;
@@ -10,6 +11,7 @@ import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.depot.state.UnknownOutcomes;
 import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.node.Feature;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Says which commands a depot must not release. The host's gate stops those that it had released already. */
@@ -29,6 +31,13 @@ public final class OffLimits {
         return holds.version() == 0
                 && !effect.act().read()
                 && context.env().levels().has(Feature.HOLDS);
+    }
+
+    /** Whether a restore's stop has yet to reach the host that is to refuse the command. An order could pass it on the way. */
+    boolean awaitsHost(Resident agent, Effects.Pending effect) {
+        return holds.book.active().get(Hold.RESTORE) != null
+                && !effect.act().read()
+                && !Objects.requireNonNull(AgentSession.of(agent).host).holds.inStep();
     }
 
     boolean any() {
@@ -70,8 +79,11 @@ public final class OffLimits {
         return holds.book
                 .active()
                 .on(effect.act().device())
-                .filter(hold ->
-                        hold.scope().coversHost(region, host) && !hold.id().equals(Hold.RESTORE))
+                // A shared connector has the same device at every host, so it is held wherever its hold says that it
+                // is.
+                .filter(hold -> (hold.scope().coversHost(region, host)
+                                || (bound.isEmpty() && !hold.scope().device().isEmpty()))
+                        && !hold.id().equals(Hold.RESTORE))
                 .findFirst()
                 .orElse(null);
     }

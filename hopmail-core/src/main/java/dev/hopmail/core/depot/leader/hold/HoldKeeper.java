@@ -156,17 +156,28 @@ public final class HoldKeeper {
         reports.shipped(parcel);
     }
 
+    /** An emergency stop is passed on for as long as it lasts, since a depot may return when the roster has gone. */
+    private Stream<Hold> stops() {
+        return holds.book.active().isEmpty()
+                ? Stream.empty()
+                : holds.book
+                        .active()
+                        .on("")
+                        .filter(hold -> !hold.scope().namesPlace() && !hold.id().equals(Hold.RESTORE));
+    }
+
     public void tick() {
         ticks++;
         boolean unheard = holds.version() == 0 && context.env().levels().has(Feature.HOLDS);
         if ((unheard || holds.hasUnlisted()) && ticks >= askAt) {
             ask();
         }
-        if (!holds.hasUnlisted()) {
+        if (!holds.hasUnlisted() && stops().findAny().isEmpty()) {
             spreadAt = ticks + FIRST_SPREAD_TICKS;
         } else if (ticks >= spreadAt) {
             spreadAt = ticks + SPREAD_TICKS;
-            HoldFrame spread = new HoldFrame.Spread(holds.unlisted());
+            HoldFrame spread = new HoldFrame.Spread(
+                    Stream.concat(holds.unlisted().stream(), stops()).distinct().toList());
             context.topology().usedDepots().stream()
                     .filter(depot -> depot != context.group() && context.hasRoom(depot))
                     .forEach(depot -> context.send(depot, spread));

@@ -105,6 +105,7 @@ final class HoldReports {
                         .filter(attempt -> covers(asked, attempt.host(), attempt.device()))
                         .distinct()
                         .toList(),
+                asked.isEmpty() ? List.of() : elsewhere(asked),
                 newestMap,
                 topology.usedDepots());
     }
@@ -121,6 +122,21 @@ final class HoldReports {
                 .filter(each -> state.agent(each.agent()) == null)
                 .forEach(open::add);
         return open;
+    }
+
+    private List<HoldStatus.OpenAttempt> elsewhere(HoldSet asked) {
+        return state.unknownOutcomes
+                .after("")
+                .filter(outcome ->
+                        state.agent(outcome.agent()) == null && covers(asked, outcome.host(), outcome.device()))
+                .map(outcome -> new HoldStatus.OpenAttempt(
+                        outcome.agent(),
+                        outcome.id(),
+                        outcome.host(),
+                        outcome.connector(),
+                        outcome.device(),
+                        "its outcome is unknown, and a depot that may know more has not answered"))
+                .toList();
     }
 
     private boolean covers(HoldSet holds, String host, String device) {
