@@ -29,7 +29,8 @@ class Holds:
         status, answer, _ = self.c.call("GET", "/v1/holds", timeout=5)
         for each in answer.get("holds", []):
             self.record(t="unhold", id=each["hold"]["id"], t0=now())
-            self.c.call("DELETE", f"/v1/holds/{each['hold']['id']}", timeout=5)
+            era = self.c.call("GET", "/v1/era", timeout=5)[1].get("era", 0)
+            self.c.call("DELETE", f"/v1/holds/{each['hold']['id']}?era={era}", timeout=5)
         return status == 200 and not answer["holds"]
 
     def end(self):

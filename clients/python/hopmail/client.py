@@ -144,7 +144,8 @@ class Client:
     def release_hold(self, id: str) -> list[int]:
         """Ends a hold. Gives the depots that have yet to confirm that, and may refuse commands meanwhile."""
         require_filled({"id": id})
-        return list(self._transport.call("DELETE", f"/v1/holds/{quote(id)}")["depotsUnconfirmed"])
+        era = f"?era={self.era()}" if id == "restore" else ""
+        return list(self._transport.call("DELETE", f"/v1/holds/{quote(id)}{era}")["depotsUnconfirmed"])
 
     def feed(self, name: str, after: str = "start", *, topic: str | None = None, agent: str | None = None,
              prefix: str | None = None, device: str | None = None, limit: int = 1_000, wait: int = 0) -> FeedPage:

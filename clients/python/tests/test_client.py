@@ -135,6 +135,13 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.client.release_hold(hold.id), [3])
         self.assertEqual((self.requests[-1].command, self.requests[-1].path), ("DELETE", "/v1/holds/h-1"))
 
+    def test_the_release_of_a_restores_stop_keeps_its_era_when_it_is_repeated(self):
+        self.answers = [(200, {"era": 7}), HANG_UP, (200, {"depotsUnconfirmed": []})]
+
+        self.client.release_hold("restore")
+
+        self.assertEqual([request.path for request in self.requests], ["/v1/era", *["/v1/holds/restore?era=7"] * 2])
+
     def test_an_opening_takes_a_lane_over_under_one_key(self):
         self.answers = [refusal(428, "tag-required", etag='"old"'), HANG_UP, OPENED]
 

@@ -131,7 +131,8 @@ function releaseButton(caller: Caller, hold: Hold): HTMLElement {
       question: `End ${hold.person}’s hold on ${label(hold)} (${hold.reason})? Agents may then send commands, unless another hold covers them. Those that it has refused are not sent.`,
       danger: true,
       perform: async () => {
-        await call("DELETE", `/v1/holds/${encodeURIComponent(hold.id)}`);
+        const { era } = await poll<{ era: number }>("/v1/era");
+        await call("DELETE", `/v1/holds/${encodeURIComponent(hold.id)}?era=${era}`);
         return `Released the hold on ${label(hold)}`;
       },
     }),

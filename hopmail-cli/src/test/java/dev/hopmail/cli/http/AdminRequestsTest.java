@@ -51,6 +51,8 @@ class OrdersTest {
                 "revoke",
                 "retryAgents",
                 "broadcast",
+                "placeHold",
+                "releaseHold",
                 "readFeedAfter",
                 "sendRecords");
         Json.MAPPER

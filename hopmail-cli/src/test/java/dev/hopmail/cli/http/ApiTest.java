@@ -333,6 +333,21 @@ class ApiTest {
     }
 
     @Test
+    void aLateReleaseOfOneRestoresStopCannotEndTheNextOnes() {
+        long era = Long.parseLong(admin.get("/v1/era").at("/era"));
+
+        admin.call("DELETE", "/v1/holds/restore", "").expect(400, "invalid");
+        assertThat(admin.call("DELETE", "/v1/holds/restore?era=" + (era - 1), "")
+                        .expect(409, "conflict")
+                        .at("/detail"))
+                .contains("has been restored");
+        assertThat(admin.call("DELETE", "/v1/holds/restore?era=" + era, "")
+                        .expect(409, "conflict")
+                        .at("/detail"))
+                .contains("has no hold restore");
+    }
+
+    @Test
     void listingsArePagedInNameOrder() {
         List<String> names = List.of("page-a", "page-b", "page-c", "page-d");
         names.forEach(admin::meter);

@@ -1,8 +1,11 @@
 package dev.hopmail.gateway.api;
 
+import dev.hopmail.client.Hold;
 import dev.hopmail.client.HoldScope;
 import dev.hopmail.client.HoldStatus;
+import dev.hopmail.client.Problem;
 import dev.hopmail.gateway.http.Fields;
+import dev.hopmail.gateway.http.HttpProblem;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -14,7 +17,7 @@ final class HoldRoutes {
     static final List<Route> ALL = List.of(
             Route.get("/v1/holds", HoldRoutes::list),
             Route.post("/v1/holds", HoldRoutes::place),
-            Route.delete("/v1/holds/{id}", HoldRoutes::release));
+            Route.delete("/v1/holds/{id}", HoldRoutes::release, "era"));
 
     record Holds(List<HoldStatus> holds) {}
 
@@ -46,7 +49,16 @@ final class HoldRoutes {
     }
 
     private static void release(Call call) {
-        call.answer(new Released(
-                call.client().releaseHold(call.context().pathParam("id")).join()));
+        String id = call.context().pathParam("id");
+        String era = call.query("era");
+        // No other id is ever used again, so only this one could be released by a late copy of an earlier request.
+        if (era.isEmpty() && id.equals(Hold.RESTORE)) {
+            throw HttpProblem.invalid("to release a restore's stop, add ?era= with the answer of GET /v1/era");
+        } else if (!era.isEmpty() && !era.equals(call.client().era().join().toString())) {
+            throw HttpProblem.of(
+                    Problem.CONFLICT,
+                    "that is not the cluster's era. If it has been restored again, review the holds again");
+        }
+        call.answer(new Released(call.client().releaseHold(id).join()));
     }
 }
