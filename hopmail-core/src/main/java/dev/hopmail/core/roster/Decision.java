@@ -68,6 +68,20 @@ public final class Decision {
             }
         }
         records.add(edit);
+        edit.groups().forEach(this::passOnDisplacedLead);
+    }
+
+    /** A newcomer is owed the lead that the member it replaces was owed. */
+    private void passOnDisplacedLead(ClusterMap.Group next) {
+        String owed = state.balance.displaced.get(next.id());
+        if (owed != null && !next.members().contains(owed)) {
+            List<String> old = state.topology().members(next.id());
+            String newcomer = next.members().stream()
+                    .filter(member -> !old.contains(member))
+                    .findFirst()
+                    .orElse("");
+            records.add(new RosterRecord.Displaced(next.id(), newcomer));
+        }
     }
 
     /** The same, for other founders of a group that has never formed. */

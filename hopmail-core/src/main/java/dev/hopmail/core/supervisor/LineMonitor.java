@@ -36,6 +36,9 @@ final class LineMonitor {
     private final VitalsReports vitals;
     private final Map<String, RoundTrips> fellows = new TreeMap<>();
     private final Map<String, String> addresses = new HashMap<>();
+    /** The servers of other regions. */
+    private final Set<String> abroad = new HashSet<>();
+
     private final Surge surge = new Surge();
     private final Samples lateness = new Samples(WAKES);
 
@@ -58,8 +61,13 @@ final class LineMonitor {
         names.addAll(neighbours(topology));
         fellows.keySet().retainAll(names);
         names.forEach(name -> fellows.computeIfAbsent(name, _ -> new RoundTrips()));
+        ClusterMap.Server self = topology.server(server);
+        abroad.clear();
         for (ClusterMap.Server other : topology.map().servers()) {
             addresses.put(other.name(), other.address());
+            if (self != null && !other.region().equals(self.region())) {
+                abroad.add(other.name());
+            }
         }
     }
 
@@ -126,7 +134,14 @@ final class LineMonitor {
                 new LineQuality.Reading(unexcused, 0),
                 new LineQuality.Reading(strict, lateness.quantile(0.9))));
         // A round trip depends on both ends, and the quickest says most about this one.
-        vitals.beat(groups, lately.values().stream().min(Long::compare).orElse(0L));
+        vitals.beat(
+                groups,
+                lately.values().stream().min(Long::compare).orElse(0L),
+                lately.keySet().stream()
+                        .filter(abroad::contains)
+                        .mapToLong(lately::get)
+                        .min()
+                        .orElse(0));
         peers.tick(peers::closed);
         // Pings that kept step with a periodic load would always meet its queue, or never.
         env.schedule(env.random().nextLong(WAKE_NANOS), this::ping);

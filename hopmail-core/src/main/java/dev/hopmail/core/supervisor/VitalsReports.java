@@ -34,7 +34,7 @@ final class VitalsReports {
         lateness.accept(lateNanos);
     }
 
-    void beat(Set<Integer> groups, long lineNanos) {
+    void beat(Set<Integer> groups, long lineNanos, long abroadNanos) {
         beats = (beats + 1) % BEATS;
         if (beats == BEATS - 1) {
             groups.forEach(group -> members.visit(group, member -> {
@@ -45,13 +45,13 @@ final class VitalsReports {
             readings.keySet().retainAll(groups);
             // A cold server is slow until its code has been compiled.
             if (!env.warmingUp() && env.levels().has(Feature.PLANNED_LEADERS)) {
-                toRoster.accept(vitals(lineNanos));
+                toRoster.accept(vitals(lineNanos, abroadNanos));
             }
             lateness = new LongSummaryStatistics();
         }
     }
 
-    private RosterFrame.Vitals vitals(long lineNanos) {
+    private RosterFrame.Vitals vitals(long lineNanos, long abroadNanos) {
         long hosts = readings.values().stream()
                 .mapToLong(reading -> reading.slowness().hostsNanos())
                 .min()
@@ -66,6 +66,6 @@ final class VitalsReports {
                 .filter(reading -> reading.getValue().leads())
                 .map(Map.Entry::getKey)
                 .toList();
-        return new RosterFrame.Vitals((long) lateness.getAverage(), line, disk, leads);
+        return new RosterFrame.Vitals((long) lateness.getAverage(), line, abroadNanos, disk, leads);
     }
 }

@@ -7,6 +7,7 @@ import dev.hopmail.core.cluster.ClusterMap.Group;
 import dev.hopmail.core.cluster.ClusterMap.Host;
 import dev.hopmail.core.cluster.ClusterMap.Move;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.roster.Decision;
 import dev.hopmail.core.roster.HostChanges;
 import dev.hopmail.core.roster.placement.PlacementPlanner.Step;
@@ -16,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the {@link PlacementPlanner} for the roster's leader, and turns its plans into changes of the map. */
@@ -58,36 +60,58 @@ public final class Balancer {
     }
 
     private void moveGroups(Decision decision, List<Step> steps) {
+        if (steps.isEmpty() || begin(decision, steps)) {
+            return;
+        }
+        // One copy that is unsafe says nothing of the others.
+        List<Step> reorders = steps.stream().filter(step -> !step.copies()).toList();
+        for (Step copy : steps.stream().filter(Step::copies).toList()) {
+            if (begin(
+                    decision, Stream.concat(reorders.stream(), Stream.of(copy)).toList())) {
+                return;
+            }
+            surveyor.refused(copy.next().id(), copy.next().joining());
+        }
+        moveGroups(decision, reorders);
+    }
+
+    /** False, with nothing changed, if the rules of placement refuse those steps. */
+    private boolean begin(Decision decision, List<Step> steps) {
         List<Group> groups = steps.stream().map(Step::next).toList();
         RosterRecord.Edited edit = new RosterRecord.Edited(List.of(), groups, List.of(), List.of(), List.of());
         try {
             if (steps.stream().anyMatch(Step::copies)) {
                 decision.edit(edit);
-            } else if (!steps.isEmpty()) {
+            } else {
                 // The order of a group's members breaks no rule, and the check reads every host.
                 decision.records.add(edit);
             }
         } catch (IllegalArgumentException | HopmailException unsafe) {
-            groups.forEach(group -> surveyor.refused(group.id(), group.joining()));
-            moveGroups(decision, steps.stream().filter(step -> !step.copies()).toList());
-            return;
+            return false;
         }
-        for (Step step : steps) {
-            int id = step.next().id();
-            String detail = step.next().label() + " to " + step.to() + ", since " + step.why();
-            if (step.copies()) {
-                decision.audit(step.action(), step.from(), detail);
+        steps.forEach(step -> note(decision, step));
+        return true;
+    }
+
+    private void note(Decision decision, Step step) {
+        int id = step.next().id();
+        String detail = step.next().label() + " to " + step.to() + ", since " + step.why();
+        if (step.copies()) {
+            decision.audit(step.action(), step.from(), detail);
+            // An added server would be given another member for each that it loses.
+            Shares.end(decision, step.from(), "it gets no more, since " + step.why());
+        }
+        context.event("placement", step.from(), step.action() + ": " + detail);
+        String displaced = decision.state.balance.displaced.getOrDefault(id, "");
+        if (step.displaced() != null && !step.displaced().equals(displaced)) {
+            decision.records.add(new RosterRecord.Displaced(id, step.displaced()));
+        }
+        if (step.from().equals(decision.state.topology().members(id).getFirst())
+                && !step.to().equals(displaced)) {
+            if (context.env().levels().has(Feature.PLANNED_LEADERS)) {
+                decision.records.add(surveyor.relieved(decision.state.balance, step.from(), step.to()));
             }
-            context.event("placement", step.from(), step.action() + ": " + detail);
-            String displaced = decision.state.balance.displaced.getOrDefault(id, "");
-            if (step.displaced() != null && !step.displaced().equals(displaced)) {
-                decision.records.add(new RosterRecord.Displaced(id, step.displaced()));
-            }
-            if (step.from().equals(decision.state.topology().members(id).getFirst())
-                    && !step.to().equals(displaced)) {
-                surveyor.relieved(step.from(), step.to());
-                surveyor.changing(id);
-            }
+            surveyor.changing(id);
         }
     }
 

@@ -48,11 +48,12 @@ final class GroupMoves {
             return Optional.empty();
         }
         String why = standings.figures(first);
-        String displaced = survey.balance().displaced.getOrDefault(group.id(), first);
+        String displaced = survey.balance().usualLeader(group);
         Group demoted = placing(group, first, group.members().size() - 1);
         return group.members().stream()
                 .filter(member ->
                         standings.canRelieve(member, group) && !group.joining().contains(member))
+                .filter(member -> worthTheDistance(group, member))
                 .min(Comparator.<String, Boolean>comparing(member -> !member.equals(standings.leader(group)))
                         .thenComparing(standings::resting)
                         .thenComparing(member -> !region(member).equals(region(first)))
@@ -64,7 +65,29 @@ final class GroupMoves {
                         member,
                         why,
                         member.equals(displaced) ? "" : displaced))
-                .or(() -> replace(group, first, 0, server -> standings.canLead(server, group), MEMBER, why));
+                .or(() -> replace(
+                        group,
+                        first,
+                        0,
+                        server -> standings.canLead(server, group) && worthTheDistance(group, server),
+                        MEMBER,
+                        why));
+    }
+
+    /**
+     * Whether a depot gains more by that leader than the way to its hosts would cost. A message meets its leader's delay about twice
+     * as often as it travels that way. In a large cluster the depot soon gets a server in its own region again.
+     */
+    private boolean worthTheDistance(Group group, String heir) {
+        String first = group.members().getFirst();
+        boolean leavesItsHosts = topology.district(group.id()).stream()
+                .limit(1)
+                .anyMatch(host ->
+                        host.region().equals(region(first)) && !host.region().equals(region(heir)));
+        long gain = standings.server(first).highNanos() - standings.server(heir).highNanos();
+        return standings.large
+                || !leavesItsHosts
+                || 2 * gain > standings.server(heir).abroadNanos();
     }
 
     /** Replaces a member that stays behind, or a slow one without which the group cannot commit. */
@@ -92,10 +115,10 @@ final class GroupMoves {
     /** Gives a lead back to the server that was relieved of it. Or moves a depot that is crowded, or led from afar, to an idle one. */
     Optional<Step> restore(Group group) {
         String first = group.members().getFirst();
-        String former = survey.balance().displaced.getOrDefault(group.id(), first);
+        String former = survey.balance().usualLeader(group);
         boolean displaced = !former.equals(first) && group.members().contains(former);
         if (standings.large && survey.steadyNanos() < LASTING_NANOS) {
-            // A new leader of the roster does not know which servers only look quick.
+            // Servers that have just come or gone may still change what the others lead.
             return Optional.empty();
         } else if (displaced && !group.moving() && standings.canLead(former, group)) {
             return Optional.of(
@@ -214,7 +237,7 @@ final class GroupMoves {
                         old,
                         name,
                         why,
-                        place == 0 ? "" : displaced ? name : null));
+                        place == 0 ? "" : null));
     }
 
     private static List<String> with(List<String> members, String added) {

@@ -55,10 +55,18 @@ public final class Shares {
                     return;
                 }
                 if (!awaitsHosts(name)) {
-                    decision.records.add(new RosterRecord.Owed(name, false));
-                    decision.audit("share taken", name, groupsOf(name).size() + " groups");
+                    end(decision, name, groupsOf(name).size() + " groups");
                 }
             }
+        }
+    }
+
+    /** That server is given no more. */
+    static void end(Decision decision, String server, String detail) {
+        RosterRecord ended = new RosterRecord.Owed(server, false);
+        if (decision.state.owed.contains(server) && !decision.records.contains(ended)) {
+            decision.records.add(ended);
+            decision.audit("share taken", server, detail);
         }
     }
 
@@ -79,10 +87,11 @@ public final class Shares {
                 && depotsLed(server).stream().anyMatch(decision.state.balance.filling::contains);
     }
 
+    /** One that the planner has relieved of a depot is to have it back, and needs no other. */
     private List<Integer> depotsLed(String server) {
         return groupsOf(server).stream()
-                .filter(group ->
-                        group.kind() == Kind.DEPOT && group.members().getFirst().equals(server))
+                .filter(group -> group.kind() == Kind.DEPOT
+                        && decision.state.balance.usualLeader(group).equals(server))
                 .map(Group::id)
                 .toList();
     }

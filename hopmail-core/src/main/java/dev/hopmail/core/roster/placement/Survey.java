@@ -39,6 +39,7 @@ public record Survey(
      * @param lastingNanos the median of the last minute
      * @param trialNanos the median of the first seconds after it was last given a lead, or 0
      * @param parts the latest delay's, for people
+     * @param abroadNanos its round trip to the nearest other region, or 0
      * @param relapses how often in a row it has proved slow again after it was relieved of a lead
      * @param weakness why it stays behind as a follower, or lately did. Otherwise empty
      * @param behindIn the groups in which it is behind now
@@ -51,6 +52,7 @@ public record Survey(
             long trialNanos,
             String parts,
             long diskNanos,
+            long abroadNanos,
             List<Integer> leads,
             long relievedAge,
             int relapses,

@@ -1,6 +1,7 @@
 package dev.hopmail.core.roster.placement;
 
 import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -9,6 +10,8 @@ import dev.hopmail.core.flow.Samples;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.roster.protocol.DistrictFrame;
 import dev.hopmail.core.roster.protocol.RosterFrame;
+import dev.hopmail.core.roster.state.Balance;
+import dev.hopmail.core.roster.state.RosterRecord;
 import dev.hopmail.core.roster.state.RosterState;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,18 +34,14 @@ public final class Surveyor {
         final Samples recent = new Samples(RECENT_REPORTS);
         final Samples lasting = new Samples(LASTING_REPORTS);
         final Map<Integer, Long> laggedAt = new TreeMap<>();
-        RosterFrame.Vitals vitals = new RosterFrame.Vitals(0, 0, 0, List.of());
+        RosterFrame.Vitals vitals = new RosterFrame.Vitals(0, 0, 0, 0, List.of());
         int reports;
-        int relapses;
         int trialReports;
         long trialNanos;
         String weakness = "";
 
         @Nullable
         Long heardAt;
-
-        @Nullable
-        Long relievedAt;
     }
 
     private static final class Depot {
@@ -157,12 +156,17 @@ public final class Surveyor {
     }
 
     /** One spell of slowness may take a few rounds to relieve. */
-    void relieved(String name, String heir) {
+    RosterRecord.Relieved relieved(Balance balance, String name, String heir) {
         server(heir).trialReports = RECENT_REPORTS;
-        Server server = server(name);
-        long age = age(server.relievedAt);
-        server.relapses = age > 2 * MEMORY_NANOS ? 0 : server.relapses + (age > 2 * FRESH_NANOS ? 1 : 0);
-        server.relievedAt = env.nanos();
+        RosterRecord.Relieved last = balance.relieved.get(name);
+        long age = age(last);
+        int relapses = last == null || age > 2 * MEMORY_NANOS ? 0 : last.relapses() + (age > 2 * FRESH_NANOS ? 1 : 0);
+        return new RosterRecord.Relieved(name, env.micros(), relapses);
+    }
+
+    /** Another leader's clock may have been far ahead. */
+    private long age(RosterRecord.@Nullable Relieved relief) {
+        return relief == null ? Survey.NEVER : MICROSECONDS.toNanos(Math.abs(env.micros() - relief.micros()));
     }
 
     Survey survey(RosterState state, Set<String> up, Set<Integer> formed) {
@@ -175,7 +179,8 @@ public final class Surveyor {
         Map<String, Survey.Server> surveyed = new TreeMap<>();
         up.stream()
                 .filter(name -> state.topology().server(name) != null)
-                .forEach(name -> surveyed.put(name, sumUp(server(name), weakMoves.get(name))));
+                .forEach(name ->
+                        surveyed.put(name, sumUp(server(name), weakMoves.get(name), state.balance.relieved.get(name))));
         Map<Integer, Survey.Depot> districts = new TreeMap<>();
         depots.forEach((id, depot) -> districts.put(id, sumUp(depot)));
         return new Survey(
@@ -190,7 +195,7 @@ public final class Surveyor {
                 age(steadySince));
     }
 
-    private Survey.Server sumUp(Server server, @Nullable AuditEntry weakMove) {
+    private Survey.Server sumUp(Server server, @Nullable AuditEntry weakMove, RosterRecord.@Nullable Relieved relief) {
         long sinceWeakMove = weakMove == null ? Survey.NEVER : 1_000 * (env.micros() - weakMove.micros());
         server.laggedAt.values().removeIf(at -> age(at) > LAG_LIFE_NANOS);
         boolean fresh = age(server.heardAt) <= FRESH_NANOS;
@@ -202,9 +207,10 @@ public final class Surveyor {
                 server.trialNanos,
                 "processor " + Standings.millis(vitals.stallNanos()) + ", line " + Standings.millis(vitals.lineNanos()),
                 vitals.diskNanos(),
+                vitals.abroadNanos(),
                 fresh ? vitals.leads() : List.of(),
-                age(server.relievedAt),
-                server.relapses,
+                age(relief),
+                relief == null ? 0 : relief.relapses(),
                 // The first moves end its reports, perhaps before all its groups could spare a vote.
                 !server.laggedAt.isEmpty() || sinceWeakMove < MEMORY_NANOS ? server.weakness : "",
                 Set.copyOf(server.laggedAt.keySet()),

@@ -55,11 +55,12 @@ public sealed interface RosterFrame extends Frame {
      *
      * @param stallNanos how late a thread with no load was woken, on average
      * @param lineNanos its round trip to the nearest server, or to its hosts
+     * @param abroadNanos its round trip to the nearest server of another region, or 0
      * @param leads the groups that it leads
      */
     @Tag(119)
     @Since(8)
-    record Vitals(long stallNanos, long lineNanos, long diskNanos, List<Integer> leads)
+    record Vitals(long stallNanos, long lineNanos, long abroadNanos, long diskNanos, List<Integer> leads)
             implements RosterFrame, Control {}
 
     /** A request that a supervisor passes to the roster's leader. Answered with {@code CallFrame.Return}. */

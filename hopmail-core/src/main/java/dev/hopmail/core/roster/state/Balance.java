@@ -1,5 +1,6 @@
 package dev.hopmail.core.roster.state;
 
+import dev.hopmail.core.cluster.ClusterMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,14 @@ public final class Balance {
     /** By group, the server that was relieved of its lead and is to have it back. */
     public final Map<Integer, String> displaced = new TreeMap<>();
 
+    /** By server, when it was last relieved of a lead. */
+    public final Map<String, RosterRecord.Relieved> relieved = new TreeMap<>();
+
+    /** The server that leads that group while all is well. */
+    public String usualLeader(ClusterMap.Group group) {
+        return displaced.getOrDefault(group.id(), group.members().getFirst());
+    }
+
     void apply(RosterRecord.Displaced record) {
         displaced.compute(record.group(), (_, _) -> record.server().isEmpty() ? null : record.server());
     }
@@ -35,6 +44,7 @@ public final class Balance {
         filling.forEach(depot -> records.add(new RosterRecord.Filling(depot, true)));
         lent.forEach((host, by) -> records.add(new RosterRecord.Lent(host, by)));
         displaced.forEach((group, server) -> records.add(new RosterRecord.Displaced(group, server)));
+        records.addAll(relieved.values());
         return records;
     }
 }

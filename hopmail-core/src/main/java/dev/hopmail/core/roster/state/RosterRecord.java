@@ -147,6 +147,15 @@ public sealed interface RosterRecord {
     @Since(8)
     record Displaced(int group, String server) implements RosterRecord {}
 
+    /**
+     * That server has been relieved of a lead. The roster's own lead may move with it, so its leader's memory would not do.
+     *
+     * @param relapses how often in a row it has proved slow again
+     */
+    @Tag(94)
+    @Since(8)
+    record Relieved(String server, long micros, int relapses) implements RosterRecord {}
+
     /** What a host did to itself. */
     @Tag(11)
     record HostAudited(AuditEntry entry) implements RosterRecord {}

@@ -175,6 +175,7 @@ public final class RosterState {
             case RosterRecord.Balancing balancing -> balance.on = balancing.on();
             case RosterRecord.Filling filling -> balance.apply(filling);
             case RosterRecord.Displaced displaced -> balance.apply(displaced);
+            case RosterRecord.Relieved relief -> balance.relieved.put(relief.server(), relief);
             case RosterRecord.Lent lent -> balance.apply(lent);
             case RosterRecord.Owed share -> {
                 owed.remove(share.server());

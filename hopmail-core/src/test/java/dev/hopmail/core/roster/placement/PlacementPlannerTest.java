@@ -84,6 +84,7 @@ final class PlacementPlannerTest {
                         0,
                         "",
                         0,
+                        0,
                         List.of(),
                         relievedAges.getOrDefault(name, Survey.NEVER),
                         0,
