@@ -5,6 +5,7 @@ import dev.hopmail.core.depot.leader.host.HostSession;
 import dev.hopmail.core.depot.state.DepotState;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,9 +18,9 @@ final class Evacuation {
     private final BiPredicate<Resident, HostSession> mayLeave;
     private final DepotState state;
     private final MoveQueue queue;
+    private final List<Resident> passedOver = new ArrayList<>();
     private Set<HostSession> hosts = Set.of();
     private int restTicks;
-    private int passedOver;
 
     Evacuation(
             GroupContext<?> context,
@@ -48,15 +49,19 @@ final class Evacuation {
             hosts = new LinkedHashSet<>(now);
             if (now.isEmpty()) {
                 queue.offer(List.of());
+                passedOver.clear();
             }
         }
         if (!queue.isEmpty()) {
             added.forEach(this::enqueue);
+            if (--restTicks < 0) {
+                lookAgain();
+            }
         } else if (!added.isEmpty() || (!now.isEmpty() && --restTicks < 0)) {
             queue.offer(List.of());
-            passedOver = 0;
+            passedOver.clear();
             now.forEach(this::enqueue);
-            restTicks = passedOver / LOOKS_PER_TICK;
+            restTicks = passedOver.size() / LOOKS_PER_TICK;
         }
         queue.tick();
     }
@@ -66,9 +71,22 @@ final class Evacuation {
             if (!AgentSession.of(agent).leaving && mayLeave.test(agent, host)) {
                 queue.add(agent);
             } else {
-                passedOver++;
+                passedOver.add(agent);
             }
         });
+    }
+
+    /** One that only had to outwait a lease has a command, so it must not wait for all the idle ones too. */
+    private void lookAgain() {
+        passedOver.removeIf(agent -> {
+            boolean stays = agent.session != null && !AgentSession.of(agent).leaving;
+            if (stays && mustMove(agent)) {
+                queue.add(agent);
+                return true;
+            }
+            return !stays;
+        });
+        restTicks = passedOver.size() / LOOKS_PER_TICK;
     }
 
     /** It has got work, and so passes those that have none. */
