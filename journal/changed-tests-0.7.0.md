@@ -105,3 +105,33 @@ A model that wrote none of these changes read their diffs.
 | `FrameQueueTest` | As strict | Nothing |
 
 That reader then made `restore-of-a-trial` release the stop after each of its restores, with no change to its verdict. Nobody else has checked that.
+
+## Placement, rescue and ticks
+
+Another model, which wrote none of these changes, read their diffs. It did not run the mutants. Nobody else has checked its own new tests.
+
+| Test | Verdict | What passes that did not |
+|---|---|---|
+| `leadersLeaveAServerThatWasAlwaysStarved…` | As strict | A reason that does not name the processor. It gains a check that no other server is called slow |
+| `aLeaderLeavesALineThatCannotCarry…` | **Weaker**, by design | A leader that leaves after 12 s instead of 7. The changelog says that mild cases take longer |
+| `leadersLeaveALongLine…`, `aDepotStaysWithItsHostsInAFarRegion` | As strict | Nothing. They were loosened, and are back as they were. The second had no slow processor, and so missed [a depot that left its hosts](placement.md#what-a-second-reader-found) |
+| `WeakServerTest`, for a region that cannot spare a leader | **Weaker**, and still open | The rule that it tested is gone. Nothing shows that a neighbour with two depots is not called weak in turn |
+| `WeakServersTest` | Stricter on the result, **weaker** on time | Moves that take six rounds instead of three, or that need a repeated report. No server may lead two depots now |
+| `PlannerTest`, `ReshaperTest` | As strict, for the new layout | Servers that hold 4 to 7 members, where it was 2 to 4. Large layouts gain checks of heirs and homes |
+| The five mutants of the deleted classes | The same rules | Nothing, as far as reading shows |
+| `slow-depot` | **Weaker** | An election after the trouble has ended, if no leader logs the end of its term. Its known issue was closed on that change, and on runs of a smaller copy only |
+| `DepotLinksTest` | As strict | Nothing. Only its stub changed |
+| `EvacuationTest` | Stricter | Nothing. It had no agent with a command, and such an agent waited for all idle ones. `RescueOrderTest` has that case |
+| The simulator's limit of 10 s on a queued handshake | Stricter, with a gap | Nothing. But a dial to a frozen server still fails after 2 s there, and after 10 s on real sockets |
+| The changes for ticks | None | No assertion was changed or removed. The simulator's audits gained checks |
+
+The same reader checked the last changes for founding, and the first reader's repairs.
+
+| Test | Verdict | What passes that did not |
+|---|---|---|
+| `RaftSimulationTest` | As strict | Nothing in the first thousand seeds. Later seeds now cover every kind of run |
+| `ResumedLeaderTest`, `cluster-is-founded-once` | Stricter | Nothing |
+| `FoundingTest`, `added-hosts-miss-emptied-servers` | Stricter | Nothing. Each call must time out |
+| `FrozenFormatsTest` | As strict | A new root that is marked for level 8. A released root that was so marked would still change its listing |
+| `salvage-misses-fork-without-election` | As strict on data | A restore that holds the host, and says how to admit it |
+| `drill-spares-the-cluster-in-use` | As strict for a drill | Old servers that stop after a forced take-over, which is by design. It gains a refusal |

@@ -61,9 +61,24 @@ Each was seen in the simulator.
 | Only a line of 80 ms is gross | A small cluster's home stayed behind a long line, since that server's hosts were near | That margin is for large clusters, whose lines are noisy. Small ones have 20 ms |
 | Handovers are independent | When two depots moved in one round, one message waited 211 ms. Each new leader looks first for the other's old one, and again after 150 ms | A leader also asks the first member in the map |
 
+## What a second reader found
+
+Each was seen in a test, which is now in `SettlingTest` or `WeakNewcomerTest`.
+
+| What happened | Why | The rule now |
+|---|---|---|
+| Six servers and a slow added one had 34 depots after 90 s, instead of 7 | Each relief left the added server leading nothing, so it was given a new depot | A depot counts for the server that is to have it back |
+| An added server that stayed behind made the map change twice a second, without end | It was given another member for each that it lost | Its share ends when the planner takes a member off it |
+| A server that replaced a slow one never led | The lead was still owed to the old server | Any edit passes that claim to the newcomer |
+| A server that was slow only while it led had its depot change leader 13 times in 400 s | It led the roster too, and each new leader of the roster forgot the relapses | Reliefs are in the roster's log |
+| A weak server kept every member, beside a free spare | One unsafe move marked all of its round as refused | After a refusal, each copy is tried by itself |
+| With regions 60 ms apart, a relief raised the median latency from 157 to 222 ms | The planner knew nothing of the way to a depot's hosts | In a small cluster, the gain must be over half that round trip |
+
+A large cluster still leads such a depot from afar, for about a minute.
+
 ## Limits
 
 - The planner made placement larger, not smaller: about 3,000 lines against 2,300. Headroom, heirs and ranks are new, and leaders kept their own rule for gross stalls.
 - In a large cluster a home stays on a server that is far from the others, unless that costs it 80 ms.
 - In a cluster of two regions there are too few free servers for each depot of a lost region. Such a loss stalls half the groups anyway.
-- The rests of relieved servers are in the memory of the roster's leader. After it changes, a server may be tried once more than it should.
+- A server that stays behind loses every member, and its depot may go to a neighbour that leads one already. Before, a region kept four fifths of its leaders, so that such a neighbour could not seem weak in turn. No test tries that chain now.

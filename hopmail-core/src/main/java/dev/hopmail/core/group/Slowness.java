@@ -19,10 +19,11 @@ public record Slowness(long lineNanos, long stallNanos, long diskNanos, long hos
                 > 2 * (other.lineNanos + other.stallNanos + other.diskNanos) + WEAK_MARGIN_NANOS;
     }
 
-    /** Where lines are quiet, a stall of half the margin is clear enough. */
+    /** Where lines are quiet, a stall of half the margin is clear enough, beyond what the other's way to the hosts would add. */
     boolean grosslyBehind(Slowness other, int lineDiscount) {
+        long detourNanos = Math.clamp(other.hostsNanos - hostsNanos, 0, other.lineNanos);
         return against(other, lineDiscount) > 2 * other.against(other, lineDiscount) + GROSS_NANOS
-                || (lineDiscount == 1 && stallNanos > 4 * other.stallNanos + GROSS_NANOS / 2);
+                || (lineDiscount == 1 && stallNanos > 4 * other.stallNanos + GROSS_NANOS / 2 + detourNanos);
     }
 
     boolean stallsBeside(Slowness other) {

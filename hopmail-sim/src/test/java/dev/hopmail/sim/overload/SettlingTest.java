@@ -30,10 +30,6 @@ final class SettlingTest {
         return fleet.cluster.leadingServer(group).orElseThrow();
     }
 
-    private long version() {
-        return fleet.cluster.topology().map().version();
-    }
-
     private SimServer addAServer() {
         int before = fleet.cluster.servers().size();
         fleet.cluster.administrator().addBeside(fleet.cluster.servers().getFirst());
