@@ -135,3 +135,19 @@ The same reader checked the last changes for founding, and the first reader's re
 | `FrozenFormatsTest` | As strict | A new root that is marked for level 8. A released root that was so marked would still change its listing |
 | `salvage-misses-fork-without-election` | As strict on data | A restore that holds the host, and says how to admit it |
 | `drill-spares-the-cluster-in-use` | As strict for a drill | Old servers that stop after a forced take-over, which is by design. It gains a refusal |
+
+## Mailbox tails, and the sources' restore
+
+These were read by someone who had not changed them.
+
+| Test | Verdict | What passes that did not |
+|---|---|---|
+| `CarriedBacklogTest`, on the cap of 625 | As strict at level 7, and rightly reversed at level 8 | A full mailbox of 625 takes more at level 8. `TailsTest` checks that the ordinary cap counts the tail |
+| `CarriedBacklogTest`, on catching up | Stricter | Nothing. It has the same bounds at both levels |
+| `WholeCuts` | As strict | Nothing. It counts only the unfetched letters of a segment that a tail names, so a missing segment shows as missing letters |
+| `DepotsAgree`, `Progress` and the paths of `SimulationTest` | Stricter | Nothing |
+| The mutants `mail-counts-as-rest` and `read-loses-its-place` | As strict | Nothing. They remove the same rules |
+| `Ledger.owed` | **Weaker** on time alone | An agent's first turn that comes late, within the unchanged minute. One that never comes still fails |
+| `SourceSimulation`, on a refused restore | **Weaker**, by design | One refusal that says a server was added. It does not check that one really was. Any other refusal, or a second, still fails, and the checks after the restore are unchanged |
+
+That reader changed `TailsTest.piecesForManyAgentsStayWithinTheirDepotsGrant`, and nobody else has checked it. Requests are no longer repeated on a timer, so it counts all of them in 13 s against the same bound, in place of those in 0.9 s.

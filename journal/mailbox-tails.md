@@ -61,3 +61,17 @@ Both are read from the outbox in one commit, and with a part of it in another de
 - A segment is freed only when all of it has been fetched, so for that time its fetched part is held twice.
 - An agent that hops a little less often than every 10 s fetches its whole backlog in each stay. That delays no hop.
 - Each agent's object has 16 more bytes.
+
+## What a second reader found
+
+Someone who had not written the code read it, and aimed scenarios at what looked weak. No letter was lost, repeated or out of order.
+
+| Finding | How it showed | What was done |
+|---|---|---|
+| A slow piece was asked for again, and each copy delayed the next | Five letters of 4 MB on lines of 4 Mbit/s were sent 32 times in 300 s, and three were still unhandled. At 20 Mbit/s they were sent 10 times | A probe tells a lost piece from a slow one, as it does for parcels. Each is now sent once |
+| An agent that kept hopping left before its piece came, and asked for it in each stay | Four letters of 1 MB were sent 17 times | Its hop waits for one piece. They were then sent 7 times, since it still asks for the next just before it leaves |
+| Mail that would free memory could not pass a waiting turn from behind a tail, which was not fetched for lack of memory | An agent stood still with 886 messages | Such an agent fetches its tail, which spills. Below the last eighth it still waits, which is a known limit |
+| A purge after a salvage called handled messages skipped | A wait for a reply got `skipped` | It gets `too-old` |
+| A source that was forgotten at level 7 leaves records that pass for a lane's letters | A broken invariant in the new depot | It is a known issue. Checking at the cut would read every spilled letter in one step. The exact fix is to omit only slots that were made at level 8, which needs a field in each lane |
+
+A depot that held a segment was also emptied, or put back from images, and then trusted with `--accept-loss`. So was the depot that fetched it, from images. A witness halted the group each time.

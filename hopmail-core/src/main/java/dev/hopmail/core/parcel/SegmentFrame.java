@@ -10,7 +10,10 @@ import java.util.List;
 
 /** Between an agent's depot and one that holds a {@link Segment} of its mail. */
 public sealed interface SegmentFrame extends Frame {
-    /** Asks for the letters from that position on, until their footprints come to so much. */
+    /**
+     * Asks for the letters from that position on, until their footprints come to so much. With 0 it is a <b>probe</b>: its answer is an
+     * empty piece, which comes behind any piece that is still on its way.
+     */
     @Tag(234)
     @Since(8)
     record Ask(Segment.Id segment, long from, long footprint) implements SegmentFrame {}
@@ -23,6 +26,11 @@ public sealed interface SegmentFrame extends Frame {
             return letters.stream()
                     .mapToLong(letter -> Credits.cost(letter.bytes()))
                     .sum();
+        }
+
+        @Override
+        public long orderKey() {
+            return Integer.toUnsignedLong(segment.agent().hashCode());
         }
     }
 

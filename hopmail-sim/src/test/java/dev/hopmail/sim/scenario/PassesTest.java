@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A turn that waits for room holds up only its own sender's mail. */
 class PassesTest {
     private static final int MIB = 1 << 20;
+    private static final StateKey<Boolean> FLUSHED = StateKey.of("flushed", Boolean.class);
 
     /** Each sender has sent its samples, and the collector has no room for them all. */
     private static Rig fillCollector(int senders) {
@@ -42,6 +43,45 @@ class PassesTest {
 
         assertThat(rig.inspect("collector").mailbox()).isZero();
         assertThat(rig.diary("collector")).hasSize(18);
+    }
+
+    /** It fills the heap with the first of the samples that it brings to a depot, while the others are still in its tail. */
+    private static Rig fillCollectorAfterAHop() {
+        Rig rig = Rig.forBacklogs();
+        WaitsEndTest.limitMemory(rig, 8 * MIB);
+        rig.create("collector", "host-1");
+        String sample = "sample" + " ".repeat(1_000);
+        rig.on(sample, (turn, _) -> {
+            if (!turn.get(FLUSHED, false)) {
+                turn.set(StateKey.bytes("page " + turn.get(Rig.COUNT, 0)), new byte[50_000]);
+            }
+        });
+        rig.on("flush", (turn, _) -> {
+            turn.set(FLUSHED, true);
+            Rig.numbered("page ", 400).forEach(page -> turn.remove(StateKey.bytes(page)));
+        });
+        Runnable unblock = rig.block("collector");
+        var meter = rig.client.sender("ops/meter");
+        for (int i = 0; i < 1_000; i++) {
+            rig.await(meter.send("collector", sample));
+        }
+        rig.move("collector", "host-3");
+        unblock.run();
+        rig.until(() -> rig.alerts().contains("memory-held collector"));
+        return rig;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 15})
+    void soDoesOneThatIsSavedBehindATail(int secondsLater) {
+        Rig rig = fillCollectorAfterAHop();
+        WaitsEndTest.limitMemory(rig, 7 * MIB);
+        rig.runSeconds(secondsLater);
+        rig.send("collector", "flush");
+        rig.runSeconds(40);
+
+        assertThat(rig.inspect("collector").mailbox()).isZero();
+        assertThat(rig.handled("collector")).isEqualTo(1_001);
     }
 
     @Test

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntConsumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -362,18 +363,22 @@ class TailsTest {
         mend.run();
     }
 
+    private Losses salvageWithoutTheDepotOf(String host) {
+        Runnable elect = rig.drop(frame -> frame instanceof LogFrame.Poll);
+        List<SimServer> servers = rig.cluster.servers();
+        servers.forEach(server -> server.machine().kill());
+        servers.forEach(server -> server.folder().put(rig.depotOf(host), new MemoryStorage(1)));
+        servers.forEach(server -> rig.cluster.restart(server.machine()));
+        rig.world.after(World.SECOND / 2, elect);
+        return Backup.salvage(rig.cluster).losses();
+    }
+
     @Test
     void aSalvageWithoutTheDepotThatHeldATailSaysWhatIsLostAndTheAgentGoesOn() {
         moveWithBacklog();
         post("rear ", 5);
-        Runnable elect = rig.drop(frame -> frame instanceof LogFrame.Poll);
-        List<SimServer> servers = rig.cluster.servers();
-        servers.forEach(server -> server.machine().kill());
-        servers.forEach(server -> server.folder().put(rig.depotOf("host-1"), new MemoryStorage(1)));
-        servers.forEach(server -> rig.cluster.restart(server.machine()));
-        rig.world.after(World.SECOND / 2, elect);
 
-        Losses losses = Backup.salvage(rig.cluster).losses();
+        Losses losses = salvageWithoutTheDepotOf("host-1");
 
         unblock.run();
         rig.runSeconds(5);
@@ -382,6 +387,28 @@ class TailsTest {
         assertThat(losses.lostMail()).containsExactly("a (" + (LETTERS - kept) + ")");
         due.subList(kept, LETTERS).clear();
         assertThat(diary).isEqualTo(due);
+    }
+
+    @Test
+    void aPurgeAfterSuchASalvageDoesNotCallHandledMessagesSkipped() {
+        unblock = rig.block("a");
+        Lane lane = rig.await(rig.client.openLane("ops/lane", "a"));
+        IntConsumer post = number -> rig.await(rig.client.post(lane, number, Payload.of("letter " + number), null));
+        IntStream.rangeClosed(1, LETTERS).forEach(post);
+        rig.move("a", "host-3");
+        IntStream.rangeClosed(LETTERS + 1, 2 * LETTERS).forEach(post);
+        rig.move("a", "host-5");
+        salvageWithoutTheDepotOf("host-1");
+        unblock.run();
+        rig.runSeconds(5);
+        assertThat(rig.diary("a")).contains("letter " + (LETTERS + 1));
+
+        rig.await(rig.client.pause("a"));
+        rig.await(rig.client.purge("a"));
+
+        Lane again = rig.await(rig.client.openLane("ops/lane", "a"));
+        assertThat(Calling.problem(rig, rig.client.awaitReply(again, LETTERS + 1)))
+                .isEqualTo(Problem.TOO_OLD);
     }
 
     @Test
@@ -396,13 +423,11 @@ class TailsTest {
             IntStream.range(0, 3).forEach(_ -> rig.send(agent, letter));
         }
         List<Frame> asked = new ArrayList<>();
-        Runnable mend = rig.drop(frame -> frame instanceof SegmentFrame.Ask && asked.add(frame));
+        Runnable mend =
+                rig.drop(frame -> frame instanceof SegmentFrame.Ask ask && (ask.footprint() == 0 || asked.add(ask)));
         agents.stream().map(agent -> rig.client.move(agent, "host-3")).toList().forEach(rig::await);
-        rig.runSeconds(12);
+        rig.runSeconds(13);
 
-        // Each is asked again after a second or more.
-        asked.clear();
-        rig.runSeconds(0.9);
         long calmShareBytes = (2 << 20) / 2;
         assertThat(asked.size() * Credits.cost(letter.length())).isBetween(1L, calmShareBytes);
         mend.run();

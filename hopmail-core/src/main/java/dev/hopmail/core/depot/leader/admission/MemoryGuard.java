@@ -63,6 +63,11 @@ public final class MemoryGuard {
         return Math.min(headroom.budget(), headroom.disk().quota()) / 32;
     }
 
+    /** Whether an agent whose turn waits for room may fetch its tail. Mail in there may free the room, and only mail at hand can pass. */
+    public boolean mayFetchForPasses() {
+        return headroom.roomAbove(HANDLING_RESERVE) > margin();
+    }
+
     /** It shrinks with the room, so that however many agents take theirs, some room stays. */
     public long share() {
         return headroom.left() <= 0 ? 0 : Math.max(LEAST_SHARE, headroom.roomAbove(HANDLING_RESERVE) / 512);

@@ -177,7 +177,8 @@ public final class Departures implements Reviewer {
         HopDelay delay = delayOf(agent);
         long now = context.env().nanos();
         long handlerNanos = context.tuning().handlerMillis() * 1_000_000L;
-        if (Binding.holdsHop(agent, hostName) || delay.holdBack(agent, now, handlerNanos)) {
+        if (Binding.holdsHop(agent, hostName)
+                || delay.holdBack(agent, now, handlerNanos, TailFetcher.awaitsLetters(context, agent))) {
             delay.held(now, handlerNanos).ifPresent(nanos -> wakeIn(nanos, agent));
             return new Reason(Kind.OWN_WORK, context.group());
         }

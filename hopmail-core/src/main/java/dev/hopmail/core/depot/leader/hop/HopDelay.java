@@ -31,12 +31,15 @@ public final class HopDelay {
     // Slow handlers must not keep it for long, nor raise an alert.
     private static final long BACKLOG_NANOS = 5_000_000_000L;
 
+    private static final long FIRST_PIECE_NANOS = 30_000_000_000L;
+
     private long incarnation = -1;
     private long loadedNanos;
     /** When it was loaded or, if later, when a turn was abandoned and had to begin again. */
     private long begunNanos;
 
     private long mailFrom;
+    private long lettersFrom;
     private long mailThrough;
     private long effectsThrough;
     private Set<Long> firstEffects = Set.of();
@@ -59,6 +62,7 @@ public final class HopDelay {
         loadedNanos = now;
         begunNanos = now;
         mailFrom = agent.mailbox().taken();
+        lettersFrom = agent.mailbox().lettersTaken();
         mailThrough = mailFrom + agent.mailbox().waiting();
         effectsThrough = agent.effects.recorded();
         firstEffects = agent.effects.size() == 0
@@ -82,10 +86,20 @@ public final class HopDelay {
         askedBy = askedBy == Input.Kind.ARRIVAL ? askedBy : by;
     }
 
-    /** {@code handlerNanos} is how long one handler may run. */
-    boolean holdBack(Resident agent, long now, long handlerNanos) {
+    /**
+     * @param handlerNanos how long one handler may run
+     * @param awaitsLetters as {@link TailFetcher#awaitsLetters}
+     */
+    boolean holdBack(Resident agent, long now, long handlerNanos, boolean awaitsLetters) {
         if (!AgentSession.of(agent).loaded && !reloading(agent)) {
             return false;
+        }
+        // Or it would leave before each piece came, and ask for that piece again in every stay.
+        if (askedBy != null
+                && awaitsLetters
+                && agent.mailbox().lettersTaken() == lettersFrom
+                && now - loadedNanos < FIRST_PIECE_NANOS) {
+            return true;
         }
         boolean patient = now - loadedNanos < PATIENCE_NANOS;
         for (Effects.Pending effect : agent.effects.heads()) {
@@ -153,6 +167,7 @@ public final class HopDelay {
         OptionalLong next = LongStream.of(
                         loadedNanos + PATIENCE_NANOS,
                         loadedNanos + BACKLOG_NANOS,
+                        loadedNanos + FIRST_PIECE_NANOS,
                         begunNanos + handlerNanos + 2 * PATIENCE_NANOS,
                         since + OVERDUE_NANOS)
                 .map(time -> time - now + 1)

@@ -3,6 +3,7 @@ package dev.hopmail.core.depot.leader.hop;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.depot.leader.admission.MemoryGuard;
 import dev.hopmail.core.depot.leader.host.AgentSession;
+import dev.hopmail.core.depot.leader.host.Hold;
 import dev.hopmail.core.depot.leader.host.Reviewer;
 import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
@@ -65,7 +66,11 @@ public final class TailFetcher implements Reviewer {
         @Nullable
         Long wantedNanos;
 
-        long askAgainAt;
+        long probeAt;
+
+        /** Whether a probe has followed its latest request. */
+        boolean probed;
+
         long patience = PATIENCE_NANOS;
 
         Fetch(Resident agent) {
@@ -99,6 +104,14 @@ public final class TailFetcher implements Reviewer {
         return context.env().levels().has(Feature.MAILBOX_TAILS)
                 ? Math.ceilDiv(context.tuning().pieceBytes(), HEADS_PER_PIECE)
                 : 0;
+    }
+
+    /** Whether all of its letters are in its tail, and the next can be fetched now. */
+    static boolean awaitsLetters(GroupContext<?> context, Resident agent) {
+        Tail tail = agent.mailbox().tail();
+        return tail != null
+                && !agent.mailbox().headHasLetters()
+                && context.connected(tail.first().depot());
     }
 
     @Override
@@ -153,6 +166,10 @@ public final class TailFetcher implements Reviewer {
         }
         long head = Math.max(1, headBytes(context));
         if (memory.roomForNewWork() < memory.margin()) {
+            Hold hold = stay.hold();
+            if (hold != null && !hold.timer() && memory.mayFetchForPasses()) {
+                return MOST_PIECE_BYTES;
+            }
             // Handling mail is what frees room, so that must go on.
             return mailbox.size() == 0 && agent.attachment != 0 ? Math.min(head, Math.max(1, memory.share())) : 0;
         }
@@ -191,14 +208,20 @@ public final class TailFetcher implements Reviewer {
         long letterCost = Credits.cost((int) (segment.bytes() / segment.letters()));
         charge(fetch, letterCost * Math.clamp(bytes / letterCost, 1, segment.letters()));
         fetch.phase = Phase.ASKED;
-        fetch.askAgainAt = context.env().nanos() + fetch.patience;
+        fetch.probed = false;
+        fetch.probeAt = context.env().nanos() + fetch.patience;
+        request(fetch, bytes);
+        return false;
+    }
+
+    private void request(Fetch fetch, long bytes) {
+        Segment segment = fetch.tail().first();
         SegmentFrame.Ask ask = new SegmentFrame.Ask(segment.idFor(fetch.agent.name), segment.next(), bytes);
         if (fetch.holder == context.group()) {
             keeper.cut(ask).ifPresent(piece -> take(context.group(), piece));
         } else {
             context.send(fetch.holder, ask);
         }
-        return false;
     }
 
     private void charge(Fetch fetch, long bytes) {
@@ -223,6 +246,14 @@ public final class TailFetcher implements Reviewer {
                 || !fetch.tail().isAt(piece.segment().number(), piece.from())) {
             return;
         }
+        if (piece.letters().isEmpty()) {
+            if (fetch.probed) {
+                // The request or its answer was lost. The next tick asks again.
+                callOff(fetch);
+                var _ = enqueue(fetch);
+            }
+            return;
+        }
         fetch.wantedNanos = null;
         fetch.patience = PATIENCE_NANOS;
         if (AgentSession.of(fetch.agent).leaving) {
@@ -238,7 +269,6 @@ public final class TailFetcher implements Reviewer {
     public void fetched(Resident agent) {
         Fetch fetch = fetches.get(agent.name);
         if (fetch != null) {
-
             callOff(fetch);
         }
     }
@@ -264,12 +294,20 @@ public final class TailFetcher implements Reviewer {
     }
 
     private void look(Fetch fetch) {
-        if (fetch.phase == Phase.ASKED
-                && (!canAsk(fetch.holder) || context.env().nanos() - fetch.askAgainAt >= 0)) {
-            fetch.patience = Math.min(2 * fetch.patience, MOST_PATIENCE_NANOS);
+        if (fetch.phase == Phase.ASKED && !canAsk(fetch.holder)) {
             callOff(fetch);
+        } else if (fetch.phase == Phase.ASKED && context.env().nanos() - fetch.probeAt >= 0) {
+            probe(fetch);
         }
         var _ = enqueue(fetch);
+    }
+
+    /** The piece may only be slow, and a second copy would make the line slower still. */
+    private void probe(Fetch fetch) {
+        fetch.patience = Math.min(2 * fetch.patience, MOST_PATIENCE_NANOS);
+        fetch.probeAt = context.env().nanos() + fetch.patience;
+        fetch.probed = true;
+        request(fetch, 0);
     }
 
     public void addAlerts(List<DepotStatus.Alert> alerts) {

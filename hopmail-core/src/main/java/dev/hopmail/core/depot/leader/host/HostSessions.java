@@ -276,6 +276,7 @@ public final class HostSessions {
 
     /** Letters of its tail have joined its mailbox. */
     public void fetched(Resident agent) {
+        Passes.fetched(agent);
         AgentSession stay = AgentSession.of(agent);
         if (stay.loaded && stay.host != null) {
             Deliveries.feed(stay.host, agent);

@@ -60,6 +60,14 @@ public final class Passes {
         own.pass = null;
     }
 
+    /** Letters of its tail have joined its mailbox. They waited already, so they must not take the share of mail that would pass. */
+    static void fetched(Resident agent) {
+        Holds own = AgentSession.of(agent).holds;
+        if (own != null && own.leastMailbox != Long.MAX_VALUE) {
+            own.leastMailbox = agent.mailbox().footprint();
+        }
+    }
+
     /** The part of its mailbox that would not be ahead of that sender's message. */
     public static long passable(Resident agent, String sender) {
         Holds own = AgentSession.of(agent).holds;
