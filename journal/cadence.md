@@ -59,6 +59,24 @@ The product has batches of a sixth, and no longer tick.
 2.4 segments here, and not 3.4. What the gaps save there is spent on more, smaller batches: the followers' thread rose from 18 to 22 µs. So none of the three goals for this load holds: 0.6 of the CPU,
 half the segments, and a p99.9 of 100 ms. A leader's thread takes 45 µs a message, and its profile is flat: applying entries is 30%, sockets 19%, TLS 12% and ticks 5%.
 
+## With the other changes
+
+`d84ab5c5` also has the planner, tails, cheaper ticks and [later optimising](cold-code.md#why-it-was-undone). It ran alternately with 0.6.0 for 16 s after a warm-up of 30, and the latencies are those of all messages.
+
+| | 0.6.0, whose first run was starved | `d84ab5c5` |
+|---|---|---|
+| Servers' µs a message | 78, 75, 75 | 77, 78, 77 |
+| Segments a message | 0.86, 2.59, 2.57 | 1.45, 1.50, 1.55 |
+| p50, ms | 1,562, 54, 55 | 89, 75, 75 |
+| p99.9 | 16,990, 210, 204 | 604, 390, 365 |
+| `chains.toml`: servers' cores | 6.31, 5.42, 5.43 | 6.87, 6.33, 6.20 |
+
+So its latency was **worse** than 0.6.0's. Later optimising is the suspect, since it cost `chains.toml` a tenth of its CPU and most of its tail.
+
+## What a tester changed
+
+Answers to a parcel's pieces and reports to homes had waited for the gaps, which made a 16 MiB move take 451 ms against 87. They now leave at once. The cadence starts at level 8, since 0.6.0 would hold every frame for the gap that it is told.
+
 ## Wrong guess
 
 That the tick of 2 ms would give the 12% that it gave with 167 hosts a server. At 250 it gave 2%, which is noise.

@@ -35,7 +35,7 @@ The second round made the optimising compiler wait. Each variant but the first a
 | After 65,536, and eager | 22, 28 | 30, 42 | 6.4, 6.7 | 20.9, 16.8 |
 | No optimising compiler | 34, 39 | 39, 46 | 6.0, 6.1 | 12.4, 10.1 |
 
-The second row was taken. Its two changes were not measured apart. The third warms too slowly, and eager compiling adds 2 to 4 s to every start.
+The second row was taken at first, and [then undone](#why-it-was-undone). Its two changes were not measured apart. The third warms too slowly, and eager compiling adds 2 to 4 s to every start.
 
 The last row bounds what any schedule for that compiler can gain: about 60% of the warm rate. It ends at about 50,000 a second.
 
@@ -59,6 +59,18 @@ These ran alternately, each on six cores beside four other workloads. The later 
 
 **The rate under overload after 30 s is a sixth lower than 0.6.0's,** so most of the better share is no gain. The cause was not traced. Later optimising may be part of it, though the two runs above showed no such price.
 `leader-kill` was sized as 80% of the 70,000 a second of the earlier rounds. In this one the cores carried more, so it was about 60%. A kill at a true 80% has not been measured.
+
+## Why it was undone
+
+Later optimising had a price after all. `chains.toml` ran on 16 threads of a quiet machine at `aed90bad`, alternately with and without it, for 15 s after its warm-up of 20.
+
+| | Optimising later | **As it was** |
+|---|---|---|
+| Servers' cores | 6.96, 7.16, 7.17 | 6.55, 6.37, 6.32 |
+| p99, ms | 83, 40, 73 | 25, 23, 24 |
+| p99.9 | 119, 72, 101 | 81, 29, 44 |
+
+That costs more than the start gains. `experiments/speed/later-optimising.patch` has the losing flags. The tables above, and those of [the rescue](rescue-order.md), were measured with them, and not again without.
 
 ## A power cut on 32 cores
 

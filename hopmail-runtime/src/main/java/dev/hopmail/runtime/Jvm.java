@@ -38,11 +38,8 @@ public final class Jvm {
     }
 
     public static List<String> flags(Profile profile) {
-        return Stream.concat(read("common.args"), read(stem(profile) + ".args")).toList();
-    }
-
-    private static String stem(Profile profile) {
-        return profile.name().toLowerCase(Locale.ROOT).replace('_', '-');
+        String name = profile.name().toLowerCase(Locale.ROOT).replace('_', '-');
+        return Stream.concat(read("common.args"), read(name + ".args")).toList();
     }
 
     /** Refuses a release that was unpacked over another, since its classes would come from either. */
@@ -93,8 +90,8 @@ public final class Jvm {
             command.removeIf(Jvm::namesCollector);
         }
         List<String> cache = StartCache.of(profile).flags();
-        if (!cache.isEmpty()) {
-            read(stem(profile) + ".cached").forEach(command::add);
+        if (profile == Profile.HOST && !cache.isEmpty()) {
+            read("host.cached").forEach(command::add);
         }
         command.addAll(cache);
         command.addAll(extraFlags);
