@@ -14,6 +14,9 @@ import java.util.Arrays;
 public record BenchLetter(int stream, int sender, int seq, long due, long luck) {
     static final int HEADER_BYTES = 28;
 
+    /** One message in so many has its stages timed. */
+    public static final int TIMED_ONE_IN = 32;
+
     public Payload seal(int receiver, int payloadBytes) {
         return new Payload("", seal(receiver, new byte[HEADER_BYTES + payloadBytes], new KeyedRandom(0)));
     }
@@ -41,6 +44,11 @@ public record BenchLetter(int stream, int sender, int seq, long due, long luck) 
 
     boolean intact(int receiver, byte[] bytes, Scratch scratch) {
         return Arrays.equals(seal(receiver, scratch.bytes(bytes.length), scratch.filler), bytes);
+    }
+
+    /** Whether the turns that send and apply this message note when they ran. */
+    boolean timed() {
+        return KeyedRandom.fold(luck, seq) % TIMED_ONE_IN == 0;
     }
 
     /** Names a message for good. Ids sort by sender, then in send order. */

@@ -128,6 +128,7 @@ final class Move {
                             ByteBuffer.allocate(Long.BYTES).putLong(id).array())
                     .withoutDeadline());
         }
+        time(letter);
         note.applied(letter, breaker, letter.intact(self, payload, scratch));
         if (letter.stream() < script.workload().traffic().size()) {
             answer(letter, dice);
@@ -164,8 +165,15 @@ final class Move {
         byte[] payload = letter.seal(
                 send.receiver(), scratch.bytes(BenchLetter.HEADER_BYTES + script.payloadBytes(letter)), scratch.filler);
         turn.send(script.name(send.receiver(), scratch.name), typed() ? Readings.Report.of(payload) : payload);
+        time(letter);
         note.sent(letter, send.receiver());
         return payload.length;
+    }
+
+    private void time(BenchLetter letter) {
+        if (letter.timed() && letter.due() >= 0) {
+            note.timed(world.now());
+        }
     }
 
     void obey(Cue cue) {

@@ -16,6 +16,7 @@ public final class Note {
     private static final int HOP_FAILED = 6;
     private static final int READY = 7;
     private static final int DONE = 8;
+    private static final int TIMED = 9;
     private static final Arrival.Cause[] CAUSES = Arrival.Cause.values();
 
     /** Hears a note's entries in order. */
@@ -23,6 +24,9 @@ public final class Note {
         default void applied(int stream, int sender, int seq, long due, boolean breaker, boolean intact) {}
 
         default void sent(int stream, int receiver, int seq, long due) {}
+
+        /** The next entry is about a timed message, and the handler ran at that time. */
+        default void timed(long ran) {}
 
         default void arrived(Arrival.Cause cause) {}
 
@@ -60,6 +64,11 @@ public final class Note {
         out.writeInt(other);
         out.writeInt(letter.seq());
         out.writeLong(letter.due());
+    }
+
+    void timed(long ran) {
+        out.writeByte(TIMED);
+        out.writeLong(ran);
     }
 
     void arrived(Arrival.Cause cause) {
@@ -110,6 +119,7 @@ public final class Note {
                     reader.applied(stream, sender, seq, due, (flags & 1) != 0, (flags & 2) == 0);
                 }
                 case SENT -> reader.sent(in.readInt(), in.readInt(), in.readInt(), in.readLong());
+                case TIMED -> reader.timed(in.readLong());
                 case ARRIVED -> reader.arrived(CAUSES[in.readByte()]);
                 case HOP_ASKED -> reader.hopAsked(in.readLong(), in.readInt());
                 case HOP_SKIPPED -> reader.hopSkipped(in.readLong());

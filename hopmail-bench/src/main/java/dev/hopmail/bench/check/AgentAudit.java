@@ -49,6 +49,7 @@ final class AgentAudit implements Note.Reader {
     private long incarnation;
     private int host = -1;
     private long time;
+    private boolean nextIsTimed;
 
     // Those of the last turn before the state was read.
     private long settledIncarnation;
@@ -161,6 +162,8 @@ final class AgentAudit implements Note.Reader {
     @Override
     public void applied(int stream, int sender, int seq, long due, boolean breaker, boolean intact) {
         long id = BenchLetter.id(sender, seq);
+        boolean timed = nextIsTimed;
+        nextIsTimed = false;
         applied++;
         // A system that never went quiet may have run more turns since its state was read.
         if (state != null && applied <= state.control().applied) {
@@ -180,6 +183,9 @@ final class AgentAudit implements Note.Reader {
         } else {
             places[index] = applied;
             stopwatch.message(stream, sender, agent, host, due, time);
+            if (timed) {
+                stopwatch.stages(stream, sender, agent, due, dossier.sendStamps.get(id), dossier.applyStamps.get(id));
+            }
             if (!intact) {
                 report(BenchViolation.DAMAGED, () -> message(id));
             }
@@ -187,6 +193,16 @@ final class AgentAudit implements Note.Reader {
                 report(BenchViolation.OUTSTANDING, () -> message(id) + " was applied only after settle");
             }
         }
+    }
+
+    @Override
+    public void timed(long ran) {
+        nextIsTimed = true;
+    }
+
+    @Override
+    public void sent(int stream, int receiver, int seq, long due) {
+        nextIsTimed = false;
     }
 
     @Override

@@ -3,9 +3,11 @@ package dev.hopmail.bench.check;
 import dev.hopmail.bench.workload.Units;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -27,15 +29,20 @@ public final class CheckResults {
         Histogram histogram;
     }
 
-    private final Map<Figure, List<Slot>> slots = new EnumMap<>(Figure.class);
+    private final Map<Figure, Map<Integer, Slot>> slots = new EnumMap<>(Figure.class);
     private final Map<BenchViolation, List<String>> examples = new EnumMap<>(BenchViolation.class);
 
     private Slot slot(Figure figure, int index) {
-        List<Slot> list = slots.computeIfAbsent(figure, _ -> new ArrayList<>());
-        while (list.size() <= index) {
-            list.add(new Slot());
-        }
-        return list.get(index);
+        return slotsOf(figure).computeIfAbsent(index, _ -> new Slot());
+    }
+
+    private Map<Integer, Slot> slotsOf(Figure figure) {
+        return slots.computeIfAbsent(figure, _ -> new HashMap<>());
+    }
+
+    /** Those in use, in order. */
+    IntStream indexes(Figure figure) {
+        return slotsOf(figure).keySet().stream().mapToInt(Integer::intValue).sorted();
     }
 
     void add(Figure figure, int index, long amount) {
@@ -86,13 +93,8 @@ public final class CheckResults {
 
     public Packed pack() {
         List<Cell> cells = new ArrayList<>();
-        slots.forEach((figure, list) -> {
-            for (int i = 0; i < list.size(); i++) {
-                Slot slot = list.get(i);
-                cells.add(new Cell(
-                        figure, i, slot.sum, slot.histogram == null ? null : Histograms.encode(slot.histogram)));
-            }
-        });
+        slots.forEach((figure, byIndex) -> byIndex.forEach((index, slot) -> cells.add(
+                new Cell(figure, index, slot.sum, slot.histogram == null ? null : Histograms.encode(slot.histogram)))));
         return new Packed(cells, examples);
     }
 

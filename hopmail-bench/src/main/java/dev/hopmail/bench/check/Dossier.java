@@ -1,8 +1,11 @@
 package dev.hopmail.bench.check;
 
+import dev.hopmail.bench.agent.BenchLetter;
 import dev.hopmail.core.codec.In;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Where one agent's rows are in its bucket's bytes. */
 final class Dossier {
@@ -13,6 +16,11 @@ final class Dossier {
 
     final Longs sent = new Longs();
     final Longs operated = new Longs();
+
+    /** By the message's id. */
+    final Map<Long, Stamp> sendStamps = new HashMap<>();
+
+    final Map<Long, Stamp> applyStamps = new HashMap<>();
 
     private Dossier(byte[] data) {
         this.data = data;
@@ -28,10 +36,16 @@ final class Dossier {
             switch (data[at + Rows.HEADER_BYTES]) {
                 case Rows.TURN -> dossier.turns.add(dossier.open(at).readLong() << 32 | at);
                 case Rows.SENT -> dossier.sent.add(at);
+                case Rows.SEND_STAMP -> file(dossier.open(at), dossier.sendStamps);
+                case Rows.APPLY_STAMP -> file(dossier.open(at), dossier.applyStamps);
                 default -> dossier.operated.add(at);
             }
         }
         return all;
+    }
+
+    private static void file(In row, Map<Long, Stamp> stamps) {
+        stamps.merge(BenchLetter.id(row.readInt(), row.readInt()), Stamp.read(row), Stamp::earlier);
     }
 
     /** The row that an element of one of the lists points to, after its kind. */

@@ -23,6 +23,11 @@ public enum Figure {
     WINDOW_ROUND_TRIPS,
     /** By {@link Inquiry#indexOf}, for detailed windows. */
     DISTRICT_LATENCY,
+    /** As {@link StageTimes} numbers them, as is the next. */
+    TIMED_MESSAGES,
+    STAGE_TIME,
+    /** As {@link Lateness} numbers them. */
+    LATE_MESSAGES,
     /** From a message's due time to its breaker operation. */
     BREAKER_LATENCY,
     HOPS_DUE,

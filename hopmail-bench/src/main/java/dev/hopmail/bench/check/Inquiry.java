@@ -32,7 +32,16 @@ public record Inquiry(
      * @param hit the bits of the agents whose messages do not count
      * @param detailed whether it is also measured by district, and beside the network's floor
      */
-    public record Window(long from, long to, int stream, int group, byte[] hit, boolean detailed) {}
+    public record Window(long from, long to, int stream, int group, byte[] hit, boolean detailed) {
+        boolean has(int itsStream, int itsGroup, int sender, int receiver, long due) {
+            return due >= from
+                    && due < to
+                    && (stream == ANY || stream == itsStream)
+                    && (group == ANY || group == itsGroup)
+                    && !Inquiry.has(hit, sender)
+                    && !Inquiry.has(hit, receiver);
+        }
+    }
 
     /** An occurrence's hold on some hosts, given as bits. */
     public record Spell(int occurrence, long from, long to, byte[] hosts) {

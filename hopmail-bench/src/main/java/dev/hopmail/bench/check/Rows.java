@@ -13,12 +13,15 @@ import java.util.stream.IntStream;
  * TURN      turn, incarnation, host, commit time, then the note
  * SENT      sender, seq, stream, due
  * OPERATED  sender, seq, incarnation, time
+ * *_STAMP   sender, seq, then a {@link Stamp}
  * </pre>
  */
 public final class Rows {
     static final int TURN = 1;
     static final int SENT = 2;
     static final int OPERATED = 3;
+    static final int SEND_STAMP = 4;
+    static final int APPLY_STAMP = 5;
     static final int HEADER_BYTES = 6;
     private static final int CHUNK_BYTES = 16 << 10;
 
@@ -58,6 +61,14 @@ public final class Rows {
     /** The breaker acted for the turn in which that agent handled that message. */
     public void operated(int agent, long messageId, long incarnation, long time) {
         aboutMessage(agent, OPERATED, (int) (messageId >>> 32), (int) messageId, incarnation, time);
+    }
+
+    void stamp(int receiver, int kind, int sender, int seq, Stamp stamp) {
+        row.writeByte(kind);
+        row.writeInt(sender);
+        row.writeInt(seq);
+        stamp.write(row);
+        file(receiver);
     }
 
     private void aboutMessage(int agent, int kind, int sender, int seq, long detail, long time) {

@@ -3,6 +3,7 @@ package dev.hopmail.bench.check;
 import dev.hopmail.bench.workload.Timing;
 import dev.hopmail.bench.workload.Workload;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Files each message's latency under its stream, its second and the windows that it falls in. */
 final class Stopwatch {
@@ -24,6 +25,23 @@ final class Stopwatch {
 
     private int second(long time) {
         return (int) Math.max(0, Math.floorDiv(time, SECOND) + Math.ceilDiv(workload.warmup(), SECOND));
+    }
+
+    /** For a timed message that was applied. One from outside has no stamp of its sending. */
+    void stages(int stream, int sender, int receiver, long due, @Nullable Stamp sent, @Nullable Stamp applied) {
+        if (sent == null || applied == null) {
+            return;
+        }
+        long[] micros = StageTimes.split(due, sent, applied);
+        for (int i = 0; i < windows.size(); i++) {
+            Inquiry.Window window = windows.get(i);
+            if (window.detailed() && window.has(stream, workload.groupOf(receiver), sender, receiver, due)) {
+                StageTimes.add(tally, i, micros);
+            }
+        }
+        if (applied.committed() - due > TurnRecorder.LATE_MICROS) {
+            Lateness.add(tally, due, micros, sent, applied);
+        }
     }
 
     /** {@code commit} is {@link Timing#ENDLESS} for a message that was never applied. {@code host} is the receiver's, or -1 if it never ran. */
@@ -48,12 +66,7 @@ final class Stopwatch {
         tally.time(Figure.STREAM_LATENCY, stream, latency);
         for (int i = 0; i < windows.size(); i++) {
             Inquiry.Window window = windows.get(i);
-            if (due >= window.from()
-                    && due < window.to()
-                    && (window.stream() == Inquiry.ANY || window.stream() == stream)
-                    && (window.group() == Inquiry.ANY || window.group() == group)
-                    && !Inquiry.has(window.hit(), sender)
-                    && !Inquiry.has(window.hit(), receiver)) {
+            if (window.has(stream, group, sender, receiver, due)) {
                 tally.time(Figure.WINDOW_LATENCY, i, latency);
                 if (window.detailed() && host >= 0) {
                     tally.time(

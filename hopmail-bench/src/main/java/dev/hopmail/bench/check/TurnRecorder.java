@@ -6,7 +6,9 @@ import dev.hopmail.bench.agent.Note;
 import dev.hopmail.bench.workload.Workload;
 import dev.hopmail.core.codec.In;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.HdrHistogram.Histogram;
 
 /** Turns committed turns into rows as they happen, and gathers the little that is needed during the run. */
@@ -31,9 +33,12 @@ public final class TurnRecorder implements Note.Reader {
     public record Landing(int agent, long incarnation, int host, long time) {}
 
     public static final long LATE_MICROS = 250_000;
+    private static final long UNTIMED = Long.MIN_VALUE;
 
     private final Rows rows;
     private final int streams;
+    private final int machine;
+    private final Map<Integer, Long> arrivals = new HashMap<>();
     private final Histogram latency = new Histogram(2);
     private final List<Integer> lateOn = new ArrayList<>();
     private final List<Landing> landings = new ArrayList<>();
@@ -46,7 +51,12 @@ public final class TurnRecorder implements Note.Reader {
     private int host;
     private long time;
 
-    public TurnRecorder(Workload workload, Rows rows) {
+    /** When the handler ran, while a timed message's entry is read. */
+    private long ran = UNTIMED;
+
+    /** {@code machine} is this one's place in the list of machines. */
+    public TurnRecorder(Workload workload, Rows rows, int machine) {
+        this.machine = machine;
         this.rows = rows;
         streams = workload.traffic().size();
     }
@@ -63,6 +73,7 @@ public final class TurnRecorder implements Note.Reader {
 
     @Override
     public void applied(int stream, int sender, int seq, long due, boolean breaker, boolean intact) {
+        stamp(agent, Rows.APPLY_STAMP, sender, seq);
         if (stream < streams) {
             latency.recordValue(Math.max(0, time - due));
             if (due >= 0 && time - due > LATE_MICROS) {
@@ -74,11 +85,27 @@ public final class TurnRecorder implements Note.Reader {
     @Override
     public void sent(int stream, int receiver, int seq, long due) {
         rows.sent(receiver, agent, seq, stream, due);
+        stamp(receiver, Rows.SEND_STAMP, agent, seq);
+    }
+
+    @Override
+    public void timed(long handlerRan) {
+        ran = handlerRan;
+    }
+
+    private void stamp(int receiver, int kind, int sender, int seq) {
+        if (ran != UNTIMED) {
+            rows.stamp(receiver, kind, sender, seq, new Stamp(arrivals.getOrDefault(agent, 0L), ran, time, machine));
+            ran = UNTIMED;
+        }
     }
 
     @Override
     public void arrived(Arrival.Cause cause) {
         landings.add(new Landing(agent, incarnation, host, time));
+        if (time > 0) {
+            arrivals.put(agent, time);
+        }
     }
 
     @Override

@@ -69,7 +69,8 @@ public final class Participant implements AutoCloseable {
                     Credentials.load(folder.credentials(Deployment.PARTICIPANT.name())),
                     this::perform));
             courier = new Courier(deployment.checkers(), seating.index(), crew::ask, spool);
-            scribe = own(new TraceFollower(workspace.trace(), board, new Rows(deployment.buckets(), courier)));
+            scribe = own(new TraceFollower(
+                    workspace.trace(), board, new Rows(deployment.buckets(), courier), seating.index()));
             processes = own(new Processes(deployment, seating, folder, workspace, board, outside));
             roundTrips = site().role() == BenchMachine.Role.SERVER
                     ? own(new RoundTrips(seating.listenAddress(site(), site().secondPort())))

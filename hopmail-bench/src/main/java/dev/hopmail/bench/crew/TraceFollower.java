@@ -14,11 +14,11 @@ final class TraceFollower implements AutoCloseable {
     private final TurnRecorder recorder;
     private boolean closed;
 
-    TraceFollower(Path traceFolder, Noticeboard board, Rows rows) {
+    TraceFollower(Path traceFolder, Noticeboard board, Rows rows, int machine) {
         this.board = board;
         this.rows = rows;
         trace = new TraceReader(traceFolder);
-        recorder = new TurnRecorder(board.script().workload(), rows);
+        recorder = new TurnRecorder(board.script().workload(), rows, machine);
     }
 
     synchronized TurnRecorder.News read() {

@@ -1,6 +1,8 @@
 package dev.hopmail.bench.report;
 
 import dev.hopmail.bench.check.Histograms;
+import dev.hopmail.bench.check.Lateness;
+import dev.hopmail.bench.check.Stage;
 import dev.hopmail.bench.deploy.DeploymentChoices;
 import dev.hopmail.bench.watch.Gauges;
 import java.util.List;
@@ -63,7 +65,8 @@ public record BenchReport(
             List<Happening> events,
             Clocks clocks,
             Map<String, Double> phaseSeconds,
-            List<Second> series) {}
+            List<Second> series,
+            List<Lateness> late) {}
 
     /** One of the five checks. */
     public record Check(int number, String promise, boolean holds, Map<String, Long> violations) {}
@@ -141,7 +144,16 @@ public record BenchReport(
      * @param floor four such round trips in a row
      */
     public record Span(
-            String scope, Latency latency, int worstDepot, Latency worstDistrict, Latency roundTrip, Latency floor) {}
+            String scope,
+            Latency latency,
+            int worstDepot,
+            Latency worstDistrict,
+            Latency roundTrip,
+            Latency floor,
+            List<Breakdown> stages) {}
+
+    /** The mean milliseconds of each stage, for the timed messages between two percentiles of latency. */
+    public record Breakdown(double fromPercent, double toPercent, Map<Stage, Double> millis) {}
 
     /**
      * One occurrence of an event. Times are in seconds from time zero.

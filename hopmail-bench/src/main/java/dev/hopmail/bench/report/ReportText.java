@@ -189,6 +189,18 @@ public final class ReportText {
                     "the network's floor, four bare round trips: " + percentiles(span.floor()) + "; one of "
                             + count(span.roundTrip().count()) + ": " + percentiles(span.roundTrip()));
         }
+        span.stages().forEach(this::breakdown);
+    }
+
+    private void breakdown(BenchReport.Breakdown breakdown) {
+        if (breakdown.millis().values().stream().allMatch(Double::isFinite)) {
+            item(
+                    "",
+                    "p" + number(breakdown.fromPercent()) + " to p" + number(breakdown.toPercent()) + ", mean ms: "
+                            + breakdown.millis().entrySet().stream()
+                                    .map(stage -> stage.getKey().words() + " " + number(stage.getValue()))
+                                    .collect(Collectors.joining(", ")));
+        }
     }
 
     private static String percentiles(Latency latency) {

@@ -4,6 +4,7 @@ import dev.hopmail.bench.check.BenchViolation;
 import dev.hopmail.bench.check.CheckResults;
 import dev.hopmail.bench.check.Figure;
 import dev.hopmail.bench.check.Histograms;
+import dev.hopmail.bench.check.Lateness;
 import dev.hopmail.bench.deploy.Deployment;
 import dev.hopmail.bench.event.Occurrence;
 import dev.hopmail.bench.report.BenchReport.Latency;
@@ -118,7 +119,8 @@ public final class Reporter {
                         evidence.clocks().widestOffset() / 1e3,
                         evidence.clocks().worstError() / 1e3),
                 evidence.phaseSeconds(),
-                series());
+                series(),
+                Lateness.all(tally));
     }
 
     private Latency latency(Figure figure, int index) {

@@ -4,9 +4,14 @@ import dev.hopmail.bench.check.CheckResults;
 import dev.hopmail.bench.check.Figure;
 import dev.hopmail.bench.check.Histograms;
 import dev.hopmail.bench.check.Inquiry;
+import dev.hopmail.bench.check.Stage;
+import dev.hopmail.bench.check.StageTimes;
 import dev.hopmail.bench.report.BenchReport.Latency;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.StreamSupport;
@@ -35,7 +40,20 @@ final class Spans {
                 inquiry.depots().get(worst),
                 Latency.of(byDistrict(tally, inquiry, window, worst)),
                 Latency.of(trips),
-                Latency.of(floor(trips)));
+                Latency.of(floor(trips)),
+                List.of(
+                        breakdown(tally, window, 40, 60),
+                        breakdown(tally, window, 99, 100),
+                        breakdown(tally, window, 99.9, 100)));
+    }
+
+    private static BenchReport.Breakdown breakdown(CheckResults tally, int window, double from, double to) {
+        double[] micros = StageTimes.means(tally, window, from, to);
+        Map<Stage, Double> millis = new EnumMap<>(Stage.class);
+        for (Stage stage : Stage.values()) {
+            millis.put(stage, micros[stage.ordinal()] / 1e3);
+        }
+        return new BenchReport.Breakdown(from, to, millis);
     }
 
     private static Histogram byDistrict(CheckResults tally, Inquiry inquiry, int window, int district) {

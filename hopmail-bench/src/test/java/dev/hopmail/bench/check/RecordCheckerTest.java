@@ -1,6 +1,7 @@
 package dev.hopmail.bench.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.hopmail.bench.agent.BenchLetter;
@@ -61,7 +62,7 @@ class RecordCheckerTest {
     private CheckResults check(ToyPlatform run, boolean quiet, Inquiry.Window... windows) throws IOException {
         try (Spool spool = new Spool(folder.resolve("record"))) {
             Rows rows = new Rows(BUCKETS, spool);
-            TurnRecorder recorder = new TurnRecorder(WORKLOAD, rows);
+            TurnRecorder recorder = new TurnRecorder(WORKLOAD, rows, 0);
             // Traces of different servers come in no order.
             for (Committed turn : new KeyedRandom(1).shuffled(run.trace)) {
                 recorder.turn(
@@ -119,6 +120,17 @@ class RecordCheckerTest {
         assertThat(new ToyPlatform(workload, List::of).residents)
                 .extracting(agent -> agent.staying)
                 .containsExactly(false, false, true, true);
+    }
+
+    @Test
+    void timedMessagesSpendTheirTimeWhereThePlatformDoes() throws IOException {
+        CheckResults tally =
+                check(honest(), true, new Inquiry.Window(0, 4_000_000, Inquiry.ANY, Inquiry.ANY, new byte[0], true));
+        double[] micros = StageTimes.means(tally, 0, 0, 100);
+        assertThat(micros[Stage.DELIVERY.ordinal()] + micros[Stage.RECEIVER_HOPS.ordinal()])
+                .isCloseTo(ToyPlatform.DELIVERY_MICROS, within(1e-6));
+        assertThat(micros[Stage.SENDER_COMMITS.ordinal()]).isZero();
+        assertThat(micros[Stage.RECEIVER_COMMITS.ordinal()]).isZero();
     }
 
     @Test
