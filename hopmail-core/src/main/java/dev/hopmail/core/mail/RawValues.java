@@ -4,7 +4,6 @@ import dev.hopmail.api.json.JsonText;
 import dev.hopmail.core.codec.Slice;
 import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.stream.IntStream;
 
 /** State has no types, so a raw value that readers would take for JSON is stored with a mark behind it. */
 public final class RawValues {
@@ -25,10 +24,25 @@ public final class RawValues {
     }
 
     private static boolean mayBeJson(byte[] raw) {
-        if (raw.length > MOST_PARSED_BYTES) {
-            return IntStream.range(0, MOST_PARSED_BYTES)
-                    .noneMatch(at -> raw[at] >= 0 && raw[at] < ' ' && !Character.isWhitespace(raw[at]));
+        // The parser refuses by throwing, which costs more than a whole turn. So it sees only what looks like text.
+        boolean parsed = raw.length <= MOST_PARSED_BYTES;
+        for (int at = 0, end = Math.min(raw.length, MOST_PARSED_BYTES); at < end; at++) {
+            if (isControl(raw[at]) || (parsed && isNeverUtf8(raw[at]))) {
+                return false;
+            }
         }
+        return !parsed || parses(raw);
+    }
+
+    private static boolean isControl(byte each) {
+        return each >= 0 && each < ' ' && !Character.isWhitespace(each);
+    }
+
+    private static boolean isNeverUtf8(byte each) {
+        return Byte.toUnsignedInt(each) >= 0xf5;
+    }
+
+    private static boolean parses(byte[] raw) {
         try {
             var _ = JsonText.of(raw);
             return true;
