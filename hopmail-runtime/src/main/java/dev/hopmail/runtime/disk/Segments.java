@@ -5,7 +5,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -21,7 +20,6 @@ final class Segments {
     record Writable(Segment segment, FileChannel channel) {}
 
     private static final String SPARE = ".spare";
-    private static final int MIN_SPARES = 8;
     private static final int FILL_STEP_BYTES = 256 << 10;
 
     // They stay even if no member needs them, for a follower that is only a little behind a fresh snapshot.
@@ -31,7 +29,7 @@ final class Segments {
     private final Disk disk;
     private final long segmentBytes;
     private final ConcurrentSkipListMap<Long, Segment> used = new ConcurrentSkipListMap<>();
-    private final ArrayDeque<Path> spares = new ArrayDeque<>();
+    private final SpareSegments spares = new SpareSegments();
 
     Segments(Path folder, Disk disk, long segmentBytes, Recovery recovery) throws IOException {
         this.folder = folder;
@@ -40,7 +38,7 @@ final class Segments {
         recovery.used().forEach(this::add);
         Disk.list(folder).stream()
                 .filter(file -> file.toString().endsWith(SPARE))
-                .forEach(spares::add);
+                .forEach(file -> spares.add(file, System.nanoTime()));
         for (Segment segment : recovery.unused()) {
             retire(segment);
         }
@@ -76,7 +74,7 @@ final class Segments {
     Writable prepare(boolean quiet) throws IOException {
         Segment segment =
                 Segment.in(folder, newest() + 1, ThreadLocalRandom.current().nextInt());
-        Path spare = spares.poll();
+        Path spare = spares.take();
         try {
             if (spare != null) {
                 disk.rename(spare, segment.file());
@@ -112,21 +110,22 @@ final class Segments {
                 retire(segment);
             }
         }
-        while (shortOfRoom && !spares.isEmpty()) {
-            disk.delete(spares.remove());
+        for (Path spare; shortOfRoom && (spare = spares.take()) != null; ) {
+            disk.delete(spare);
         }
     }
 
     private void retire(Segment segment) throws IOException {
         Path spare = folder.resolve(segment.file().getFileName() + SPARE);
         disk.rename(segment.file(), spare);
-        spares.add(spare);
+        spares.add(spare, System.nanoTime());
     }
 
     /** Deletes at most one, since freeing many at once can stall every sync on the disk. */
     void shedSpare() throws IOException {
-        if (spares.size() > Math.max(MIN_SPARES, used.size())) {
-            disk.delete(spares.remove());
+        Path surplus = spares.takeSurplus(used.size(), System.nanoTime());
+        if (surplus != null) {
+            disk.delete(surplus);
         }
     }
 }
