@@ -167,3 +167,4 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Holds](holds.md) |
 | | [Loopholes in holds](loopholes-in-holds.md) |
 | | [A hop that costs the same whatever waits](mailbox-tails.md) |
+| | [Thin and metered lines](thin-lines.md) |

@@ -6,6 +6,7 @@ import dev.hopmail.sim.check.Ledger;
 import dev.hopmail.sim.check.NoFalseAlarm;
 import dev.hopmail.sim.check.Progress;
 import dev.hopmail.sim.cluster.SimCluster;
+import dev.hopmail.sim.cluster.SimHost;
 import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.cluster.Software;
 import dev.hopmail.sim.fault.HostDiskTrouble;
@@ -82,6 +83,9 @@ public final class Simulation {
         RollingUpgrade upgrade = new RollingUpgrade(cluster, seed);
         Suspensions suspensions = new Suspensions(cluster, seed);
         Disaster disaster = new Disaster(stage, cluster, load, nemesis, suspensions, upgrade, seed);
+        if (seed % 10 == 3) {
+            cluster.hosts().forEach(SimHost::meter);
+        }
         cluster.start();
         load.start();
         upgrade.start(plan.stormNanos());

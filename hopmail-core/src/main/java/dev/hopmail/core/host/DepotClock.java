@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class DepotClock {
     static final long TOLERANCE_MICROS = 1_000_000;
     private static final long RENEWAL_NANOS = 10_000_000_000L;
+    // Just ahead of the beat that each member would get anyway.
+    private static final long METERED_RENEWAL_NANOS =
+            (HostFrame.Beat.METERED_RESTING_BEATS - 1) * HostFrame.Beat.INTERVAL_NANOS;
     // By then the two machines' clocks may have drifted apart.
     private static final long STALE_NANOS = 600_000_000_000L;
     // A member that has missed two askings, which most others answered, may be off.
@@ -177,13 +180,15 @@ final class DepotClock {
     }
 
     /** Called at each beat. Says whether the members should be asked for the time. */
-    boolean wantsTime() {
+    boolean wantsTime(boolean metered) {
         long now = env.nanos();
         if (leads.values().removeIf(lead -> now - lead.nanos > STALE_NANOS) || carriedNanos != null) {
             review();
         }
         // All clocks may have been set together, and then the correction must end at once.
-        if (settled() && correctionMicros() == 0 && now - askedNanos < RENEWAL_NANOS) {
+        if (settled()
+                && correctionMicros() == 0
+                && now - askedNanos < (metered ? METERED_RENEWAL_NANOS : RENEWAL_NANOS)) {
             return false;
         }
         askedNanos = now;

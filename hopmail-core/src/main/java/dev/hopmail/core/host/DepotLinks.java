@@ -10,6 +10,7 @@ import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.uplink.DepotFrame;
@@ -51,6 +52,11 @@ final class DepotLinks {
 
         /** How many more beats its member expects to be spared. */
         int restBeats;
+
+        /** Whether its rest is a metered host's, and whether its member led as that began. */
+        boolean quiet;
+
+        boolean led;
 
         Line(ClusterMap.Server server, int depot) {
             this.depot = depot;
@@ -94,6 +100,7 @@ final class DepotLinks {
     private boolean codePending;
     private long codeWantedNanos;
     private boolean hasCode;
+    private boolean metered;
     private String complaint = "";
 
     DepotLinks(
@@ -120,6 +127,10 @@ final class DepotLinks {
         this.boot = boot;
         nextSeed = env.random().nextInt(seeds.size());
         askSeed();
+    }
+
+    void meter() {
+        metered = true;
     }
 
     DepotClock clock() {
@@ -247,6 +258,8 @@ final class DepotLinks {
     void uplinkIs(Link link) {
         uplink = link;
         servedBy = depotAt(link);
+        // The new leader expects a beat soon, and the old one should not take the host for stranded.
+        lines.stream().filter(line -> line.quiet).forEach(line -> line.restBeats = 0);
         if (borrowsClocks && district != null && servedBy == district.depot()) {
             borrowsClocks = false;
             clock.carryOver();
@@ -392,7 +405,8 @@ final class DepotLinks {
                 asked == 0 && wantsTime ? env.nanos() : asked,
                 codePending ? (env.nanos() - codeWantedNanos) / 1_000_000_000 : 0,
                 seen.of(era(), line.depot),
-                line.restBeats > 0);
+                line.restBeats > 0 && !line.led,
+                line.quiet ? Math.max(0, line.restBeats) : 0);
     }
 
     /** Null also until the clock is checked, since every member must hear of that. */
@@ -451,21 +465,43 @@ final class DepotLinks {
         }
     }
 
-    /** Called at each {@link HostFrame.Beat#INTERVAL_NANOS}. On a {@code busy} uplink the beat waits to share a turn's packet. */
-    void beat(long timersHeldMicros, boolean busy) {
+    /** Whether nothing is under way that its depot follows by its beats. */
+    private boolean mayKeepQuiet() {
+        return metered && !codePending && lastHeldMicros == 0 && district != null && district.former() == null;
+    }
+
+    /**
+     * Called at each {@link HostFrame.Beat#INTERVAL_NANOS}. On a {@code busy} uplink the beat waits to share a turn's packet.
+     * An {@code idle} host has sent nothing since the last, and needs no lease.
+     */
+    void beat(long timersHeldMicros, boolean busy, boolean idle) {
         lastHeldMicros = timersHeldMicros;
         unlistedRestBeats = Math.max(0, unlistedRestBeats - 1);
         turnBackIfUnserved();
         borrowClocksIfUnchecked();
-        boolean wantsTime = clock.wantsTime();
+        boolean wantsTime = clock.wantsTime(metered);
         Line leader = answeringLeader();
         for (Line line : lines) {
             boolean rests = leader != null && line != leader && line.depot == leader.depot;
-            boolean spared = rests && !wantsTime && clock.roundTripMicros(line.server.name()) < DISTANT_MICROS;
+            boolean quiet = (rests || (line == leader && idle))
+                    && mayKeepQuiet()
+                    && line.link != null
+                    && Feature.THIN_LINES.existsAt(line.link.level());
+            boolean spared = (rests || quiet)
+                    && quiet == line.quiet
+                    && !wantsTime
+                    && clock.roundTripMicros(line.server.name()) < DISTANT_MICROS;
             if (line.link == null || (spared && line.silentBeats == 0 && line.restBeats-- > 0)) {
                 continue;
             }
-            line.restBeats = rests ? HostFrame.Beat.RESTING_BEATS - 1 : 0;
+            line.quiet = quiet;
+            line.led = line == leader;
+            if (quiet) {
+                line.restBeats = (rests ? HostFrame.Beat.METERED_RESTING_BEATS : HostFrame.Beat.METERED_BEATS) - 1;
+                line.link.keepQuiet();
+            } else {
+                line.restBeats = rests ? HostFrame.Beat.RESTING_BEATS - 1 : 0;
+            }
             // Its handshake may wait behind a crowd's. To dial again would waste that one, and lengthen the queue.
             line.silentBeats = line.link.opening() ? 1 : line.silentBeats + 1;
             if (line.silentBeats > SILENT_BEATS) {
@@ -477,7 +513,8 @@ final class DepotLinks {
             }
         }
         // The depot may have moved to other servers while this host was cut off.
-        boolean lost = district == null || ++lonelyBeats % (2 * SILENT_BEATS) == 0;
+        boolean lost =
+                district == null || ((leader == null || !leader.quiet) && ++lonelyBeats % (2 * SILENT_BEATS) == 0);
         leaderlessBeats = leader == null ? leaderlessBeats + 1 : 0;
         if (leaderlessBeats == 2 * SILENT_BEATS && district != null) {
             // Its depot may have halted, and a FormerDepot gone back with it.

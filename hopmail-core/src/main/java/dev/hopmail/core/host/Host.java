@@ -130,6 +130,11 @@ public final class Host implements Node {
         return context.salt();
     }
 
+    /** Its line is paid for by the byte, so it beats rarely while it has nothing to do. From any thread. */
+    public void meter() {
+        env.execute(depotLinks::meter);
+    }
+
     /** Completes when its first session begins. */
     public CompletableFuture<Void> ready() {
         return ready;
@@ -202,7 +207,8 @@ public final class Host implements Node {
                     turnsThisBeat = 0;
                     depotLinks.beat(
                             window.holdsTimers(scheduler.timersLateMicros()) ? 1 + scheduler.timersLateMicros() : 0,
-                            turnsLastBeat > SOME_TURNS_A_BEAT);
+                            turnsLastBeat > SOME_TURNS_A_BEAT,
+                            inSession && turnsLastBeat == 0 && !needsLease());
                     scheduler.checkHandlers();
                     loader.beat();
                     tellOfCanary();
@@ -243,7 +249,11 @@ public final class Host implements Node {
     }
 
     private long renewal() {
-        return performer.busy() || commandLeases.neededLately() ? commandLeases.ask() : 0;
+        return needsLease() ? commandLeases.ask() : 0;
+    }
+
+    private boolean needsLease() {
+        return performer.busy() || commandLeases.neededLately();
     }
 
     private void deliver(DepotFrame.Deliver mail) {
@@ -388,6 +398,9 @@ public final class Host implements Node {
                 // Its agent is here, though no pulse may have said so yet.
                 seated = Math.max(1, seated);
                 performer.perform(order);
+                if (depotLinks.codePending()) {
+                    scheduler.commandsWithoutCode(order.agent());
+                }
             }
             case DepotFrame.AskAttempts question -> performer.answer(question);
             case DepotFrame.Welcome _, DepotFrame.Farewell _, DepotFrame.Redistricted _, DepotFrame.Prefetch _ -> {}

@@ -11,6 +11,7 @@ import dev.hopmail.core.uplink.Input;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -53,6 +54,7 @@ final class Scheduler implements Job.Listener {
     private final ArrayDeque<Guest> heavy = new ArrayDeque<>();
     private final DueTimers due = new DueTimers();
     private final Set<Guest> awaitingCode = new LinkedHashSet<>();
+    private final Set<String> commanding = new HashSet<>();
     private final ReadAhead readAhead = new ReadAhead();
     private final RunningJobs jobs = new RunningJobs();
     private final TurnRoom turnRoom;
@@ -102,6 +104,7 @@ final class Scheduler implements Job.Listener {
     }
 
     void codeReady() {
+        commanding.clear();
         awaitingCode.forEach(this::wake);
         awaitingCode.clear();
     }
@@ -210,7 +213,9 @@ final class Scheduler implements Job.Listener {
         if (guest.dropped || guest.awaitsHop()) {
             return 0;
         }
-        if (codePending && guest.instance == null) {
+        if (codePending
+                && guest.instance == null
+                && !(commanding.contains(guest.name) && context.code().has(guest.type))) {
             awaitingCode.add(guest);
             return 0;
         }
@@ -220,6 +225,12 @@ final class Scheduler implements Job.Listener {
             start(guest, steps);
         }
         return planned;
+    }
+
+    /** That agent has a command here while a bundle is being fetched. It runs on the old one, so that it hears the outcome. */
+    void commandsWithoutCode(String agent) {
+        commanding.add(agent);
+        awaitingCode.stream().filter(guest -> guest.name.equals(agent)).toList().forEach(this::wake);
     }
 
     /** As {@link DueTimers#lateMicros}. */

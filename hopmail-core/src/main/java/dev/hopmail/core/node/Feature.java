@@ -35,6 +35,9 @@ public enum Feature {
     /** A group grants credit to the groups that send to it. */
     RECEIVER_CREDIT(8),
 
+    /** Hosts fetch bundles in slices that suit their lines, and a metered host beats rarely. */
+    THIN_LINES(8),
+
     /** A parcel carries the head of a mailbox, and the rest follows. */
     MAILBOX_TAILS(8);
 

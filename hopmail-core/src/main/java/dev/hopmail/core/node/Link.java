@@ -65,6 +65,9 @@ public interface Link {
     /** Stops reading, or goes on. Meanwhile both ends hear by {@link Node#arriving} that the other is not to blame. */
     default void hold(boolean held) {}
 
+    /** One end is a metered host, so from now on the link sends no signs of life between that host's rare beats. */
+    default void keepQuiet() {}
+
     /** Whether a certificate that opened it ends about now, and with that the link, though both ends may be well. */
     default boolean certificateEnding() {
         return false;

@@ -307,6 +307,16 @@ public final class ServerSupervisor implements Node {
                         reply.accept(piece);
                     }
                 });
+            case SupervisorRequest.FetchSlice slice
+            when host != null ->
+                relays.fetch(caller, slice.piece(), answer -> {
+                    if (!link.swamped()) {
+                        reply.accept(
+                                answer instanceof RosterAnswer.Piece piece
+                                        ? new RosterAnswer.Slice(piece.from(slice.offset(), slice.length()))
+                                        : answer);
+                    }
+                });
             // This map may lack a new host, which would not say it again.
             case SupervisorRequest.Report report when isHost -> relays.pass(caller, report, reply);
             case SupervisorRequest.ReadVersion read

@@ -41,6 +41,7 @@ public sealed interface HostFrame extends Frame {
      * @param askedNanos its monotonic clock if it wants a {@link DepotFrame.Time}, and otherwise 0
      * @param codeLateSeconds how long it has been fetching code that it should run, and otherwise 0
      * @param resting another member leads and answers, so this one's next beat comes only after {@link #RESTING_BEATS}
+     * @param quietBeats how many beats a metered host leaves out after this one, and otherwise 0
      */
     @Tag(70)
     record Beat(
@@ -54,10 +55,17 @@ public sealed interface HostFrame extends Frame {
             long askedNanos,
             long codeLateSeconds,
             Landmark seen,
-            boolean resting)
+            boolean resting,
+            @Since(8) int quietBeats)
             implements HostFrame, Control, Testimony {
         public static final long INTERVAL_NANOS = 400_000_000;
         public static final int RESTING_BEATS = 9;
+
+        /** An idle metered host beats to its leader once in so many intervals, which is 10 s. */
+        public static final int METERED_BEATS = 25;
+
+        /** The same for the other members. */
+        public static final int METERED_RESTING_BEATS = 75;
 
         /** What its correction rests on. */
         public enum Check {

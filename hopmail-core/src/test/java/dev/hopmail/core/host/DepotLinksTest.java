@@ -61,7 +61,7 @@ class DepotLinksTest {
 
         lost.start(1);
         while (dialled.size() < seeds.size()) {
-            lost.beat(0, false);
+            lost.beat(0, false, false);
         }
 
         assertThat(dialled).containsExactlyInAnyOrderElementsOf(seeds);

@@ -2,18 +2,15 @@ package dev.hopmail.runtime.bundle;
 
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.json.Values;
+import dev.hopmail.core.host.BundleReader;
 import dev.hopmail.core.host.Code;
 import dev.hopmail.core.roster.protocol.Bundle;
-import dev.hopmail.core.roster.protocol.RosterAnswer;
-import dev.hopmail.core.roster.protocol.SupervisorCaller;
-import dev.hopmail.core.roster.protocol.SupervisorRequest;
 import dev.hopmail.runtime.net.Network;
 import dev.hopmail.runtime.net.NodeLoop;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +26,6 @@ import org.slf4j.LoggerFactory;
 /** A host's code: the built-in types, and those of the active bundle. The current bundle runs until the next is here. */
 public final class BundleCode implements Code {
     private static final Logger LOG = LoggerFactory.getLogger(BundleCode.class);
-    private static final Duration PIECE_TIMEOUT = Duration.ofMinutes(2);
     private static final long MOST_BACKOFF_MILLIS = 10_000;
 
     private record Loaded(
@@ -64,18 +60,25 @@ public final class BundleCode implements Code {
     public static BundleCode over(Code builtIn, Network network, List<String> seeds, Path folder) {
         return new BundleCode(builtIn, folder, new Download.Source() {
             // Started on first use, so that a host without a bundle pays nothing.
-            private @Nullable SupervisorCaller stewards;
+            private @Nullable BundleReader reader;
+
+            private synchronized BundleReader reader() {
+                if (reader == null) {
+                    NodeLoop loop = network.loop("bundles");
+                    reader = new BundleReader(loop, seeds);
+                    loop.start(reader.node());
+                }
+                return reader;
+            }
 
             @Override
-            public synchronized RosterAnswer.Piece fetch(long version, int index) {
-                if (stewards == null) {
-                    NodeLoop loop = network.loop("bundles");
-                    stewards = new SupervisorCaller(loop, seeds);
-                    loop.start(stewards);
-                }
-                return (RosterAnswer.Piece)
-                        stewards.call(new SupervisorRequest.FetchPiece(version, index), PIECE_TIMEOUT)
-                                .join();
+            public Bundle describe(long version) {
+                return reader().describe(version).join();
+            }
+
+            @Override
+            public byte[] read(long version, int offset) {
+                return reader().read(version, offset).join();
             }
         });
     }
@@ -114,6 +117,11 @@ public final class BundleCode implements Code {
     @Override
     public long bundle() {
         return current.version();
+    }
+
+    @Override
+    public boolean has(String type) {
+        return current.types().containsKey(type);
     }
 
     @Override
@@ -266,19 +274,17 @@ public final class BundleCode implements Code {
     }
 
     private Loaded load(long version, BooleanSupplier stillWanted) throws IOException {
-        if (jars.mayHave(version)) {
-            Bundle bundle =
-                    source.fetch(version, SupervisorRequest.FetchPiece.NO_BYTES).bundle();
-            Path kept = jars.find(bundle);
-            if (kept != null) {
-                return open(bundle, kept);
-            }
+        Bundle bundle = source.describe(version);
+        Path kept = jars.find(bundle);
+        if (kept != null) {
+            return open(bundle, kept);
         }
-        Path file = jars.newFile();
+        Path file = jars.partial(bundle);
         try {
-            Bundle bundle = Download.fetch(source, version, file, stillWanted);
+            Download.fetch(source, bundle, file, stillWanted);
             return open(bundle, jars.keep(bundle, file));
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException e) {
+            // After any other failure, such as a cut line, the next attempt goes on with it.
             delete(file);
             throw e;
         }

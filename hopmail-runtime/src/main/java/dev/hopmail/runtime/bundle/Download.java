@@ -11,9 +11,9 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -23,17 +23,32 @@ import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import org.slf4j.LoggerFactory;
 
-/** Brings one bundle to a host, a piece at a time, and checks that it is the jar that was deployed. */
+/** Brings one bundle to a host, and checks that it is the jar that was deployed. */
 final class Download {
-    // Every host hears of a deploy at once. Each waits a random time of up to this before each further piece, which
-    // holds it to about 2 MiB/s and keeps hosts out of step. A jar of one piece is not delayed.
-    private static final int MOST_PAUSE_MILLIS = 250;
-    private static final int MOST_YIELD_MILLIS = 5_000;
     private static final Pattern SIGNATURE = Pattern.compile("(?i)META-INF/[^/]+\\.SF");
 
-    /** Blocks until it has a piece, or throws. */
+    /** Each method blocks until it has its answer, or throws. */
     interface Source {
-        RosterAnswer.Piece fetch(long version, int index);
+        Bundle describe(long version);
+
+        /** Some of the bytes from that offset on. */
+        byte[] read(long version, int offset);
+    }
+
+    private record Asked(Operator operator) implements Source {
+        @Override
+        public Bundle describe(long version) {
+            return piece(version, SupervisorRequest.FetchPiece.NO_BYTES).bundle();
+        }
+
+        @Override
+        public byte[] read(long version, int offset) {
+            return piece(version, offset / Bundle.PIECE_BYTES).from(offset, Bundle.PIECE_BYTES);
+        }
+
+        private RosterAnswer.Piece piece(long version, int index) {
+            return (RosterAnswer.Piece) operator.ask(new SupervisorRequest.FetchPiece(version, index));
+        }
     }
 
     interface Examiner<T> {
@@ -47,12 +62,8 @@ final class Download {
         try {
             Path copy = Files.createTempFile("hopmail-bundle", ".jar");
             try {
-                fetch(
-                        (wanted, index) ->
-                                (RosterAnswer.Piece) operator.ask(new SupervisorRequest.FetchPiece(wanted, index)),
-                        version,
-                        copy,
-                        () -> true);
+                Source source = new Asked(operator);
+                fetch(source, source.describe(version), copy, () -> true);
                 return examiner.examine(copy);
             } finally {
                 Files.delete(copy);
@@ -62,23 +73,20 @@ final class Download {
         }
     }
 
-    /** Fills that file. */
-    static Bundle fetch(Source source, long version, Path file, BooleanSupplier stillWanted) throws IOException {
-        long askedNanos = System.nanoTime();
-        RosterAnswer.Piece first = source.fetch(version, 0);
-        Bundle bundle = first.bundle();
-        try (OutputStream out = Files.newOutputStream(file)) {
-            out.write(first.bytes());
-            for (int index = 1; index < bundle.pieces(); index++) {
+    /** Fills that file, which may hold the beginning from an earlier attempt. */
+    static void fetch(Source source, Bundle bundle, Path file, BooleanSupplier stillWanted) throws IOException {
+        try (OutputStream out = Files.newOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+            long offset = Files.size(file);
+            while (offset < bundle.bytes()) {
                 if (!stillWanted.getAsBoolean()) {
                     throw new CancellationException("another version is wanted now");
                 }
-                // As long again as the last piece took, which leaves half of a thin line to mail.
-                long tookMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - askedNanos);
-                pause(Math.min(tookMillis, MOST_YIELD_MILLIS)
-                        + ThreadLocalRandom.current().nextInt(MOST_PAUSE_MILLIS));
-                askedNanos = System.nanoTime();
-                out.write(source.fetch(version, index).bytes());
+                byte[] bytes = source.read(bundle.version(), (int) offset);
+                if (bytes.length == 0) {
+                    throw new IOException("it ends after " + offset + " of " + bundle.bytes() + " bytes");
+                }
+                out.write(bytes);
+                offset += bytes.length;
             }
         }
         String sha256 = Jars.sha256(file);
@@ -86,7 +94,6 @@ final class Download {
             throw new IOException("its SHA-256 is " + sha256 + ", not " + bundle.sha256());
         }
         removeSignatures(file);
-        return bundle;
     }
 
     /** Shading makes a library's signature void, and a {@code jar:} URL would then open no resource. */

@@ -27,11 +27,11 @@ final class JarFolder {
 
     private final Path own;
     private volatile boolean temporary;
+    /** The unfinished file in the temporary folder, whose name has its digest too. */
+    private @Nullable Path stray;
 
-    /** Deletes what an earlier process left unfinished. */
     JarFolder(Path own) {
         this.own = own;
-        files(PARTIAL).forEach(JarFolder::delete);
     }
 
     private Stream<File> files(String prefix) {
@@ -43,12 +43,22 @@ final class JarFolder {
         var _ = file.delete();
     }
 
-    Path newFile() throws IOException {
-        Path file = temporary
-                ? Files.createTempFile("hopmail-bundle-", ".jar")
-                : Files.createTempFile(PrivateFiles.folder(own), PARTIAL, ".jar");
-        file.toFile().deleteOnExit();
-        return file;
+    /** The file into which that bundle is fetched. It has whatever an earlier attempt or process got. Any other bundle's is deleted. */
+    Path partial(Bundle bundle) throws IOException {
+        String name = PARTIAL + bundle.sha256();
+        files(PARTIAL).filter(file -> !file.getName().equals(name + ".jar")).forEach(JarFolder::delete);
+        if (stray != null && !(temporary && stray.toString().contains(name) && Files.exists(stray))) {
+            delete(stray.toFile());
+            stray = null;
+        }
+        if (!temporary) {
+            return PrivateFiles.folder(own).resolve(name + ".jar");
+        }
+        if (stray == null) {
+            stray = Files.createTempFile("hopmail-" + name, ".jar");
+            stray.toFile().deleteOnExit();
+        }
+        return stray;
     }
 
     void failed() {
@@ -61,13 +71,10 @@ final class JarFolder {
 
     /** Gives a new file's lasting path, once it holds that bundle. */
     Path keep(Bundle bundle, Path file) throws IOException {
+        stray = null;
         return file.startsWith(own)
                 ? Files.move(file, own.resolve(name(bundle, file)), StandardCopyOption.ATOMIC_MOVE)
                 : file;
-    }
-
-    boolean mayHave(long version) {
-        return !temporary && files(version + "-").findAny().isPresent();
     }
 
     @Nullable

@@ -49,6 +49,7 @@ public final class HostProcess implements AutoCloseable {
     private Consumer<District> onDistrict = _ -> {};
     private @Nullable HostProfile profile;
     private Era era;
+    private boolean metered;
     private boolean closed;
 
     /** All that knows of one era's agents. */
@@ -149,6 +150,9 @@ public final class HostProcess implements AutoCloseable {
         code.forget();
         life = newLife();
         life.host().onDistrict(onDistrict);
+        if (metered) {
+            meter();
+        }
         if (profile != null) {
             describe(profile);
         }
@@ -186,6 +190,12 @@ public final class HostProcess implements AutoCloseable {
     public synchronized void onDistrict(Consumer<District> listener) {
         onDistrict = listener;
         life.host().onDistrict(listener);
+    }
+
+    /** As {@link Host#meter}. */
+    public synchronized void meter() {
+        metered = true;
+        life.host().meter();
     }
 
     /** Tells the roster its labels and devices, whenever that can be reached. */

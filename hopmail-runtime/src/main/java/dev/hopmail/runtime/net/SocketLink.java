@@ -22,6 +22,8 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
     private static final int HEARTBEAT_SECONDS = 5;
     // The protocol notices a silent peer far sooner. This only frees what a vanished one leaves behind.
     private static final int DEAD_SECONDS = 12;
+    // Added to both on a metered host's link, for its longest rest.
+    private static final int QUIET_SECONDS = 30;
 
     // The peer ends a link by its own clock.
     private static final Duration CLOCK_LEEWAY = Duration.ofMinutes(10);
@@ -70,6 +72,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
     // Counted in ticks, not by a clock, so that a process waking from a pause does not blame its peers.
     private int secondsSinceRead;
     private int secondsSinceWrite;
+    private int quietSeconds;
 
     private SocketLink(
             NodeLoop loop, TlsConnection connection, String address, Identity peer, int peerGroup, Phase phase) {
@@ -277,14 +280,21 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
         }
     }
 
+    @Override
+    public void keepQuiet() {
+        quietSeconds = QUIET_SECONDS;
+    }
+
     void everySecond() {
         secondsSinceRead = heldByNode() ? 0 : secondsSinceRead + 1;
-        if (phase == Phase.OPEN ? secondsSinceRead > DEAD_SECONDS : secondsSinceRead > Network.SETUP_SECONDS) {
+        if (phase == Phase.OPEN
+                ? secondsSinceRead > DEAD_SECONDS + quietSeconds
+                : secondsSinceRead > Network.SETUP_SECONDS) {
             ended("nothing was heard for " + (secondsSinceRead - 1) + " s");
         } else if (certificate != null && Credentials.hasExpired(certificate)) {
             // If it has been renewed, the next link shows the new one.
             ended("the certificate that it was opened with has expired");
-        } else if (phase == Phase.OPEN && ++secondsSinceWrite >= HEARTBEAT_SECONDS) {
+        } else if (phase == Phase.OPEN && ++secondsSinceWrite >= HEARTBEAT_SECONDS + quietSeconds) {
             queue.addHeartbeat();
             markDirty();
         }

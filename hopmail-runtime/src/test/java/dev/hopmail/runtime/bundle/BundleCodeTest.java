@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.hopmail.api.Agent;
 import dev.hopmail.core.host.Code;
 import dev.hopmail.core.roster.protocol.Bundle;
-import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.runtime.host.BuiltInCode;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,11 +19,13 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongFunction;
 import java.util.jar.JarFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,7 +89,7 @@ class BundleCodeTest {
 
     @Test
     void eachVersionHasItsOwnClassesAndARollbackFetchesNothing() {
-        BundleCode code = new BundleCode(new BuiltInCode(), kept, (version, _) -> piece(version, bytes));
+        BundleCode code = new BundleCode(new BuiltInCode(), kept, serving(_ -> bytes));
 
         require(code, 1).join();
         Class<?> first = code.instantiate("Relay").getClass();
@@ -102,7 +103,7 @@ class BundleCodeTest {
 
     @Test
     void aBundleSeesTheApiAndItsOwnResourcesButNotTheHost() throws Exception {
-        BundleCode code = new BundleCode(new BuiltInCode(), kept, (version, _) -> piece(version, bytes));
+        BundleCode code = new BundleCode(new BuiltInCode(), kept, serving(_ -> bytes));
         require(code, 1).join();
         Class<?> relay = code.instantiate("Relay").getClass();
 
@@ -116,8 +117,7 @@ class BundleCodeTest {
 
     @Test
     void aResourceCanBeReopenedListedAndMounted() throws Exception {
-        BundleCode code =
-                new BundleCode(new BuiltInCode(), kept.resolve("a b#c"), (version, _) -> piece(version, bytes));
+        BundleCode code = new BundleCode(new BuiltInCode(), kept.resolve("a b#c"), serving(_ -> bytes));
         require(code, 1).join();
         Class<?> relay = code.instantiate("Relay").getClass();
         URI resource = URI.create(relay.getResource("Sample.class").toString());
@@ -147,7 +147,7 @@ class BundleCodeTest {
         }
         bytes = Files.readAllBytes(jar);
         sha256 = Jars.sha256(jar);
-        BundleCode code = new BundleCode(new BuiltInCode(), kept, (version, _) -> piece(version, bytes));
+        BundleCode code = new BundleCode(new BuiltInCode(), kept, serving(_ -> bytes));
         require(code, 1).join();
 
         // As ServiceLoader and ResourceBundle read theirs.
@@ -160,7 +160,7 @@ class BundleCodeTest {
     @Test
     void onlyTheLastTwoJarsAreKept() throws IOException {
         Files.writeString(kept.resolve("bundle-1.jar"), "of a process that was killed");
-        BundleCode code = new BundleCode(new BuiltInCode(), kept, (version, _) -> piece(version, bytes));
+        BundleCode code = new BundleCode(new BuiltInCode(), kept, serving(_ -> bytes));
 
         for (long version : List.of(1, 2, 1, 3, 4, 3)) {
             require(code, version).join();
@@ -177,13 +177,7 @@ class BundleCodeTest {
     /** A new process, whose {@link #fetches} are only those that carry bytes. */
     private BundleCode restart() {
         fetches.clear();
-        return new BundleCode(new BuiltInCode(), kept, (version, index) -> {
-            RosterAnswer.Piece piece = piece(version, index < 0 ? new byte[0] : bytes);
-            if (index < 0) {
-                fetches.removeLast();
-            }
-            return piece;
-        });
+        return new BundleCode(new BuiltInCode(), kept, serving(_ -> bytes));
     }
 
     @Test
@@ -204,12 +198,12 @@ class BundleCodeTest {
     void aRollbackAsAFetchEndsLeavesNoBundleWithoutItsJar() throws IOException {
         CompletableFuture<Void> fetching = new CompletableFuture<>();
         CompletableFuture<Void> answer = new CompletableFuture<>();
-        BundleCode code = new BundleCode(new BuiltInCode(), kept, (version, _) -> {
+        BundleCode code = new BundleCode(new BuiltInCode(), kept, serving(version -> {
             if (version == 3 && fetching.complete(null)) {
                 answer.join();
             }
-            return piece(version, bytes);
-        });
+            return bytes;
+        }));
         require(code, 1).join();
         require(code, 2).join();
         assertThat(code.prefetch(3)).isFalse();
@@ -267,8 +261,7 @@ class BundleCodeTest {
 
     @Test
     void aHostWithoutADiskRunsItsBundle() {
-        BundleCode code =
-                new BundleCode(new BuiltInCode(), jar.resolve("no folder"), (version, _) -> piece(version, bytes));
+        BundleCode code = new BundleCode(new BuiltInCode(), jar.resolve("no folder"), serving(_ -> bytes));
 
         require(code, 1).join();
 
@@ -281,8 +274,7 @@ class BundleCodeTest {
         byte[] altered = bytes.clone();
         // The time of the first entry, so that the jar still opens.
         altered[10] ^= 1;
-        BundleCode code = new BundleCode(
-                new BuiltInCode(), kept, (version, _) -> piece(version, fetches.isEmpty() ? altered : bytes));
+        BundleCode code = new BundleCode(new BuiltInCode(), kept, serving(_ -> fetches.isEmpty() ? altered : bytes));
 
         require(code, 1).join();
 
@@ -291,8 +283,8 @@ class BundleCodeTest {
 
     @Test
     void aVersionThatCannotBeHadDoesNotHoldUpTheNext() {
-        BundleCode code = new BundleCode(
-                new BuiltInCode(), kept, (version, _) -> piece(version, version == 1 ? new byte[1] : bytes));
+        BundleCode code =
+                new BundleCode(new BuiltInCode(), kept, serving(version -> version == 1 ? new byte[1] : bytes));
 
         CompletableFuture<Void> stuck = require(code, 1);
         assertThat(code.bundle()).isZero();
@@ -302,10 +294,54 @@ class BundleCodeTest {
         assertThat(code.bundle()).isEqualTo(2);
     }
 
-    private RosterAnswer.Piece piece(long version, byte[] content) {
-        fetches.add(version);
-        Bundle bundle = new Bundle(version, "app.jar", sha256, bytes.length, List.of("Meter", "Relay"), 0, "admin");
-        return new RosterAnswer.Piece(bundle, 0, content);
+    @Test
+    void aDownloadGoesOnWhereACutOrARestartStoppedIt() {
+        List<Integer> offsets = new CopyOnWriteArrayList<>();
+        CompletableFuture<Void> killed = new CompletableFuture<>();
+        Download.Source slices = new Download.Source() {
+            @Override
+            public Bundle describe(long version) {
+                return bundle(version);
+            }
+
+            @Override
+            public byte[] read(long version, int offset) {
+                offsets.add(offset);
+                if (offsets.size() == 2) {
+                    throw new IllegalStateException("the line is cut");
+                } else if (offsets.size() == 4) {
+                    killed.complete(null);
+                    new CompletableFuture<Void>().join();
+                }
+                return Arrays.copyOfRange(bytes, offset, offsets.size() < 4 ? offset + 100 : bytes.length);
+            }
+        };
+        var _ = require(new BundleCode(new BuiltInCode(), kept, slices), 1);
+        killed.join();
+
+        require(new BundleCode(new BuiltInCode(), kept, slices), 1).join();
+
+        assertThat(offsets).containsExactly(0, 100, 100, 200, 200);
+    }
+
+    private Bundle bundle(long version) {
+        return new Bundle(version, "app.jar", sha256, bytes.length, List.of("Meter", "Relay"), 0, "admin");
+    }
+
+    private Download.Source serving(LongFunction<byte[]> jars) {
+        return new Download.Source() {
+            @Override
+            public Bundle describe(long version) {
+                return bundle(version);
+            }
+
+            @Override
+            public byte[] read(long version, int offset) {
+                byte[] content = jars.apply(version);
+                fetches.add(version);
+                return Arrays.copyOfRange(content, offset, content.length);
+            }
+        };
     }
 
     private static CompletableFuture<Void> require(Code code, long version) {

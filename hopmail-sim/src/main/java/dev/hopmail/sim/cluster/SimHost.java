@@ -48,6 +48,8 @@ public final class SimHost {
     private boolean blockingAllowed;
     private CompletableFuture<?> codeFetched = CompletableFuture.completedFuture(null);
     private long keptBundle = -1;
+    private boolean metered;
+    private @Nullable SimDownloads downloads;
     private int coreSharers = 1;
     private long heapBytes = Long.MAX_VALUE;
     private @Nullable HostProfile bareProfile;
@@ -124,6 +126,20 @@ public final class SimHost {
         codeFetched = fetched;
     }
 
+    /** From its next start it fetches each jar over its line, as a real host does. */
+    public SimDownloads downloadBundles() {
+        downloads = new SimDownloads(cluster.seeds());
+        return downloads;
+    }
+
+    /** From now on, as {@link Host#meter}. */
+    public void meter() {
+        metered = true;
+        if (host != null) {
+            host.meter();
+        }
+    }
+
     /** From its next start it describes itself as a real host does, even if it has no labels and no devices. */
     public void reportRelease() {
         bareProfile = HostProfile.NONE;
@@ -196,6 +212,12 @@ public final class SimHost {
         lastCrash = List.of();
         boots.add(host.boot());
         node.run(host);
+        if (metered) {
+            host.meter();
+        }
+        if (downloads != null) {
+            downloads.startIn(process);
+        }
         HostProfile profile = software.profiles().getOrDefault(machine.name(), bareProfile);
         described = profile == null ? null : describe(profile);
     }
@@ -252,6 +274,8 @@ public final class SimHost {
             };
             if (bundle == keptBundle) {
                 arrived.run();
+            } else if (downloads != null) {
+                var _ = downloads.fetch(bundle).thenRun(arrived);
             } else {
                 var _ = codeFetched.thenRun(arrived);
             }
@@ -259,7 +283,7 @@ public final class SimHost {
 
         @Override
         public boolean prefetch(long bundle) {
-            return codeFetched.isDone();
+            return (downloads == null ? codeFetched : downloads.fetch(bundle)).isDone();
         }
 
         @Override

@@ -179,7 +179,8 @@ class MembershipScenariosTest {
                         0,
                         0,
                         Landmark.NONE,
-                        false));
+                        false,
+                        0));
                 link.send(frame);
             }
 

@@ -74,6 +74,7 @@ final class Rig {
     final Sender sender;
     final List<Connector.Command> breakerActions = new ArrayList<>();
     long breakerDelay;
+    boolean breakerShared = true;
 
     private final Map<String, Reaction> reactions = new HashMap<>();
     /** By host, that of its latest process. */
@@ -371,7 +372,7 @@ final class Rig {
 
         @Override
         public boolean shared() {
-            return true;
+            return breakerShared;
         }
 
         @Override

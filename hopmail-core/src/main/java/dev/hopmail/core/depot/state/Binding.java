@@ -73,6 +73,13 @@ public final class Binding {
         return agent.effects.size() > 0 && holdingHop(agent, target).findAny().isPresent();
     }
 
+    /** Whether an effect waits for it to reach that host. */
+    public static boolean hasEffectFor(Resident agent, String target) {
+        return agent.effects
+                .headStream()
+                .anyMatch(effect -> hostOf(agent, effect).equals(target));
+    }
+
     static Stream<Effects.Pending> holdingHop(Resident agent, String target) {
         return agent.effects
                 .headStream()

@@ -13,6 +13,7 @@ import dev.hopmail.core.lock.Clearance;
 import dev.hopmail.core.lock.Lock;
 import dev.hopmail.core.lock.Presence;
 import dev.hopmail.core.node.Release;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +91,17 @@ public sealed interface RosterAnswer extends Answer {
             @Since(Claim.LEVEL) boolean restoreOpen) implements RosterAnswer {}
 
     @Tag(51)
-    record Piece(Bundle bundle, int index, byte[] bytes) implements RosterAnswer {}
+    record Piece(Bundle bundle, int index, byte[] bytes) implements RosterAnswer {
+        /** At most that many of its bytes, from that offset in the whole jar. */
+        public byte[] from(int offset, int length) {
+            int start = Math.clamp(offset - (long) index * Bundle.PIECE_BYTES, 0, bytes.length);
+            return Arrays.copyOfRange(bytes, start, start + Math.clamp(length, 0, bytes.length - start));
+        }
+    }
+
+    @Tag(87)
+    @Since(8)
+    record Slice(byte[] bytes) implements RosterAnswer {}
 
     /** A bridge's note as it is after the request. */
     @Tag(215)

@@ -29,6 +29,7 @@ public final class SupervisorCaller implements Node {
 
     private final Env env;
     private final List<String> seeds;
+    private final long lingerNanos;
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private @Nullable Link link;
     private boolean watching;
@@ -42,6 +43,12 @@ public final class SupervisorCaller implements Node {
 
     /** The list of seeds may grow while this runs. */
     public SupervisorCaller(Env env, List<String> seeds) {
+        this(env, seeds, 0);
+    }
+
+    /** Keeps its link that long after an answer, for a series of calls. */
+    public SupervisorCaller(Env env, List<String> seeds, long lingerNanos) {
+        this.lingerNanos = lingerNanos;
         this.env = env;
         this.seeds = seeds;
     }
@@ -87,13 +94,13 @@ public final class SupervisorCaller implements Node {
             // One server that leaves a handshake waiting may be frozen. If the next does too, a crowd is dialling.
             heardNanos = env.nanos();
         }
-        boolean silent = env.nanos() - heardNanos > patienceNanos;
-        if (link != null && (silent || calls.isEmpty())) {
+        long silentNanos = env.nanos() - heardNanos;
+        if (link != null && (calls.isEmpty() ? silentNanos >= lingerNanos : silentNanos > patienceNanos)) {
             link.close();
             link = null;
             patienceNanos = calls.isEmpty() ? FIRST_PATIENCE_NANOS : Math.min(2 * patienceNanos, MOST_PATIENCE_NANOS);
         }
-        watching = !calls.isEmpty();
+        watching = !calls.isEmpty() || link != null;
         if (watching) {
             if (link == null) {
                 dialNext();
@@ -126,6 +133,14 @@ public final class SupervisorCaller implements Node {
             } else {
                 call.result().complete(answer.answer());
             }
+        }
+    }
+
+    /** To dial again would send the whole answer again, behind the rest of this one. */
+    @Override
+    public void arriving(Link from) {
+        if (from.equals(link)) {
+            heardNanos = env.nanos();
         }
     }
 

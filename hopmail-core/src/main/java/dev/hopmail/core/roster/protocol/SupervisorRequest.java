@@ -34,6 +34,16 @@ public sealed interface SupervisorRequest extends Request {
         public static final int NO_BYTES = -1;
     }
 
+    /** Answered with {@link RosterAnswer.Slice}, which is shorter than {@code length} where a piece ends. */
+    @Tag(87)
+    @Since(8)
+    record FetchSlice(long version, int offset, int length) implements SupervisorRequest {
+        /** The piece in which it begins. */
+        public FetchPiece piece() {
+            return new FetchPiece(version, Math.max(0, offset) / Bundle.PIECE_BYTES);
+        }
+    }
+
     /** The calling host is being shut down and wants draining, or has started again and no longer does. */
     @Tag(71)
     record Stopping(boolean stopping, long after) implements Report {

@@ -190,7 +190,8 @@ public final class Departures implements Reviewer {
         if (!shipper.welcomesHop(host.depot()) || !hasCredit(agent, host)) {
             return forRoom(agent, host);
         }
-        if (lacksCode(host) && !hostName.equals(agent.host)) {
+        // A download can take minutes, and a command would expire meanwhile.
+        if (lacksCode(host) && !hostName.equals(agent.host) && !Binding.hasEffectFor(agent, hostName)) {
             return new Reason(Kind.CODE, host.depot());
         }
         // The brake that ends a chase: the chain grows no longer until the home has caught up.

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Uplinks {
     private static final int HEARD_TICKS = (int) (2 * HostFrame.Beat.INTERVAL_NANOS / GroupContext.TICK_NANOS);
-    private static final int RESTING_TICKS =
-            (int) ((HostFrame.Beat.RESTING_BEATS - 1) * HostFrame.Beat.INTERVAL_NANOS / GroupContext.TICK_NANOS);
+    private static final int BEAT_TICKS = (int) (HostFrame.Beat.INTERVAL_NANOS / GroupContext.TICK_NANOS);
+    private static final int LONGEST_REST_TICKS = HostFrame.Beat.METERED_RESTING_BEATS * BEAT_TICKS;
     // On a thin line a large frame's parts are further apart than beats, and under a new leader it would begin again.
     private static final int PART_TICKS = 2 * HEARD_TICKS;
     private static final int LONGEST_SILENCE_TICKS = 1 << 20;
@@ -80,6 +80,8 @@ public final class Uplinks {
         private long excusedUntil;
 
         private boolean resting;
+        /** The silence that its last beat announced. */
+        private int restTicks;
         /** The tick of its last beat, or of the last answer that stood in for one. */
         private long beatAt;
         /** The tick at which part of a large frame last came. */
@@ -102,7 +104,7 @@ public final class Uplinks {
 
         /** Whether a follower should answer the beat just heard. */
         public boolean answerDue() {
-            return resting || beats % BEATS_PER_ANSWER == 1;
+            return restTicks > 0 || beats % BEATS_PER_ANSWER == 1;
         }
 
         /** Whether a leader's answer to the beat just heard could. A link's first is sent before any welcome. */
@@ -133,7 +135,7 @@ public final class Uplinks {
 
         private void heard() {
             longestSilence = Math.clamp(silentTicks(), longestSilence, LONGEST_SILENCE_TICKS);
-            long from = ticks + (resting ? RESTING_TICKS : 0);
+            long from = ticks + restTicks;
             if (from != silentFrom) {
                 silentFrom = from;
                 recount();
@@ -160,8 +162,8 @@ public final class Uplinks {
     /** Kept while a host is away. */
     private final Map<String, HostClock> clocks = new HashMap<>();
 
-    private final LapsingCount heardHosts = new LapsingCount(RESTING_TICKS + PART_TICKS);
-    private final LapsingCount strandedHosts = new LapsingCount(RESTING_TICKS + HEARD_TICKS);
+    private final LapsingCount heardHosts = new LapsingCount(LONGEST_REST_TICKS + PART_TICKS);
+    private final LapsingCount strandedHosts = new LapsingCount(LONGEST_REST_TICKS + HEARD_TICKS);
     private int openHosts;
     private int holdingHosts;
     private long losses;
@@ -210,14 +212,17 @@ public final class Uplinks {
         if (frame instanceof HostFrame.Beat beat) {
             wakings += uplink.resting && !beat.resting() ? 1 : 0;
             uplink.resting = beat.resting() && !context.leading();
+            uplink.restTicks = BEAT_TICKS * beatsLeftOut(beat);
+            if (beat.quietBeats() > 0) {
+                link.keepQuiet();
+            }
         }
         uplink.heard();
         if (frame instanceof HostFrame.Beat beat) {
             uplink.beats++;
             uplink.beatAt = ticks;
             uplink.outlivedRival = ticks - uplink.rivalTick < RIVAL_TICKS;
-            uplink.longestSilence =
-                    Math.max(0, uplink.longestSilence - (uplink.resting ? HostFrame.Beat.RESTING_BEATS : 1));
+            uplink.longestSilence = Math.max(0, uplink.longestSilence - 1 - uplink.restTicks / BEAT_TICKS);
             uplink.certificateExpiry = beat.certificateExpiry();
             uplink.timersHeldMicros = beat.timersHeldMicros();
             uplink.recount();
@@ -244,6 +249,16 @@ public final class Uplinks {
             link.send(DepotFrame.Pulse.FOLLOWING);
         }
         return uplink.open ? uplink : null;
+    }
+
+    /** A rest counts only if the host is right about whether this member leads. */
+    private int beatsLeftOut(HostFrame.Beat beat) {
+        if (beat.resting() == context.leading()) {
+            return 0;
+        }
+        int most = beat.resting() ? HostFrame.Beat.METERED_RESTING_BEATS : HostFrame.Beat.METERED_BEATS;
+        int usual = beat.resting() ? HostFrame.Beat.RESTING_BEATS - 1 : 0;
+        return Math.clamp(beat.quietBeats(), usual, most - 1);
     }
 
     public DepotFrame.Time timeFor(Uplink uplink, long askedNanos, long holds) {
@@ -334,11 +349,12 @@ public final class Uplinks {
     public void endRests() {
         long leaderless = Math.min(context.leaderlessNanos() / GroupContext.TICK_NANOS, USUAL_ELECTION_TICKS);
         for (Uplink uplink : byHost.values()) {
-            if (uplink.resting && uplink.open) {
+            if (uplink.restTicks > 0 && uplink.open) {
                 long silent = uplink.silentTicks();
-                uplink.silentFrom = ticks - Math.clamp(leaderless, silent, silent + RESTING_TICKS);
+                uplink.silentFrom = ticks - Math.clamp(leaderless, silent, silent + uplink.restTicks);
             }
             uplink.resting = false;
+            uplink.restTicks = 0;
             uplink.recount();
         }
     }
