@@ -26,6 +26,11 @@ public interface Env extends Executor {
         return false;
     }
 
+    /** Does a fixed piece of work, of under a millisecond, and gives the time that it took. */
+    default long probeProcessorNanos() {
+        return 0;
+    }
+
     /** The time between bursts while its thread runs by a clock, and otherwise 0. */
     default long tickNanos() {
         return 0;

@@ -444,6 +444,7 @@ public final class Roster implements Service<RosterRecord> {
         } else if (frame instanceof DistrictFrame.Work report && context.leading()) {
             balancer.surveyor.heard(
                     link.peerGroup(),
+                    link.peer().name(),
                     report,
                     context.topology().district(link.peerGroup()).size());
         } else if (frame instanceof DistrictFrame.Stuck stuck && context.leading() && state.founded()) {

@@ -41,6 +41,7 @@ final class LineMonitor {
 
     private final Surge surge = new Surge();
     private final Samples lateness = new Samples(WAKES);
+    private boolean large;
 
     LineMonitor(Env env, String server, Members members, Consumer<RosterFrame> toRoster) {
         this.vitals = new VitalsReports(env, members, toRoster);
@@ -52,6 +53,7 @@ final class LineMonitor {
     }
 
     void update(Topology topology) {
+        large = Layout.leavesHeadroom(topology.serversWithDepots());
         Set<String> names = topology.map().groups().stream()
                 .filter(group -> group.runsOn(server))
                 .flatMap(group -> group.members().stream())
@@ -79,7 +81,7 @@ final class LineMonitor {
                 .map(ClusterMap.Server::name)
                 .toList();
         int at = region.indexOf(server);
-        return region.size() < 3 || !Layout.leavesHeadroom(topology.serversWithDepots())
+        return region.size() < 3 || !large
                 ? List.of()
                 : List.of(region.get((at + 1) % region.size()), region.get((at + 2) % region.size()));
     }
@@ -136,6 +138,7 @@ final class LineMonitor {
         // A round trip depends on both ends, and the quickest says most about this one.
         vitals.beat(
                 groups,
+                large,
                 lately.values().stream().min(Long::compare).orElse(0L),
                 lately.keySet().stream()
                         .filter(abroad::contains)

@@ -34,7 +34,7 @@ final class VitalsReports {
         lateness.accept(lateNanos);
     }
 
-    void beat(Set<Integer> groups, long lineNanos, long abroadNanos) {
+    void beat(Set<Integer> groups, boolean large, long lineNanos, long abroadNanos) {
         beats = (beats + 1) % BEATS;
         if (beats == BEATS - 1) {
             groups.forEach(group -> members.visit(group, member -> {
@@ -43,15 +43,15 @@ final class VitalsReports {
             }));
         } else if (beats == 0) {
             readings.keySet().retainAll(groups);
-            // A cold server is slow until its code has been compiled.
-            if (!env.warmingUp() && env.levels().has(Feature.PLANNED_LEADERS)) {
-                toRoster.accept(vitals(lineNanos, abroadNanos));
+            // A cold server is slow until its code has been compiled, and only among many does a worse one stand out.
+            if ((large || !env.warmingUp()) && env.levels().has(Feature.PLANNED_LEADERS)) {
+                toRoster.accept(vitals(lineNanos, abroadNanos, large ? env.probeProcessorNanos() : 0));
             }
             lateness = new LongSummaryStatistics();
         }
     }
 
-    private RosterFrame.Vitals vitals(long lineNanos, long abroadNanos) {
+    private RosterFrame.Vitals vitals(long lineNanos, long abroadNanos, long probeNanos) {
         long hosts = readings.values().stream()
                 .mapToLong(reading -> reading.slowness().hostsNanos())
                 .min()
@@ -66,6 +66,7 @@ final class VitalsReports {
                 .filter(reading -> reading.getValue().leads())
                 .map(Map.Entry::getKey)
                 .toList();
-        return new RosterFrame.Vitals((long) lateness.getAverage(), line, abroadNanos, disk, leads);
+        return new RosterFrame.Vitals(
+                (long) lateness.getAverage(), line, abroadNanos, disk, probeNanos, env.warmingUp(), leads);
     }
 }

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 /** What outlives a process: a name, a place on the network, and a wall clock that can be wrong. */
 public final class SimMachine {
     boolean warmingUp;
+    double workTimes = 1;
+    double probeTimes = 1;
 
     private static final long START_MICROS =
             Instant.parse("2030-01-01T00:00:00Z").toEpochMilli() * 1_000;
@@ -164,6 +166,12 @@ public final class SimMachine {
 
     public long micros() {
         return trueMicros(world) + skewMicros;
+    }
+
+    /** Its processor takes that many times the usual for its nodes' work, and for the probe of its speed, which need not agree. */
+    public void slowProcessor(double workTimes, double probeTimes) {
+        this.workTimes = workTimes;
+        this.probeTimes = probeTimes;
     }
 
     /** Sets what its nodes' {@code Env.warmingUp} says. */

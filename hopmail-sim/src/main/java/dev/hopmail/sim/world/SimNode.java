@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -231,7 +232,7 @@ public final class SimNode implements LinkOwner {
         if (alive) {
             node().flush();
         }
-        long spent = processor.takeSpentNanos();
+        long spent = (long) (processor.takeSpentNanos() * process.machine().workTimes);
         busyNanos += spent;
         if (spent == 0) {
             endBurst();
@@ -252,12 +253,18 @@ public final class SimNode implements LinkOwner {
 
     @Override
     public long workNanos() {
-        return nanos() + processor.spentNanos();
+        return nanos() + (long) (processor.spentNanos() * process.machine().workTimes);
     }
 
     @Override
     public boolean warmingUp() {
         return process.machine().warmingUp;
+    }
+
+    /** Readings scatter by a fifth either way. They roll no dice, so that a probe changes no seed's story. */
+    @Override
+    public long probeProcessorNanos() {
+        return (long) (process.machine().probeTimes * new SplittableRandom(nanos()).nextLong(400_000, 600_000));
     }
 
     @Override

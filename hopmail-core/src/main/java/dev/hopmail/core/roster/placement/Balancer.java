@@ -109,9 +109,12 @@ public final class Balancer {
         if (step.from().equals(decision.state.topology().members(id).getFirst())
                 && !step.to().equals(displaced)) {
             if (context.env().levels().has(Feature.PLANNED_LEADERS)) {
-                decision.records.add(surveyor.relieved(decision.state.balance, step.from(), step.to()));
+                decision.records.add(surveyor.relieved(decision.state.balance, step));
             }
             surveyor.changing(id);
+        }
+        if (step.overloaded()) {
+            surveyor.overloaded(id);
         }
     }
 

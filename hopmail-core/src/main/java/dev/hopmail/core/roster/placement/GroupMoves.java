@@ -7,6 +7,7 @@ import dev.hopmail.core.cluster.Placement;
 import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.roster.placement.PlacementPlanner.Step;
+import dev.hopmail.core.roster.protocol.DistrictFrame;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The planner's remedies for one group. Its first member leads it, and its second is the heir, which takes over if that fails. */
@@ -26,8 +28,8 @@ final class GroupMoves {
     static final String WEAK_MEMBER = "move weak member";
     static final String MEMBER = "move member";
     static final String LEADER = "move leader";
-    /** A shorter spell of slowness is not worth a copy of a depot. */
-    private static final long LASTING_NANOS = TimeUnit.MINUTES.toNanos(1);
+    /** A lead that has been away this long is not expected back. */
+    private static final long LASTING_NANOS = TimeUnit.MINUTES.toNanos(12);
 
     private final Survey survey;
     private final Topology topology;
@@ -41,42 +43,99 @@ final class GroupMoves {
         this.standings = standings;
     }
 
-    /** Takes the lead off a slow server: to a member with room, or else to a new member on an idle server. */
-    Optional<Step> relieve(Group group) {
+    /** Takes a depot off a processor that cannot carry it. Its hosts would move instead, were every processor as busy with it. */
+    Optional<Step> unburden(Group group) {
         String first = group.members().getFirst();
-        if (!standings.slow(first)) {
+        if (!standings.large
+                || !survey.knows(group.id())
+                || !standings.measured(first)
+                || !first.equals(standings.leader(group))) {
             return Optional.empty();
         }
-        String why = standings.figures(first);
-        String displaced = survey.balance().usualLeader(group);
-        Group demoted = placing(group, first, group.members().size() - 1);
+        Survey.Depot depot = survey.depot(group.id());
+        boolean judgedByTurns = depot.hot()
+                && !standings.newlyLed(group.id())
+                && !survey.rescuing()
+                && depot.overloadAge() > LASTING_NANOS;
+        double cost = Math.max(standings.cost(first), judgedByTurns ? standings.costOfTurns(depot) : 0);
+        // A cold leader does not say how busy it is.
+        boolean strained = depot.hot() || (depot.behind() && depot.busy() >= DistrictFrame.Work.CALM);
+        return !strained || cost < Standings.SLOWER
+                ? Optional.empty()
+                : passLead(
+                                group,
+                                server -> Standings.SLOWER * standings.cost(server) <= cost,
+                                true,
+                                standings.slowness(first, cost))
+                        .map(Step::forOverload);
+    }
+
+    /** Takes the lead off a slow server, or a depot off a feeble one. */
+    Optional<Step> relieve(Group group) {
+        String first = group.members().getFirst();
+        if (standings.slow(first)) {
+            boolean copy = standings.chronic(first)
+                    || (standings.gross(first) && !standings.server(first).cold());
+            return passLead(group, server -> worthTheDistance(group, server), copy, standings.figures(first));
+        }
+        return standings.feeble(first) && !topology.district(group.id()).isEmpty()
+                ? passLead(
+                        group,
+                        server -> region(server).equals(region(first)) || !standings.remote(server),
+                        true,
+                        first + " has too slow a processor")
+                : Optional.empty();
+    }
+
+    /** To a member with room. Or else, if the trouble is worth a copy, to a new member on an idle server. */
+    private Optional<Step> passLead(Group group, Predicate<String> better, boolean copy, String why) {
+        String first = group.members().getFirst();
         return group.members().stream()
+                .skip(1)
                 .filter(member ->
                         standings.canRelieve(member, group) && !group.joining().contains(member))
-                .filter(member -> worthTheDistance(group, member))
+                .filter(better)
                 .min(Comparator.<String, Boolean>comparing(member -> !member.equals(standings.leader(group)))
                         .thenComparing(standings::resting)
                         .thenComparing(member -> !region(member).equals(region(first)))
                         .thenComparingInt(member -> standings.loadBeside(member, group)))
-                .map(member -> new Step(
-                        placing(demoted, member, 0),
-                        LEADER,
-                        first,
-                        member,
-                        why,
-                        member.equals(displaced) ? "" : displaced))
+                .map(member -> displace(group, member, group.members().size() - 1, why))
                 .or(() -> replace(
                         group,
                         first,
                         0,
-                        server -> standings.canLead(server, group) && worthTheDistance(group, server),
+                        server -> copy && standings.canLead(server, group) && better.test(server),
                         MEMBER,
                         why));
     }
 
+    /** Makes that member the first, and moves the old first to that place. */
+    private Step displace(Group group, String member, int place, String why) {
+        String first = group.members().getFirst();
+        String owed = survey.balance().usualLeader(group);
+        Group next = placing(placing(group, member, 0), first, place);
+        return new Step(next, LEADER, first, member, why, member.equals(owed) ? "" : owed);
+    }
+
+    /** Keeps a depot with the heir that took it over, while its own server is cold and its hosts may be catching up. */
+    Optional<Step> keep(Group group) {
+        String first = group.members().getFirst();
+        String leader = standings.leader(group);
+        return standings.large
+                        && !topology.district(group.id()).isEmpty()
+                        && !group.moving()
+                        && topology.map().quorums().near().isEmpty()
+                        && standings.restarted(first)
+                        && !leader.equals(first)
+                        && group.members().contains(leader)
+                        && standings.bears(leader, group)
+                ? Optional.of(displace(group, leader, 1, first + " has just started"))
+                : Optional.empty();
+    }
+
     /**
      * Whether a depot gains more by that leader than the way to its hosts would cost. A message meets its leader's delay about twice
-     * as often as it travels that way. In a large cluster the depot soon gets a server in its own region again.
+     * as often as it travels that way.
      */
     private boolean worthTheDistance(Group group, String heir) {
         String first = group.members().getFirst();
@@ -85,14 +144,12 @@ final class GroupMoves {
                 .anyMatch(host ->
                         host.region().equals(region(first)) && !host.region().equals(region(heir)));
         long gain = standings.server(first).highNanos() - standings.server(heir).highNanos();
-        return standings.large
-                || !leavesItsHosts
-                || 2 * gain > standings.server(heir).abroadNanos();
+        return !leavesItsHosts || 2 * gain > standings.server(heir).abroadNanos();
     }
 
     /** Replaces a member that stays behind, or a slow one without which the group cannot commit. */
     Optional<Step> strengthen(Group group) {
-        List<String> slow = group.members().stream().filter(standings::slow).toList();
+        List<String> slow = group.members().stream().filter(standings::chronic).toList();
         for (String member : group.members()) {
             int place = group.members().indexOf(member);
             if (standings.weak(member)) {
@@ -117,7 +174,7 @@ final class GroupMoves {
         String first = group.members().getFirst();
         String former = survey.balance().usualLeader(group);
         boolean displaced = !former.equals(first) && group.members().contains(former);
-        if (standings.large && survey.steadyNanos() < LASTING_NANOS) {
+        if (standings.large && (survey.steadyNanos() < HostMoves.SETTLED_NANOS || behind(group))) {
             // Servers that have just come or gone may still change what the others lead.
             return Optional.empty();
         } else if (displaced && !group.moving() && standings.canLead(former, group)) {
@@ -128,9 +185,7 @@ final class GroupMoves {
         }
         String old = displaced ? former : first;
         Predicate<String> near = server -> region(server).equals(region(old)) && standings.canLead(server, group);
-        if (!region(old).equals(region(first))
-                && standings.up(old)
-                && standings.server(old).relievedAge() > LASTING_NANOS) {
+        if (!region(old).equals(region(first)) && standings.up(first) && standings.remote(first) && !onLoan(group)) {
             return replace(group, old, 0, near, MEMBER, "it is led from outside " + region(old));
         }
         return displaced || !standings.sound(first) || standings.hasRoom(first, group, -Standings.SLACK)
@@ -144,28 +199,53 @@ final class GroupMoves {
                         first + " leads " + standings.loadBeside(first, group) + "% of a depot's load besides");
     }
 
+    /** Whether that group's lead is soon to go back to the server that was relieved of it. */
+    private boolean onLoan(Group group) {
+        String owed = survey.balance().usualLeader(group);
+        return !owed.equals(group.members().getFirst())
+                && group.members().contains(owed)
+                && !standings.unfit(owed)
+                && (!standings.up(owed) || standings.server(owed).relievedAge() < LASTING_NANOS);
+    }
+
+    private boolean behind(Group group) {
+        return survey.depots().containsKey(group.id())
+                && survey.depot(group.id()).behind();
+    }
+
     /** The remedy that keeps an heir with room for each depot, even if all depots of its region fail together. */
     Function<Group, Optional<Step>> heirs() {
         Set<Group> lacking = new HashSet<>();
+        // What a loan upsets comes right again when it ends.
+        Set<String> inLoans = topology.map().groups().stream()
+                .filter(this::onLoan)
+                .flatMap(group ->
+                        Stream.of(group.members().getFirst(), survey.balance().usualLeader(group)))
+                .collect(Collectors.toSet());
         for (Group group : topology.map().groups()) {
             if (standings.large
                     && !topology.district(group.id()).isEmpty()
                     && group.members().stream().allMatch(standings::measured)) {
                 String heir = group.members().get(1);
-                if (!standings.slow(heir) && couldInherit(heir, group, -Standings.SLACK)) {
+                if (onLoan(group)
+                        || (!standings.unfit(heir)
+                                && (inLoans.contains(heir) || couldInherit(heir, group, -Standings.SLACK)))) {
                     inherit(heir, group);
                 } else {
                     lacking.add(group);
                 }
             }
         }
-        return group -> lacking.contains(group) && !group.moving() ? provideHeir(group) : Optional.empty();
+        return group -> lacking.contains(group) && !group.moving() ? provideHeir(group, inLoans) : Optional.empty();
     }
 
-    private Optional<Step> provideHeir(Group group) {
+    private Optional<Step> provideHeir(Group group, Set<String> inLoans) {
         String heir = group.members().get(1);
-        String why = heir + (standings.slow(heir) ? " is too slow" : " has no room") + " to take over";
-        Predicate<String> fit = server -> standings.sound(server) && couldInherit(server, group, 0);
+        String why = heir + (standings.unfit(heir) ? " is too slow" : " has no room") + " to take over";
+        Predicate<String> fit = server -> !inLoans.contains(server)
+                && standings.sound(server)
+                && standings.carries(server, group)
+                && couldInherit(server, group, 0);
         Optional<Step> step = group.members().stream()
                 .skip(1)
                 .filter(fit)
@@ -192,7 +272,8 @@ final class GroupMoves {
     }
 
     private void inherit(String server, Group group) {
-        inherited.merge(List.of(topology.regionOf(group.id()), server), standings.load(group), Integer::sum);
+        String region = onLoan(group) ? region(survey.balance().usualLeader(group)) : topology.regionOf(group.id());
+        inherited.merge(List.of(region, server), standings.load(group), Integer::sum);
     }
 
     private static Group placing(Group group, String member, int place) {
@@ -212,9 +293,7 @@ final class GroupMoves {
                         .allMatch(other ->
                                 standings.up(other) && !standings.server(other).lagging())
                 || (group.moving() && !(weak && group.joining().equals(List.of(old))))
-                || (!weak
-                        && survey.depots().containsKey(group.id())
-                        && survey.depot(group.id()).behind())) {
+                || (!weak && behind(group))) {
             return Optional.empty();
         }
         // The newcomer is owed the lead that the old member was.

@@ -43,8 +43,6 @@ public final class HostMoves {
     private static final int LEAST_HOSTS_TO_MERGE = 3;
     // After an overload of the whole cluster, the first leader to recover is not given the backlog of the last.
     private static final long RECOVERY_NANOS = SECONDS.toNanos(15);
-    // The depots that take in a dark district's agents are busy for a while, and moving their hosts would add to that.
-    private static final long RESCUE_NANOS = SECONDS.toNanos(30);
     private static final long RETURN_NANOS = MINUTES.toNanos(10);
 
     /** Why hosts move. */
@@ -89,12 +87,12 @@ public final class HostMoves {
 
     /** A leader in another region adds to every message's time, so that is only for one that does not keep up. */
     Batch shed() {
-        if (survey.depots().values().stream().anyMatch(depot -> depot.darkenedAge() < RESCUE_NANOS)) {
+        if (survey.rescuing()) {
             return Batch.NONE;
         }
         List<Integer> calm = topology.depots().stream().filter(this::calm).toList();
         for (int source : topology.depots()) {
-            if (calm.isEmpty() || !survey.knows(source) || survey.depot(source).hotReports() < HOT_REPORTS) {
+            if (calm.isEmpty() || !survey.knows(source) || !survey.depot(source).hot() || standings.newlyLed(source)) {
                 continue;
             }
             Survey.Depot hot = survey.depot(source);
@@ -247,7 +245,8 @@ public final class HostMoves {
                 && survey.depot(depot).outageAge() > SETTLED_NANOS
                 && survey.depot(depot).behindAge() > RECOVERY_NANOS
                 && survey.depot(depot).busy() < DistrictFrame.Work.CALM
-                && !standings.slow(first(depot));
+                && !standings.slow(first(depot))
+                && !standings.feeble(first(depot));
     }
 
     private String first(int depot) {

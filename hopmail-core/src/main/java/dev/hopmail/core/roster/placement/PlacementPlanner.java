@@ -28,6 +28,7 @@ public final class PlacementPlanner {
      * One group's change, from one server to another.
      *
      * @param displaced the server that is to have the lead back, empty for none, or null to leave that as it is
+     * @param overloaded whether the old leader's processor could not carry the group
      */
     public record Step(
             Group next,
@@ -35,7 +36,16 @@ public final class PlacementPlanner {
             String from,
             String to,
             String why,
-            @Nullable String displaced) {
+            @Nullable String displaced,
+            boolean overloaded) {
+        Step(Group next, String action, String from, String to, String why, @Nullable String displaced) {
+            this(next, action, from, to, why, displaced, false);
+        }
+
+        Step forOverload() {
+            return new Step(next, action, from, to, why, displaced, true);
+        }
+
         boolean copies() {
             return next.joining().contains(to);
         }
@@ -67,7 +77,9 @@ public final class PlacementPlanner {
         GroupMoves groups = new GroupMoves(survey, planner.standings);
         HostMoves hosts = new HostMoves(survey, planner.standings);
         if (due) {
+            planner.spend(groups::unburden);
             planner.spend(groups::relieve);
+            planner.spend(groups::keep);
             planner.spend(groups::strengthen);
         }
         if (!planner.steps.isEmpty()) {
@@ -76,7 +88,12 @@ public final class PlacementPlanner {
         HostMoves.Batch batch = hosts.fill();
         if (due && batch.equals(HostMoves.Batch.NONE)) {
             batch = hosts.shed();
-            if (batch.moves().isEmpty() && !planner.spend(groups::restore) && !planner.spend(groups.heirs())) {
+            // Handing leads back is not urgent, and mail feels a few handovers less than many.
+            int returns = planner.standings.large ? planner.budget / 4 : planner.budget;
+            if (batch.moves().isEmpty()
+                    && !planner.spend(
+                            group -> planner.steps.size() < returns ? groups.restore(group) : Optional.empty())
+                    && !planner.spend(groups.heirs())) {
                 batch = hosts.tidy();
             }
         }

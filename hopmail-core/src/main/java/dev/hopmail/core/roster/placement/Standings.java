@@ -1,9 +1,11 @@
 package dev.hopmail.core.roster.placement;
 
+import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.cluster.ClusterMap.Group;
+import dev.hopmail.core.cluster.ClusterMap.Kind;
 import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Topology;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 
 /** How each server compares with the fleet, and how much it leads. Loads are in percent of an average depot. */
@@ -21,6 +24,17 @@ final class Standings {
     private static final long SOUND_MARGIN_NANOS = 3_000_000;
     /** A relieved server looks quick, so it waits before it leads again: longer after each relapse. */
     private static final List<Integer> REST_SECONDS = List.of(0, 100, 300, 600);
+    /** A processor that could not carry a depot will not soon be faster. */
+    static final long OVERLOAD_REST_NANOS = HOURS.toNanos(1);
+    // Against the probe that three servers in four match. Most servers must lead, so only the last few can be spared.
+    private static final double FEEBLE = 1.4;
+    private static final double STRONG = 1.2;
+    /** One processor is clearly slower than another if work takes it this many times as long. */
+    static final double SLOWER = 1.4;
+    /** A lost region's agents add about this much to every other depot. */
+    private static final double SURGE = 1.25;
+    /** A new leader works off a backlog, with code that may not be compiled yet. */
+    private static final long TRIAL_NANOS = SECONDS.toNanos(20);
     /** All homes together, in percent of all depots. */
     private static final int HOMES_LOAD = 7;
     /** Less than any depot with an average number of hosts. */
@@ -34,6 +48,13 @@ final class Standings {
     private final long medianNanos;
     private final long medianLastingNanos;
     private final long medianDiskNanos;
+    private final long medianProbeNanos;
+    private final long commonProbeNanos;
+    /** Whether most servers have just started. */
+    private final boolean cold;
+    // Of the median depot. The second is as on the median processor.
+    private final double busyPerTurn;
+    private final double busyPerLoad;
     private final int capacity;
     private final Map<Integer, Integer> groupLoads = new HashMap<>();
     private final Map<Integer, String> leaders = new HashMap<>();
@@ -48,6 +69,13 @@ final class Standings {
         medianNanos = median(Survey.Server::highNanos);
         medianLastingNanos = median(Survey.Server::lastingNanos);
         medianDiskNanos = median(Survey.Server::diskNanos);
+        medianProbeNanos = median(Survey.Server::probeNanos);
+        commonProbeNanos = quantile(Survey.Server::probeNanos, 0.75);
+        cold = 2
+                        * survey.servers().values().stream()
+                                .filter(Survey.Server::cold)
+                                .count()
+                > survey.servers().size();
         double depots = topology.depots().stream()
                 .filter(id -> !topology.district(id).isEmpty())
                 .count();
@@ -71,16 +99,62 @@ final class Standings {
             groupLoads.put(group.id(), (int) Math.max(1, Math.round(load)));
             count(group, 1);
         }
+        busyPerTurn = medianOfDepots(group -> busyPerTurn(survey.depot(group.id())));
+        busyPerLoad = medianOfDepots(group -> survey.depot(group.id()).busy() / cost(leader(group)) / load(group));
+    }
+
+    private long median(ToLongFunction<Survey.Server> figure) {
+        return quantile(figure, 0.5);
     }
 
     /** The fleet is unmeasured until most of its servers are. */
-    private long median(ToLongFunction<Survey.Server> figure) {
+    private long quantile(ToLongFunction<Survey.Server> figure, double share) {
         long[] sorted = survey.servers().values().stream()
                 .filter(server -> server.delayNanos() != Survey.UNMEASURED)
                 .mapToLong(figure)
                 .sorted()
                 .toArray();
-        return 2 * sorted.length > survey.servers().size() ? sorted[sorted.length / 2] : Survey.UNMEASURED;
+        return 2 * sorted.length > survey.servers().size() ? sorted[(int) (sorted.length * share)] : Survey.UNMEASURED;
+    }
+
+    private double medianOfDepots(ToDoubleFunction<Group> figure) {
+        double[] sorted = survey.topology().map().groups().stream()
+                .filter(group ->
+                        survey.knows(group.id()) && survey.depot(group.id()).turns() > 0)
+                .mapToDouble(figure)
+                .sorted()
+                .toArray();
+        return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
+    }
+
+    private static double busyPerTurn(Survey.Depot depot) {
+        return (double) depot.busy() / Math.max(1, depot.turns());
+    }
+
+    /** How many times as long as the median server it takes for the same work, by its probe. */
+    double cost(String name) {
+        return probe(name, medianProbeNanos);
+    }
+
+    private double probe(String name, long againstNanos) {
+        return large && measured(name) && server(name).probeNanos() > 0 && againstNanos > 0
+                ? (double) server(name).probeNanos() / againstNanos
+                : 1;
+    }
+
+    /** The same for that depot's leader, by its turns. They may be dear in themselves, but a probe may miss what slows them. */
+    double costOfTurns(Survey.Depot depot) {
+        return busyPerTurn > 0 && depot.turns() > 0 ? busyPerTurn(depot) / busyPerTurn : 1;
+    }
+
+    /** Whether its processor is too slow for a depot. */
+    boolean feeble(String name) {
+        return large && measured(name) && (server(name).overloaded() || probe(name, commonProbeNanos) > FEEBLE);
+    }
+
+    /** Whether it is too early to judge that depot by how busy its leader is. A small cluster's servers have all led before. */
+    boolean newlyLed(int depot) {
+        return large && survey.depot(depot).ledAge() < TRIAL_NANOS;
     }
 
     /** A group counts for its first member, and also for another that leads meanwhile. */
@@ -125,11 +199,20 @@ final class Standings {
     /** Whether that server could lead that group, and {@code more} load too. */
     boolean hasRoom(String server, Group group, int more) {
         int others = loadBeside(server, group) + more;
-        return others < NO_DEPOT || others + load(group) <= capacity;
+        return others < NO_DEPOT || (others + load(group)) * Math.max(1, cost(server) / STRONG) <= capacity;
     }
 
     boolean canLead(String server, Group group) {
-        return sound(server) && hasRoom(server, group, 0);
+        return sound(server) && hasRoom(server, group, 0) && carries(server, group);
+    }
+
+    /** Whether its processor is an ordinary one, or would do for that depot even in a surge. Loads hold through an outage. */
+    boolean carries(String name, Group group) {
+        double busy = SURGE * busyPerLoad * cost(name) * (loadBeside(name, group) + load(group));
+        return group.kind() != Kind.DEPOT
+                || (!feeble(name)
+                        && probe(name, commonProbeNanos) <= STRONG
+                        && (cost(name) <= STRONG || busy < HostMoves.HOT));
     }
 
     /**
@@ -157,8 +240,41 @@ final class Standings {
     /** A clear case shows within seconds. A narrow one takes a minute's reports, and must still show. */
     boolean slow(String name) {
         return measured(name)
-                && (twofold(server(name).delayNanos(), medianNanos)
-                        || (twofold(server(name).lastingNanos(), medianLastingNanos) && !quick(server(name))));
+                && (server(name).cold()
+                        ? gross(name)
+                        : twofold(server(name).delayNanos(), medianNanos)
+                                || (twofold(server(name).lastingNanos(), medianLastingNanos) && !quick(server(name))));
+    }
+
+    /** Twice what is slow. */
+    boolean gross(String name) {
+        return measured(name) && twofold(server(name).delayNanos() / 2, medianNanos);
+    }
+
+    /** Whether it has been slow for minutes. Among many shared machines some are slow at any time, and that passes. */
+    boolean chronic(String name) {
+        return slow(name) && (!large || twofold(server(name).chronicNanos(), medianLastingNanos));
+    }
+
+    /** Whether it cannot be expected to lead a depot soon. */
+    boolean unfit(String name) {
+        return chronic(name) || feeble(name);
+    }
+
+    /** Whether it has just started, and most others have not. */
+    boolean restarted(String name) {
+        return up(name) && server(name).cold() && !cold;
+    }
+
+    /** Whether that server may go on leading that group. */
+    boolean bears(String name, Group group) {
+        return measured(name) && !slow(name) && !feeble(name) && !weak(name) && hasRoom(name, group, 0);
+    }
+
+    /** Whether the way from that server to another region is long enough to matter. */
+    boolean remote(String name) {
+        return twofold(
+                server(name).abroadNanos(), Math.max(medianNanos, server(name).lastingNanos()));
     }
 
     private static boolean twofold(long nanos, long median) {
@@ -186,6 +302,7 @@ final class Standings {
 
     private boolean looksSound(String name) {
         return measured(name)
+                && (cold || !server(name).cold())
                 && quick(server(name))
                 && !weak(name)
                 // A leader would leave a slow disk by itself.
@@ -207,6 +324,10 @@ final class Standings {
                 + server(name).parts() + "), against " + millis(medianNanos) + " ms on the median server";
     }
 
+    String slowness(String name, double cost) {
+        return name + " takes " + Math.round(10 * cost) / 10.0 + " times as long for its work as the median server";
+    }
+
     static String millis(long nanos) {
         return String.valueOf(Math.round(nanos / 1e5) / 10.0);
     }
@@ -219,14 +340,14 @@ final class Standings {
                 .sorted(Comparator.comparingLong(name -> server(name).lastingNanos()))
                 .toList()) {
             int load = loads.getOrDefault(name, 0);
-            int room = sound(name) ? Math.max(0, capacity - load) : 0;
+            int room = sound(name) && !feeble(name) ? Math.max(0, capacity - load) : 0;
             ranking.add(new ServerAnswer.Standing(
                     name,
                     ranking.size() + 1,
                     server(name).lastingNanos() / 1_000,
                     load,
                     room,
-                    slow(name) ? figures(name) : ""));
+                    slow(name) ? figures(name) : feeble(name) ? "its processor is too slow to lead a depot" : ""));
         }
         return ranking;
     }

@@ -31,16 +31,22 @@ public record Survey(
     public static final long NEVER = Long.MAX_VALUE;
     public static final long UNMEASURED = -1;
 
+    private static final long RESCUE_NANOS = 30_000_000_000L;
+
     /**
      * One server. Its delay is what its processor and line would add to a commit.
      *
      * @param delayNanos what two in three of the last few seconds reached. It is {@link #UNMEASURED} while the server is new or cold
      * @param highNanos what almost half of them reached. Servers that turn slow together show it here first
      * @param lastingNanos the median of the last minute
+     * @param chronicNanos what three quarters of the last three minutes reached, or 0 in the first two
+     * @param probeNanos what its processor has taken for a fixed piece of work in the last minute, or 0
+     * @param cold whether it has just started
      * @param trialNanos the median of the first seconds after it was last given a lead, or 0
      * @param parts the latest delay's, for people
      * @param abroadNanos its round trip to the nearest other region, or 0
      * @param relapses how often in a row it has proved slow again after it was relieved of a lead
+     * @param overloaded whether its processor has lately failed to carry a depot
      * @param weakness why it stays behind as a follower, or lately did. Otherwise empty
      * @param behindIn the groups in which it is behind now
      * @param shunned whether it has lost a member for that in the last day
@@ -49,6 +55,9 @@ public record Survey(
             long delayNanos,
             long highNanos,
             long lastingNanos,
+            long chronicNanos,
+            long probeNanos,
+            boolean cold,
             long trialNanos,
             String parts,
             long diskNanos,
@@ -56,6 +65,7 @@ public record Survey(
             List<Integer> leads,
             long relievedAge,
             int relapses,
+            boolean overloaded,
             String weakness,
             Set<Integer> behindIn,
             boolean shunned) {
@@ -68,24 +78,34 @@ public record Survey(
      * One depot.
      *
      * @param current false if its report is old, or from before its last change of hosts or leader
+     * @param turns the weight of its hosts' turns in the second for which it was that busy
      * @param work in proportion to its hosts' over the last minute or so, or as it was before an outage
      * @param hotReports those in a row in which its leader was very busy
      * @param hotAge counted from its first report at the earliest
      * @param darkenedAge since a quarter of its hosts last went missing
      * @param outageAge since they were last missing
      * @param stuckAge since a host last failed to move there
+     * @param ledAge since its leader last changed
+     * @param overloadAge since its lead was last moved off a processor that could not carry it
      */
     public record Depot(
             boolean current,
             int busy,
             boolean behind,
+            long turns,
             long work,
             int hotReports,
             long hotAge,
             long behindAge,
             long darkenedAge,
             long outageAge,
-            long stuckAge) {}
+            long stuckAge,
+            long ledAge,
+            long overloadAge) {
+        boolean hot() {
+            return current && hotReports >= HostMoves.HOT_REPORTS;
+        }
+    }
 
     long work(String host) {
         return hostWork.getOrDefault(host, 0L);
@@ -93,6 +113,11 @@ public record Survey(
 
     boolean knows(int depot) {
         return depots.containsKey(depot) && depot(depot).current();
+    }
+
+    /** The depots that take in a dark district's agents are busy for a while, and a move would add to that. */
+    boolean rescuing() {
+        return depots.values().stream().anyMatch(depot -> depot.darkenedAge() < RESCUE_NANOS);
     }
 
     /** Only for one that has reported. */

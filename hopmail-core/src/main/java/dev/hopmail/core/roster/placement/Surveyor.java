@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class Surveyor {
     private static final int RECENT_REPORTS = 9;
     private static final int LASTING_REPORTS = 60;
+    private static final int CHRONIC_REPORTS = 180;
     private static final long FRESH_NANOS = SECONDS.toNanos(7);
     private static final long LAG_LIFE_NANOS = SECONDS.toNanos(5);
     private static final long HOST_REST_NANOS = MINUTES.toNanos(1);
@@ -33,8 +34,11 @@ public final class Surveyor {
     private static final class Server {
         final Samples recent = new Samples(RECENT_REPORTS);
         final Samples lasting = new Samples(LASTING_REPORTS);
+        final Samples chronic = new Samples(CHRONIC_REPORTS);
+        final Samples abroad = new Samples(LASTING_REPORTS);
+        final Samples probes = new Samples(LASTING_REPORTS);
         final Map<Integer, Long> laggedAt = new TreeMap<>();
-        RosterFrame.Vitals vitals = new RosterFrame.Vitals(0, 0, 0, 0, List.of());
+        RosterFrame.Vitals vitals = new RosterFrame.Vitals(0, 0, 0, 0, 0, false, List.of());
         int reports;
         int trialReports;
         long trialNanos;
@@ -46,6 +50,7 @@ public final class Surveyor {
 
     private static final class Depot {
         DistrictFrame.Work report = new DistrictFrame.Work(0, false, Map.of());
+        long turns;
         long work;
         int hotReports;
         int shortReports;
@@ -54,6 +59,8 @@ public final class Surveyor {
 
         long heardAt;
         long hotAt;
+        long ledAt;
+        String leader = "";
 
         @Nullable
         Long behindAt;
@@ -67,8 +74,12 @@ public final class Surveyor {
         @Nullable
         Long stuckAt;
 
+        @Nullable
+        Long overloadAt;
+
         Depot(long now) {
             hotAt = now;
+            ledAt = now;
         }
     }
 
@@ -90,12 +101,18 @@ public final class Surveyor {
         Server server = server(name);
         if (age(server.heardAt) > FRESH_NANOS) {
             server.reports = 0;
-            server.lasting.clear();
+            List.of(server.lasting, server.chronic, server.abroad, server.probes)
+                    .forEach(Samples::clear);
         }
         long delay = vitals.stallNanos() + vitals.lineNanos();
         server.recent.add(delay);
         server.lasting.add(delay);
-        server.reports = Math.min(server.reports + 1, RECENT_REPORTS);
+        server.chronic.add(delay);
+        server.abroad.add(vitals.abroadNanos());
+        if (vitals.probeNanos() > 0) {
+            server.probes.add(vitals.probeNanos());
+        }
+        server.reports = Math.min(server.reports + 1, CHRONIC_REPORTS);
         if (server.trialReports > 0) {
             server.trialReports--;
             server.trialNanos = server.recent.quantile(0.625);
@@ -109,10 +126,14 @@ public final class Surveyor {
         server(name).laggedAt.put(group, env.nanos());
     }
 
-    public void heard(int id, DistrictFrame.Work report, int districtSize) {
+    public void heard(int id, String leader, DistrictFrame.Work report, int districtSize) {
         Depot depot = depots.computeIfAbsent(id, _ -> new Depot(env.nanos()));
         Long now = env.nanos();
+        depot.ledAt = leader.equals(depot.leader) ? depot.ledAt : now;
+        depot.leader = leader;
         depot.report = report;
+        depot.turns =
+                report.hosts().values().stream().mapToLong(Long::longValue).sum();
         depot.heardAt = now;
         depot.behindAt = report.behind() ? now : depot.behindAt;
         depot.hotReports = report.busy() >= HostMoves.HOT ? depot.hotReports + 1 : 0;
@@ -150,18 +171,25 @@ public final class Surveyor {
         depots.computeIfAbsent(id, _ -> new Depot(env.nanos())).stuckAt = env.nanos();
     }
 
+    void overloaded(int id) {
+        depots.computeIfAbsent(id, _ -> new Depot(env.nanos())).overloadAt = env.nanos();
+    }
+
     void refused(int group, List<String> newcomers) {
         refused.computeIfAbsent(group, _ -> new HashSet<>()).addAll(newcomers);
         refusedAt = env.nanos();
     }
 
     /** One spell of slowness may take a few rounds to relieve. */
-    RosterRecord.Relieved relieved(Balance balance, String name, String heir) {
-        server(heir).trialReports = RECENT_REPORTS;
-        RosterRecord.Relieved last = balance.relieved.get(name);
+    RosterRecord.Relieved relieved(Balance balance, PlacementPlanner.Step step) {
+        server(step.to()).trialReports = RECENT_REPORTS;
+        RosterRecord.Relieved last = balance.relieved.get(step.from());
         long age = age(last);
         int relapses = last == null || age > 2 * MEMORY_NANOS ? 0 : last.relapses() + (age > 2 * FRESH_NANOS ? 1 : 0);
-        return new RosterRecord.Relieved(name, env.micros(), relapses);
+        // A second lead that it loses does not shorten its rest.
+        boolean overloaded =
+                step.overloaded() || (last != null && last.overloaded() && age < Standings.OVERLOAD_REST_NANOS);
+        return new RosterRecord.Relieved(step.from(), env.micros(), relapses, overloaded);
     }
 
     /** Another leader's clock may have been far ahead. */
@@ -201,16 +229,20 @@ public final class Surveyor {
         boolean fresh = age(server.heardAt) <= FRESH_NANOS;
         RosterFrame.Vitals vitals = server.vitals;
         return new Survey.Server(
-                fresh && server.reports == RECENT_REPORTS ? server.recent.quantile(0.375) : Survey.UNMEASURED,
+                fresh && server.reports >= RECENT_REPORTS ? server.recent.quantile(0.375) : Survey.UNMEASURED,
                 server.recent.quantile(0.625),
                 server.lasting.quantile(0.5),
+                3 * server.reports >= 2 * CHRONIC_REPORTS ? server.chronic.quantile(0.25) : 0,
+                server.probes.quantile(0.5),
+                fresh && vitals.cold(),
                 server.trialNanos,
                 "processor " + Standings.millis(vitals.stallNanos()) + ", line " + Standings.millis(vitals.lineNanos()),
                 vitals.diskNanos(),
-                vitals.abroadNanos(),
+                server.abroad.quantile(0.375),
                 fresh ? vitals.leads() : List.of(),
                 age(relief),
                 relief == null ? 0 : relief.relapses(),
+                relief != null && relief.overloaded() && age(relief) < Standings.OVERLOAD_REST_NANOS,
                 // The first moves end its reports, perhaps before all its groups could spare a vote.
                 !server.laggedAt.isEmpty() || sinceWeakMove < MEMORY_NANOS ? server.weakness : "",
                 Set.copyOf(server.laggedAt.keySet()),
@@ -222,13 +254,16 @@ public final class Surveyor {
                 depot.outdated == 0 && age(depot.heardAt) < FRESH_NANOS,
                 depot.report.busy(),
                 depot.report.behind(),
+                depot.turns,
                 depot.work,
                 depot.hotReports,
                 age(depot.hotAt),
                 age(depot.behindAt),
                 age(depot.darkenedAt),
                 age(depot.outageAt),
-                age(depot.stuckAt));
+                age(depot.stuckAt),
+                age(depot.ledAt),
+                age(depot.overloadAt));
     }
 
     private Server server(String name) {

@@ -51,16 +51,25 @@ public sealed interface RosterFrame extends Frame {
     }
 
     /**
-     * From each warm server to the roster's leader, once a second: what would delay a commit there.
+     * From each server to the roster's leader, once a second: what would delay a commit there.
      *
      * @param stallNanos how late a thread with no load was woken, on average
      * @param lineNanos its round trip to the nearest server, or to its hosts
      * @param abroadNanos its round trip to the nearest server of another region, or 0
+     * @param probeNanos what its processor took for a fixed piece of work, or 0 in a small cluster
+     * @param cold its code may not be compiled yet. In a small cluster such a server sends nothing
      * @param leads the groups that it leads
      */
     @Tag(119)
     @Since(8)
-    record Vitals(long stallNanos, long lineNanos, long abroadNanos, long diskNanos, List<Integer> leads)
+    record Vitals(
+            long stallNanos,
+            long lineNanos,
+            long abroadNanos,
+            long diskNanos,
+            long probeNanos,
+            boolean cold,
+            List<Integer> leads)
             implements RosterFrame, Control {}
 
     /** A request that a supervisor passes to the roster's leader. Answered with {@code CallFrame.Return}. */

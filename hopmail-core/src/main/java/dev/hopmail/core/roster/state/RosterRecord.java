@@ -151,10 +151,11 @@ public sealed interface RosterRecord {
      * That server has been relieved of a lead. The roster's own lead may move with it, so its leader's memory would not do.
      *
      * @param relapses how often in a row it has proved slow again
+     * @param overloaded whether its processor could not carry a depot
      */
     @Tag(94)
     @Since(8)
-    record Relieved(String server, long micros, int relapses) implements RosterRecord {}
+    record Relieved(String server, long micros, int relapses, boolean overloaded) implements RosterRecord {}
 
     /** What a host did to itself. */
     @Tag(11)

@@ -17,6 +17,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,6 +48,10 @@ final class PlacementPlannerTest {
     private final Map<String, Long> relievedAges = new HashMap<>();
     private final Map<Integer, Survey.Depot> depots = new TreeMap<>();
     private final Map<String, Long> hostWork = new HashMap<>();
+    private final Map<String, Long> probes = new HashMap<>();
+    private long abroadNanos = 20 * MILLI;
+    private final Set<String> cold = new HashSet<>();
+    private boolean chronic = true;
     private Topology topology = GRID;
     private long steadyNanos = LONG_AGO;
 
@@ -64,12 +69,17 @@ final class PlacementPlannerTest {
                         true,
                         busy,
                         false,
+                        GRID.district(depot).stream()
+                                .mapToLong(host -> hostWork.getOrDefault(host.name(), 10L))
+                                .sum(),
                         1_000,
                         hotReports,
                         LONG_AGO,
                         Survey.NEVER,
                         outageAge,
                         outageAge,
+                        Survey.NEVER,
+                        LONG_AGO,
                         Survey.NEVER));
     }
 
@@ -81,13 +91,17 @@ final class PlacementPlannerTest {
                         nanos,
                         nanos,
                         nanos,
+                        chronic ? nanos : 0,
+                        probes.getOrDefault(name, MILLI),
+                        cold.contains(name),
                         0,
                         "",
                         0,
-                        0,
+                        abroadNanos,
                         List.of(),
                         relievedAges.getOrDefault(name, Survey.NEVER),
                         0,
+                        false,
                         "",
                         Set.of(),
                         false)));
@@ -150,6 +164,7 @@ final class PlacementPlannerTest {
     @ParameterizedTest
     @CsvSource({"1, 4", "2, 24"})
     void onRealMachinesTheSlowestLeadNothingAndNobodyLeadsTwoDepots(int run, int slowServers) throws IOException {
+        abroadNanos = 0;
         try (InputStream figures =
                 Objects.requireNonNull(getClass().getResourceAsStream("/placement/grid-run-" + run + ".csv"))) {
             new String(figures.readAllBytes(), StandardCharsets.UTF_8)
@@ -200,6 +215,74 @@ final class PlacementPlannerTest {
         relievedAges.put(heir, MINUTES.toNanos(1));
 
         assertThat(plan().steps()).singleElement().matches(step -> !step.to().equals(heir));
+    }
+
+    @Test
+    void slownessThatMayPassMovesLeadersButNoMembersAndNoHeirs() {
+        chronic = false;
+        abroadNanos = 0;
+        delays.replaceAll((_, _) -> 6 * MILLI);
+        IntStream.range(0, 25).forEach(i -> delays.put("server-" + 8 * i, 15 * MILLI));
+        IntStream.range(0, 25).forEach(i -> relievedAges.put("server-" + 8 * i, 0L));
+
+        assertThat(settle().stream().flatMap(List::stream))
+                .isNotEmpty()
+                .allMatch(step -> step.action().equals(GroupMoves.LEADER));
+    }
+
+    @Test
+    void theSlowestProcessorsNeitherLeadNorInheritDepots() {
+        IntStream.range(0, 15).forEach(i -> probes.put("server-" + 13 * i, 2 * MILLI));
+
+        settle();
+
+        assertThat(depotLeaders()).doesNotHaveDuplicates().noneMatch(probes::containsKey);
+        assertThat(topology.depots())
+                .noneMatch(depot -> probes.containsKey(topology.members(depot).get(1)));
+    }
+
+    @Test
+    void nothingMovesWhereManyProcessorsAreSlowAndStillKeepUp() {
+        IntStream.range(0, 200).forEach(i -> probes.put("server-" + i, i % 3 == 0 ? 2 * MILLI : MILLI));
+
+        assertThat(plan().steps()).isEmpty();
+    }
+
+    /** The heir's half-speed processor is a common one, so only the depots' load can rule it out. */
+    @ParameterizedTest
+    @CsvSource({"10, true", "40, false"})
+    void aDepotGoesToASlowerProcessorOnlyIfThatCouldCarryItInASurge(int busy, boolean toTheHeir) {
+        int depot = GRID.depots().getFirst();
+        String heir = GRID.members(depot).get(1);
+        IntStream.range(0, 70).forEach(i -> probes.put("server-" + 2 * i, 2 * MILLI));
+        probes.put(heir, 2 * MILLI);
+        GRID.depots().forEach(each -> report(each, busy, Survey.NEVER));
+        // Its hosts are dark, so it looks light.
+        report(depot, 1, 0);
+        delays.put(first(depot), 30 * MILLI);
+
+        assertThat(plan().steps()).singleElement().matches(step -> step.to().equals(heir) == toTheHeir);
+    }
+
+    @Test
+    void aServerThatHasJustStartedIsGivenNoLead() {
+        int depot = GRID.depots().getFirst();
+        String heir = GRID.members(depot).get(1);
+        cold.add(heir);
+        delays.put(first(depot), 30 * MILLI);
+
+        assertThat(plan().steps()).singleElement().matches(step -> !step.to().equals(heir));
+    }
+
+    @Test
+    void inAColdFleetOnlyAServerThatIsFarWorseIsRelieved() {
+        cold.addAll(delays.keySet());
+        delays.replaceAll((_, _) -> 10 * MILLI);
+        String farWorse = first(GRID.depots().getFirst());
+        delays.put(farWorse, 50 * MILLI);
+        delays.put(first(GRID.depots().getLast()), 30 * MILLI);
+
+        assertThat(plan().steps()).isNotEmpty().allMatch(step -> step.from().equals(farWorse));
     }
 
     @Test
