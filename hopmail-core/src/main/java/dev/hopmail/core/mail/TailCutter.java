@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 
 /** Takes from a departing agent's mailbox what its parcel is not to carry, and makes {@link Segment}s of it. */
 public final class TailCutter {
@@ -71,6 +72,26 @@ public final class TailCutter {
             int index = entries.find(
                     StoredEntry.markOf(sender), entry -> entry.hasPeer(sender) && entry.seq() == one.seq());
             size = Math.max(size, index + 1);
+        }
+        return Math.max(size, throughLastStray(entries));
+    }
+
+    /**
+     * How many entries end with the last that passes for a lane's letter and has no slot in it. That is the record of a source
+     * of the same name, which was forgotten before level 8. In a segment it would be counted as one of the lane's.
+     */
+    private int throughLastStray(Stretches entries) {
+        Map<String, LongPredicate> strays = new HashMap<>();
+        agent.outsideLanes().forEach((sender, lane) -> {
+            if (lane.hasWaiting() && agent.mostOutOfOrder(sender) != Integer.MAX_VALUE) {
+                strays.put("@" + sender, lane.strays());
+            }
+        });
+        int size = 0;
+        for (int index = 0; !strays.isEmpty() && index < entries.size(); index++) {
+            StoredEntry entry = entries.entry(index);
+            LongPredicate isStray = entry.isLetter() ? strays.get(entry.peer()) : null;
+            size = isStray != null && isStray.test(entry.seq()) ? index + 1 : size;
         }
         return size;
     }

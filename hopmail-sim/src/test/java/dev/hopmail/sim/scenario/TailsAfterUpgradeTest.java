@@ -1,7 +1,6 @@
 package dev.hopmail.sim.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.Lane;
@@ -29,18 +28,24 @@ class TailsAfterUpgradeTest {
     });
 
     private final List<String> due = new ArrayList<>();
+    private Lane lane;
 
     /** A lane and a source of one name take turns. */
     private void gatherBacklog() {
         rig.create("a", "host-1");
         rig.await(rig.client.pause("a"));
-        Lane lane = rig.await(rig.client.openLane("ops/both", "a"));
+        lane = rig.await(rig.client.openLane("ops/both", "a"));
         Source source = rig.client.source("ops/both", rig.await(rig.client.era()));
         for (int i = 1; i <= ROUNDS; i++) {
-            rig.await(rig.client.post(lane, i, Payload.of("letter " + i), null));
+            post(i);
             rig.await(source.send("a", i, "record " + i));
-            due.addAll(List.of("letter " + i, "record " + i));
+            due.add("record " + i);
         }
+    }
+
+    private void post(int number) {
+        rig.await(rig.client.post(lane, number, Payload.of("letter " + number), null));
+        due.add("letter " + number);
     }
 
     private void finaliseAndHop() {
@@ -70,17 +75,15 @@ class TailsAfterUpgradeTest {
         finaliseAndHop();
     }
 
-    @KnownIssue
+    @Test
     void soItIsIfTheSourceWasForgottenBefore() {
         gatherBacklog();
         rig.await(rig.client.forgetSourcesAcceptingRepeats("a", "ops/both"));
-
-        Throwable crash = catchThrowable(this::finaliseAndHop);
-
-        if (crash != null) {
-            assertThat(crash).hasMessageContaining("each omitted slot has one letter");
+        for (int i = ROUNDS + 1; i <= 2 * ROUNDS; i++) {
+            post(i);
         }
-        ExpectedFailure.rightBehaviour(() -> assertThat(crash).isNull());
+
+        finaliseAndHop();
     }
 
     @Test
