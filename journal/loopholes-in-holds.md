@@ -13,8 +13,36 @@ A tester who had not written [holds](holds.md) read them, and tried each way rou
 | An unknown outcome behind one shared connector left the device free behind another | Shared devices of one name are one | |
 | A depot that returned after the roster had gone never got an emergency stop | Depots pass a stop on every 2 s while it lasts | Passing on every hold: 2,000 of them, from each depot to each other |
 
-Two stay open as known issues. A command that is in a parcel throughout a hold is sent after the release. Refusing it needs each depot to keep the scope and time of released holds.
-An unknown outcome does not follow a rewired device, since the roster knows no outcomes.
-
-One guess was wrong. A roster or depot that goes back to old disks does not release a hold in silence, because witnesses halt it first.
 A rolling upgrade from 0.6.0 on real processes, with a hold placed right after finalising, let nothing through.
+
+## A command that outwaits a hold
+
+A command was sent after the release if it had been in a parcel throughout, or if its depot had been down.
+
+| Option | Verdict |
+|---|---|
+| Refuse a release until every depot has confirmed the hold | One dead depot would keep a line off for ever, and a parcel belongs to no depot |
+| Compare the time of the release with that of the command | It trusts two machines' wall clocks |
+| Have each command note the version of its depot's book, and keep released scopes by version | Chosen. It costs 8 bytes for each waiting command |
+
+It errs on the safe side. A depot that lags refuses a covered command that was recorded just after the release.
+
+A depot that returns may have its host back before it has the book. So an old command first asks the roster, and waits up to 1 s. Waiting longer would make commands depend on the roster.
+A depot that cannot reach it therefore still sends the command, as it would while the hold was pending there.
+
+## An unknown outcome at a rewired device
+
+| Option | Verdict |
+|---|---|
+| Refuse the rewiring | The roster knows no outcomes, and an attempt may become unknown afterwards |
+| Hold that name at every host | One unknown `breaker-7` would stop every substation's |
+| Have the register remember former hosts | More state, and nothing for devices that were rewired before the upgrade |
+| If the outcome's host has ever lost a device, ask the roster who has this one | Chosen. The map has that mark already |
+
+The first version lost a race with a command that came right after the rewiring. Now a depot that has such an outcome lets commands to that name wait for the roster's answer.
+Another depot holds the device once it has been told, as for any unknown outcome.
+
+## A roster that has gone back
+
+Witnesses halt such a roster, and a salvage or restore keeps the hold. With the witnesses silenced, a depot took the hold's absence from the next book for a release.
+Now only the roster's word ends a hold, and a depot offers again whatever a book lacks. `RestoredHoldsTest` has both cases.

@@ -5,23 +5,31 @@ import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Frame;
 import java.util.List;
+import java.util.Map;
 
 /** What the roster's and the depots' leaders say to each other about holds. Each may be lost, repeated or late. */
 public sealed interface HoldFrame extends Frame {
     /**
-     * From a depot to the roster, which takes the holds that are new to it and answers with a {@link Book}.
+     * From a depot to the roster, which takes the holds that are new to it and answers with a {@link Book}, or with
+     * {@link Current} if the depot lacks nothing.
      *
      * @param version that of the last book that the depot has committed, or 0
-     * @param unlisted its holds that no book has had
+     * @param digest that of the holds which that book had
+     * @param unlisted its other holds
      */
     @Tag(200)
     @Since(8)
-    record Ask(long version, List<Hold> unlisted) implements HoldFrame {}
+    record Ask(long version, long digest, List<Hold> unlisted) implements HoldFrame {}
 
-    /** All the roster's holds. {@code released} has the latest ids, and any that the depot has asked about. */
+    /**
+     * All the roster's holds.
+     *
+     * @param released the latest ids, and any that the depot has asked about
+     * @param past those that were released after the version that the depot has
+     */
     @Tag(201)
     @Since(8)
-    record Book(long version, List<Hold> holds, List<String> released) implements HoldFrame {}
+    record Book(long version, List<Hold> holds, List<String> released, PastHolds.Image past) implements HoldFrame {}
 
     /** From the roster, until the depot has asked with the present version. */
     @Tag(202)
@@ -42,4 +50,19 @@ public sealed interface HoldFrame extends Frame {
     @Tag(205)
     @Since(8)
     record Resolved(String id) implements HoldFrame, Control {}
+
+    /** From the roster: that is the version of its book. */
+    @Tag(206)
+    @Since(8)
+    record Current(long version) implements HoldFrame, Control {}
+
+    /** From a depot to the roster, with unknown outcomes at hosts that have lost devices. */
+    @Tag(207)
+    @Since(8)
+    record Locate(long mapVersion, List<UnknownOutcome> outcomes) implements HoldFrame {}
+
+    /** Its answer, by each outcome's id: the host that the register has given its device to, or empty for no new one. */
+    @Tag(208)
+    @Since(8)
+    record Rewired(long mapVersion, Map<String, String> hosts) implements HoldFrame {}
 }

@@ -10,6 +10,7 @@ import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.core.roster.protocol.SupervisorRequest.CheckLocks;
+import dev.hopmail.core.uplink.DepotFrame;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -42,12 +43,12 @@ final class Interlock {
 
     record Withhold(String why) implements Verdict {}
 
-    record Refuse(Hold hold) implements Verdict {}
+    record Refuse(String why) implements Verdict {}
 
     /** Nothing is known yet, so it is to be released again. */
     record Wait() implements Verdict {}
 
-    private record Waiting(long serial, CommandNote command, long cut, Consumer<Verdict> then) {}
+    private record Waiting(long serial, CommandNote command, long cut, String refusal, Consumer<Verdict> then) {}
 
     private final Env env;
     private final String host;
@@ -124,9 +125,9 @@ final class Interlock {
         return era.number();
     }
 
-    /** Gives the verdict on the host's thread, perhaps at once. {@code cut} is that of the entry that released it. */
-    void judge(CommandNote command, long cut, Consumer<Verdict> then) {
-        Waiting entry = new Waiting(++serials, command, cut, then);
+    /** Gives the verdict on the host's thread, perhaps at once. */
+    void judge(CommandNote command, DepotFrame.Perform order, Consumer<Verdict> then) {
+        Waiting entry = new Waiting(++serials, command, order.cut(), order.refusal(), then);
         Clearance known = clearance();
         if (neverWentBack || (known != null && known.allows(command))) {
             send(entry);
@@ -150,7 +151,10 @@ final class Interlock {
     private void send(Waiting entry) {
         Hold hold = holds.on(entry.command().device());
         if (hold != null) {
-            entry.then().accept(new Refuse(hold));
+            entry.then().accept(new Refuse("stopped by " + hold.label()));
+            return;
+        } else if (!entry.refusal().isEmpty()) {
+            entry.then().accept(new Refuse(entry.refusal()));
             return;
         }
         CommandStore.Sent line = new CommandStore.Sent(new Moment(era.number(), entry.cut()), entry.command());

@@ -52,7 +52,11 @@ final class Performer {
         }
 
         static Ending stoppedBy(Hold hold) {
-            return new Ending(Result.FAILED, Reach.NOT_SENT, "stopped by " + hold.label(), NEVER_AGAIN, Payload.EMPTY);
+            return stopped("stopped by " + hold.label());
+        }
+
+        static Ending stopped(String why) {
+            return new Ending(Result.FAILED, Reach.NOT_SENT, why, NEVER_AGAIN, Payload.EMPTY);
         }
 
         static Ending notSent(String reason) {
@@ -240,7 +244,7 @@ final class Performer {
                 if (mandate.getAsBoolean()) {
                     finish(attempt, command, Ending.notSent("it was called off"));
                 } else {
-                    interlock.judge(note, order.cut(), verdict -> obey(verdict, attempt, command, connector));
+                    interlock.judge(note, order, verdict -> obey(verdict, attempt, command, connector));
                 }
             });
         }
@@ -260,7 +264,7 @@ final class Performer {
             // The device may have had just this command from the future that was lost.
             case Interlock.Withhold(String why) ->
                 finish(attempt, command, new Ending(Result.FAILED, Reach.UNCERTAIN, why, NEVER_AGAIN, Payload.EMPTY));
-            case Interlock.Refuse(Hold hold) -> finish(attempt, command, Ending.stoppedBy(hold));
+            case Interlock.Refuse(String why) -> finish(attempt, command, Ending.stopped(why));
             case Interlock.Wait _ ->
                 finish(
                         attempt,

@@ -86,7 +86,7 @@ public final class Plan {
         rewrite = new Rewrite(remains, census, map, order.micros());
         holds = site.holds();
         if (stopsSwitching()) {
-            roster.keepHolds(holds, order.operator(), order.micros());
+            roster.keepHolds(holds, order.operator(), order.micros(), map.era());
         }
     }
 

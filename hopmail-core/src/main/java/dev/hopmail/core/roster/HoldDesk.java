@@ -13,6 +13,7 @@ import dev.hopmail.core.hold.HoldAnswer;
 import dev.hopmail.core.hold.HoldBook;
 import dev.hopmail.core.hold.HoldFrame;
 import dev.hopmail.core.hold.HoldRequest;
+import dev.hopmail.core.hold.UnknownOutcome;
 import dev.hopmail.core.roster.state.RosterHolds;
 import dev.hopmail.core.roster.state.RosterRecord;
 import dev.hopmail.core.roster.state.RosterState;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -131,7 +133,27 @@ final class HoldDesk {
     /** Says whether the depot needs a {@link #book}. */
     boolean asked(RosterState state, int depot, HoldFrame.Ask ask) {
         copied.put(depot, ask.version());
-        return ask.version() != state.holds.version() || !ask.unlisted().isEmpty();
+        return ask.version() != state.holds.version()
+                || ask.digest() != state.holds.book.active().digest()
+                || !ask.unlisted().isEmpty();
+    }
+
+    /** A depot with a later book than the roster's shows that the roster has gone back. It would ignore this one. */
+    static void reconcile(Decision decision, HoldFrame.Ask ask) {
+        if (ask.version() > decision.state.holds.version()) {
+            decision.records.add(decision.state.holds.pass(ask.version()));
+        } else {
+            adopt(decision, ask.unlisted());
+        }
+    }
+
+    static HoldFrame.Rewired locate(RosterState state, HoldFrame.Locate question) {
+        Map<String, String> heirs = new TreeMap<>();
+        for (UnknownOutcome outcome : question.outcomes()) {
+            String host = state.register.hostOf(outcome.device());
+            heirs.put(outcome.id(), outcome.isAt(host) ? "" : host);
+        }
+        return new HoldFrame.Rewired(question.mapVersion(), heirs);
     }
 
     static HoldFrame.Book book(RosterState state, HoldFrame.Ask ask) {
@@ -140,7 +162,8 @@ final class HoldDesk {
         return new HoldFrame.Book(
                 state.holds.version(),
                 book.active().all(),
-                Stream.concat(ended, book.lastReleased(RELEASES_TOLD).stream()).toList());
+                Stream.concat(ended, book.lastReleased(RELEASES_TOLD).stream()).toList(),
+                state.holds.past.imageAfter(ask.version()));
     }
 
     static void addAlerts(RosterState state, List<DepotStatus.Alert> alerts) {

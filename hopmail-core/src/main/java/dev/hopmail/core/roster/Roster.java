@@ -451,6 +451,8 @@ public final class Roster implements Service<RosterRecord> {
             decideAlone(decision -> balancer.callOff(decision, watchers.working(), stuck));
         } else if (frame instanceof HoldFrame.Ask ask && context.leading() && state.founded()) {
             exchangeHolds(link, ask);
+        } else if (frame instanceof HoldFrame.Locate question && context.leading() && state.founded()) {
+            link.send(HoldDesk.locate(state, question));
         } else if (frame instanceof RosterFrame.Relay relay && context.leading()) {
             relayed(
                     relay.caller().name(),
@@ -464,7 +466,7 @@ public final class Roster implements Service<RosterRecord> {
             enqueue(new Task(
                     SELF,
                     decision -> {
-                        HoldDesk.adopt(decision, ask.unlisted());
+                        HoldDesk.reconcile(decision, ask);
                         return () -> DONE;
                     },
                     answer -> {
@@ -474,6 +476,8 @@ public final class Roster implements Service<RosterRecord> {
                         }
                     },
                     false));
+        } else {
+            link.send(new HoldFrame.Current(ask.version()));
         }
     }
 

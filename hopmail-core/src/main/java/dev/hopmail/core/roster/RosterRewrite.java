@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the roster's replayed state into the first state of a new era. */
 public final class RosterRewrite {
+    // Eras are numbered by the millisecond, so each one's book of holds begins far above the versions of those before.
+    private static final int ERA_SHIFT = 16;
+
     private final RosterState state = new RosterState();
 
     /** Takes the chunks of its snapshot, which are none if the roster is lost. */
@@ -40,7 +43,7 @@ public final class RosterRewrite {
     }
 
     /** Adds what the servers know of holds, and stops all switching. Each depot gets this book before it releases a command. */
-    public void keepHolds(HoldAnswer.Known later, String operator, long micros) {
+    public void keepHolds(HoldAnswer.Known later, String operator, long micros, long era) {
         Hold stop = new Hold(
                 Hold.RESTORE,
                 HoldScope.EVERYTHING,
@@ -51,6 +54,10 @@ public final class RosterRewrite {
         state.holds.book.forgetRestore();
         state.apply(state.holds.next(later.holds(), later.released()), 0);
         state.apply(state.holds.next(List.of(stop), List.of()), 0);
+        // Every restored command outwaits the stop. A depot must not refuse it for an older hold before a lock has
+        // counted it.
+        state.holds.past.clear();
+        state.apply(state.holds.pass(era << ERA_SHIFT), 0);
     }
 
     /**

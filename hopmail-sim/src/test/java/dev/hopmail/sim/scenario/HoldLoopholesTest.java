@@ -1,12 +1,12 @@
 package dev.hopmail.sim.scenario;
 
-import static dev.hopmail.sim.scenario.ExpectedFailure.rightBehaviour;
 import static dev.hopmail.sim.scenario.Substations.CREW;
 import static dev.hopmail.sim.scenario.Substations.GATEWAY;
 import static dev.hopmail.sim.scenario.Substations.UNIT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hopmail.api.Connector;
 import dev.hopmail.api.Effect;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.client.Hold;
@@ -160,36 +160,130 @@ class HoldLoopholesTest extends HeldGrid {
         assertStopped(closeAt("new"), held.hold().id());
     }
 
-    @KnownIssue
+    @Test
     void aReleaseFiresNoCommandWhoseAgentWasBetweenDepots() {
-        String far = farHost();
-        Runnable mend = drop(frame -> frame instanceof ParcelFrame);
-        order(turn -> {
-            turn.hop(far);
-            turn.effect(close(far));
-        });
+        Runnable mend = strandCommand();
 
         HoldStatus held = hold(TIE);
         assertThat(held.inForce()).isTrue();
         grid.runSeconds(10);
         release(held);
         mend.run();
-        grid.runSeconds(15);
 
-        assertThat(grid.outcomes).hasSize(1);
-        rightBehaviour(() -> assertThat(grid.operated).isEmpty());
+        assertThat(grid.operated).isEmpty();
+        assertStopped(grid.outcomes.iterator().next(), held.hold().id());
+        assertThat(closeAt(farHost()).status()).isEqualTo(Outcome.Status.CONFIRMED);
     }
 
-    @KnownIssue
+    @Test
+    void norOneWhoseDepotNeverHeardOfTheHold() {
+        grid.failure = new IllegalStateException("the gateway is down");
+        order(turn -> turn.effect(close("host-1")));
+        Runnable tell = drop(frame -> frame instanceof HoldFrame.Changed);
+        Runnable mend = takeMajorityFrom(depotOf("host-1"));
+        HoldStatus held = hold(TIE);
+        grid.runSeconds(31);
+        assertThat(grid.await(grid.client.releaseHold(held.hold().id()))).contains(depotOf("host-1"));
+        grid.failure = null;
+
+        // The depot is back, and has its host, before any reminder of the roster's arrives.
+        mend.run();
+        tell.run();
+        grid.runSeconds(5);
+
+        assertThat(grid.operated).isEmpty();
+        assertThat(grid.outcomes)
+                .singleElement()
+                .matches(outcome -> outcome.detail().contains(held.hold().id()));
+    }
+
+    @Test
+    void norOneThatOutwaitedARestoresStop() {
+        SimRestore restore = new SimRestore(grid.cluster);
+        Backup.tellClients(grid.cluster, restore.runUnreviewed(restore.plan(new Backup(grid.cluster).remains())));
+        settle();
+        Runnable mend = strandCommand();
+
+        grid.await(grid.client.releaseHold(Hold.RESTORE));
+        mend.run();
+
+        assertThat(grid.operated).isEmpty();
+        assertStopped(grid.outcomes.iterator().next(), Hold.RESTORE);
+        assertThat(closeAt(farHost()).status()).isEqualTo(Outcome.Status.CONFIRMED);
+    }
+
+    @Test
+    void aReleaseSparesWhatItsHoldDidNotCover() {
+        Runnable mend = strandCommand();
+        release(hold(HoldScope.ofDevice("tap")));
+        release(hold(HoldScope.ofHost("host-1")));
+        mend.run();
+        assertThat(grid.statuses()).containsExactly(Outcome.Status.CONFIRMED);
+    }
+
+    /** Leaves a command in a parcel to the far host, which the returned action lets land. */
+    private Runnable strandCommand() {
+        String far = farHost();
+        Runnable mend = drop(frame -> frame instanceof ParcelFrame);
+        order(turn -> {
+            turn.hop(far);
+            turn.effect(close(far));
+        });
+        return () -> {
+            mend.run();
+            grid.runSeconds(20);
+        };
+    }
+
+    @Test
     void anUnknownOutcomeFollowsARewiredDevice() {
         change(new RosterRequest.AssignDevices("host-1", List.of("tie"), false));
         grid.nextAttempt = _ -> CompletableFuture.failedFuture(new TimeoutException());
         order(turn -> turn.effect(Effect.at("host-1", UNIT, "tie", "open")));
         change(new RosterRequest.AssignDevices("host-2", List.of("tie"), true));
 
-        Outcome outcome = closeAt("host-2");
+        assertThat(closeAt("host-2").detail()).contains("stopped by the unknown outcome");
+    }
 
-        rightBehaviour(() -> assertThat(outcome.status()).isEqualTo(Outcome.Status.REFUSED));
+    @Test
+    void soItDoesToOtherDistrictsUntilItIsResolved() {
+        change(new RosterRequest.AssignDevices("host-1", List.of("tie"), false));
+        grid.nextAttempt = _ -> CompletableFuture.failedFuture(new TimeoutException());
+        order(turn -> turn.effect(Effect.at("host-1", UNIT, "tie", "open")));
+        grid.await(grid.client.create("other", "Crew", farHost(), null));
+        change(new RosterRequest.AssignDevices("host-2", List.of("tie"), true));
+        change(new RosterRequest.UnassignDevices(List.of("tie")));
+        change(new RosterRequest.AssignDevices(farHost(), List.of("tie"), false));
+        grid.runSeconds(1.1);
+        Runnable closeFar = () -> {
+            int script = grid.script(turn -> turn.effect(close(farHost())));
+            grid.await(grid.client.sender("ops/far" + script).send("other", script));
+            grid.runSeconds(3);
+        };
+
+        closeFar.run();
+        assertThat(grid.statuses()).containsExactly(Outcome.Status.UNKNOWN, Outcome.Status.REFUSED);
+
+        resolveAsActed();
+        closeFar.run();
+        assertThat(grid.operated).containsExactly("close@" + farHost());
+    }
+
+    @Test
+    void soItDoesIfItBecomesUnknownOnlyAfterwardsAndForItsOwnAgentToo() {
+        change(new RosterRequest.AssignDevices("host-1", List.of("tie"), false));
+        CompletableFuture<Connector.Result> answer = new CompletableFuture<>();
+        grid.nextAttempt = _ -> answer;
+        order(turn -> turn.effect(Effect.at("host-1", UNIT, "tie", "open")));
+        change(new RosterRequest.AssignDevices("host-2", List.of("tie"), true));
+        answer.completeExceptionally(new TimeoutException());
+
+        order(turn -> {
+            turn.hop("host-2");
+            turn.effect(Effect.at("host-2", UNIT, "tie", "close"));
+        });
+
+        assertThat(grid.statuses()).containsExactly(Outcome.Status.UNKNOWN, Outcome.Status.REFUSED);
     }
 
     @Test

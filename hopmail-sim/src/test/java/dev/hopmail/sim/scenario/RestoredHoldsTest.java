@@ -7,13 +7,19 @@ import dev.hopmail.api.Outcome;
 import dev.hopmail.client.Hold;
 import dev.hopmail.client.HoldScope;
 import dev.hopmail.client.HoldStatus;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.hold.HoldFrame;
 import dev.hopmail.core.lock.Lock;
 import dev.hopmail.core.lock.Target;
+import dev.hopmail.core.log.Testimony;
 import dev.hopmail.core.restore.Plan;
 import dev.hopmail.core.uplink.DepotFrame;
+import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.cluster.SimRestore;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup may be older than a hold. */
 class RestoredHoldsTest extends HeldGrid {
@@ -83,6 +89,46 @@ class RestoredHoldsTest extends HeldGrid {
 
         assertThat(ids()).containsExactly(later.hold().id());
         assertStopped(closeAt("host-2"), later.hold().id());
+    }
+
+    @Test
+    void aSalvageKeepsAHoldThatTheRosterHasLost() {
+        Images images = new Images(grid.cluster, ClusterMap.ROSTER);
+        HoldStatus later = hold(TIE);
+        grid.runSeconds(3);
+        images.putBack();
+        grid.runSeconds(15);
+        assertThat(Images.halt(grid.cluster, ClusterMap.ROSTER)).isNotEmpty();
+
+        Backup.salvage(grid.cluster);
+        settle();
+
+        assertThat(ids()).containsExactly(later.hold().id());
+        assertStopped(closeAt("host-1"), later.hold().id());
+    }
+
+    /** No witness is heard, so the roster serves. It then changes its book that often. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 3})
+    void aRosterThatHasGoneBackUnseenGetsItsHoldsBack(int changes) {
+        Images images = new Images(grid.cluster, ClusterMap.ROSTER);
+        HoldStatus ended = hold(HoldScope.ofDevice("tap"));
+        HoldStatus kept = hold(TIE);
+        grid.runSeconds(3);
+        var _ = drop(frame -> frame instanceof Testimony && !(frame instanceof HostFrame));
+        Runnable mend = drop(frame -> frame instanceof HoldFrame);
+        images.putBack();
+        grid.runSeconds(10);
+        for (int change = 0; change < changes; change++) {
+            hold(HoldScope.ofDevice("fuse-" + change));
+        }
+        mend.run();
+        grid.runSeconds(15);
+
+        assertThat(Images.halt(grid.cluster, ClusterMap.ROSTER)).isEmpty();
+        assertThat(holds()).hasSize(2 + changes).allMatch(status -> status.inForce() && status.rosterHasIt());
+        assertStopped(closeAt("host-1"), kept.hold().id());
+        release(ended);
     }
 
     @Test

@@ -18,6 +18,7 @@ import dev.hopmail.core.depot.leader.admission.HeldTurns;
 import dev.hopmail.core.depot.leader.admission.LargeRoom;
 import dev.hopmail.core.depot.leader.admission.MemoryGuard;
 import dev.hopmail.core.depot.leader.admission.WindDown;
+import dev.hopmail.core.depot.leader.effect.BookCheck;
 import dev.hopmail.core.depot.leader.effect.EffectDispatcher;
 import dev.hopmail.core.depot.leader.effect.OffLimits;
 import dev.hopmail.core.depot.leader.effect.OpenAttempts;
@@ -153,6 +154,7 @@ public final class DepotLeader implements DepotEvents {
     private final OpenAttempts openAttempts;
     private final EffectDispatcher effects;
     private final HoldKeeper holds;
+    private final BookCheck bookCheck;
     private final UnknownOutcomeWatch unknownOutcomes;
     private final ClientRequests clientRequests;
     private final Sweeper sweeper;
@@ -212,9 +214,16 @@ public final class DepotLeader implements DepotEvents {
         leavingHosts = new LeavingHosts(context, state, uplinks, hosts, departures, shipper);
         rescue = new Rescue(context, state, uplinks, hosts, departures, shipper, joiningHosts);
         openAttempts = new OpenAttempts(context, state, hosts);
-        effects = new EffectDispatcher(
-                context, departures::goBack, openAttempts, new OffLimits(context, state), uplinks, this::wake);
         unknownOutcomes = new UnknownOutcomeWatch(context, state, router);
+        bookCheck = new BookCheck(context, state.holds, this::wake);
+        effects = new EffectDispatcher(
+                context,
+                departures::goBack,
+                openAttempts,
+                new OffLimits(context, state, unknownOutcomes::mayHaveMoved),
+                bookCheck,
+                uplinks,
+                this::wake);
         recalls = new Recalls(context, router, this::wake);
         clientRequests = new ClientRequests(context, router, desk, departures, memory, copies, mapCheck, recalls);
         heldCommands = new HeldCommands(context.env(), state.outbound);
@@ -351,6 +360,8 @@ public final class DepotLeader implements DepotEvents {
             }
             case HoldFrame.Changed _ -> holds.ask();
             case HoldFrame.Book book -> holds.learn(book);
+            case HoldFrame.Current word -> bookCheck.heard(word);
+            case HoldFrame.Rewired answer -> unknownOutcomes.rewired(answer);
             case HoldFrame.Spread spread -> holds.adopt(spread.holds());
             case HoldFrame.Unknown word -> unknownOutcomes.adopt(word.outcomes());
             case HoldFrame.Resolved(String id) -> unknownOutcomes.forget(id);

@@ -2,6 +2,9 @@ package dev.hopmail.core.depot.state;
 
 import dev.hopmail.client.Hold;
 import dev.hopmail.core.hold.HoldBook;
+import dev.hopmail.core.hold.HoldFrame;
+import dev.hopmail.core.hold.HoldSet;
+import dev.hopmail.core.hold.PastHolds;
 import dev.hopmail.core.node.Invariant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -15,8 +18,9 @@ public final class DepotHolds {
     private static final int REMEMBERED = 1_024;
 
     public final HoldBook book = new HoldBook(REMEMBERED);
+    public final PastHolds past = new PastHolds();
 
-    /** The ids that no book of the roster has had. Their absence from one says nothing. */
+    /** The ids that the roster's last book did not have. Only its word that one was released ends it. */
     private final Set<String> unlisted = new LinkedHashSet<>();
 
     private long version;
@@ -40,6 +44,14 @@ public final class DepotHolds {
                 .toList();
     }
 
+    /** What the depot asks the roster. */
+    public HoldFrame.Ask question() {
+        List<Hold> own = unlisted();
+        long digest = book.active().digest()
+                - own.stream().mapToLong(HoldSet::digestOf).sum();
+        return new HoldFrame.Ask(version, digest, own);
+    }
+
     void place(List<Hold> holds, DepotEvents events) {
         List<Hold> added = holds.stream().filter(book::add).toList();
         added.forEach(hold -> unlisted.add(hold.id()));
@@ -49,6 +61,8 @@ public final class DepotHolds {
     void learn(DepotRecord.LearnHolds news, DepotEvents events) {
         Invariant.atMost("a depot never goes back to an older book of holds", version, news.version());
         version = news.version();
+        past.addAll(news.past());
+        news.missing().stream().filter(id -> book.active().get(id) != null).forEach(unlisted::add);
         List<Hold> ended = new ArrayList<>();
         for (String id : news.released()) {
             unlisted.remove(id);
@@ -64,6 +78,7 @@ public final class DepotHolds {
     void unlistAll() {
         version = 0;
         book.forgetRestore();
+        past.clear();
         unlisted.clear();
         book.active().all().forEach(hold -> unlisted.add(hold.id()));
     }
@@ -73,7 +88,8 @@ public final class DepotHolds {
         List<String> released = book.lastReleased(REMEMBERED);
         return version == 0 && book.active().isEmpty() && released.isEmpty()
                 ? Optional.empty()
-                : Optional.of(new DepotItem.Holds(version, book.active().all(), List.copyOf(unlisted), released));
+                : Optional.of(new DepotItem.Holds(
+                        version, book.active().all(), List.copyOf(unlisted), released, past.imageAfter(0)));
     }
 
     void restore(DepotItem.Holds item) {
@@ -81,5 +97,6 @@ public final class DepotHolds {
         item.released().forEach(book::release);
         item.holds().forEach(book::add);
         unlisted.addAll(item.unlisted());
+        past.addAll(item.past());
     }
 }

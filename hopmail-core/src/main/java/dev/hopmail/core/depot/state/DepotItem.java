@@ -6,6 +6,7 @@ import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.hold.PastHolds;
 import dev.hopmail.core.hold.UnknownOutcome;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.mail.Backlog;
@@ -121,7 +122,8 @@ public sealed interface DepotItem {
 
     @Tag(120)
     @Since(8)
-    record Holds(long version, List<Hold> holds, List<String> unlisted, List<String> released) implements DepotItem {}
+    record Holds(long version, List<Hold> holds, List<String> unlisted, List<String> released, PastHolds.Image past)
+            implements DepotItem {}
 
     @Tag(121)
     @Since(8)

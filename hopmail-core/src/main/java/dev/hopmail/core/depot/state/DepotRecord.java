@@ -7,6 +7,7 @@ import dev.hopmail.client.Hold;
 import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.hold.PastHolds;
 import dev.hopmail.core.hold.UnknownOutcome;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.mail.Segment;
@@ -235,10 +236,12 @@ public sealed interface DepotRecord {
     @Since(8)
     record PlaceHolds(List<Hold> holds) implements DepotRecord {}
 
-    /** How that version of the roster's book differs from the depot's. */
+    /** How that version of the roster's book differs from the depot's. It lacks the {@code missing} ones, and has not said why. */
     @Tag(121)
     @Since(8)
-    record LearnHolds(long version, List<Hold> listed, List<String> released) implements DepotRecord {}
+    record LearnHolds(
+            long version, List<Hold> listed, List<String> released, List<String> missing, PastHolds.Image past)
+            implements DepotRecord {}
 
     /** The attempt under way is that command's last, even if the hold that {@code by} names is released meanwhile. */
     @Tag(122)

@@ -252,6 +252,7 @@ public final class DepotState {
                 + inbound.footprint()
                 + segments.footprint()
                 + holds.book.footprint()
+                + holds.past.footprint()
                 + unknownOutcomes.footprint();
     }
 

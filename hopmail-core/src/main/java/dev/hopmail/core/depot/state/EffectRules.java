@@ -11,6 +11,7 @@ import dev.hopmail.core.hold.UnknownOutcome;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.uplink.HostFrame;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Commits each attempt at an effect before it is made, and then its end, from the current incarnation only. */
@@ -240,8 +241,8 @@ final class EffectRules {
             rules.state.unknownOutcomes.add(UnknownOutcomes.of(agent, effect), rules.events);
         } else if (Feature.HOLDS.existsAt(rules.format) && effect.unknown()) {
             UnknownOutcome resolved = UnknownOutcomes.of(agent, effect);
-            rules.state.unknownOutcomes.remove(resolved.id());
-            rules.events.outcomeResolved(resolved);
+            rules.events.outcomeResolved(
+                    Objects.requireNonNullElse(rules.state.unknownOutcomes.remove(resolved.id()), resolved));
         }
         String id = effect.act().id(agent.name, effect.number());
         String device = effect.act().device();

@@ -101,6 +101,7 @@ public final class Effects {
      *     formats' effects do not, so that their logs replay as they did
      * @param recorded when its turn was proposed, by its present depot's steady clock, less any time from {@link Action.Ran}
      * @param within null if its deadline is an instant
+     * @param book the version of the roster's book of holds that its depot had when it was recorded
      */
     public record Pending(
             long number,
@@ -110,7 +111,8 @@ public final class Effects {
             @Since(3) Attempts attempts,
             @Since(4) boolean behindBound,
             @Since(5) @Nullable SteadyTime recorded,
-            @Since(8) Action.@Nullable Within within) {
+            @Since(8) Action.@Nullable Within within,
+            @Since(8) long book) {
 
         /** Empty unless it has been timed without a break. */
         public OptionalLong ageMicros(SteadyTime now) {
@@ -119,12 +121,12 @@ public final class Effects {
 
         private Pending retimed(SteadyTime sent, SteadyTime landed) {
             SteadyTime here = recorded == null ? null : recorded.converted(sent, landed);
-            return new Pending(number, act, released, unknown, attempts, behindBound, here, within);
+            return new Pending(number, act, released, unknown, attempts, behindBound, here, within, book);
         }
 
         private Pending olderBy(long micros) {
             SteadyTime earlier = recorded == null ? null : recorded.plusMicros(-micros);
-            return new Pending(number, act, released, unknown, attempts, behindBound, earlier, within);
+            return new Pending(number, act, released, unknown, attempts, behindBound, earlier, within, book);
         }
 
         /** When its age reaches its time limit. */
@@ -154,15 +156,15 @@ public final class Effects {
 
         private Pending recordedAt(long micros) {
             return new Pending(
-                    number, act.recordedAt(micros), released, unknown, attempts, behindBound, recorded, within);
+                    number, act.recordedAt(micros), released, unknown, attempts, behindBound, recorded, within, book);
         }
 
         Pending with(boolean nowReleased, Attempts changed) {
-            return new Pending(number, act, nowReleased, unknown, changed, behindBound, recorded, within);
+            return new Pending(number, act, nowReleased, unknown, changed, behindBound, recorded, within, book);
         }
 
         Pending asUnknown() {
-            return new Pending(number, act, true, true, attempts, behindBound, recorded, within);
+            return new Pending(number, act, true, true, attempts, behindBound, recorded, within, book);
         }
     }
 
@@ -228,8 +230,8 @@ public final class Effects {
         return releasedUnder == incarnation;
     }
 
-    void record(Action.Act act, boolean behindBound, SteadyTime now) {
-        enqueue(new Pending(++recorded, act, false, false, Attempts.NONE, behindBound, now, null));
+    void record(Action.Act act, boolean behindBound, SteadyTime now, long book) {
+        enqueue(new Pending(++recorded, act, false, false, Attempts.NONE, behindBound, now, null, book));
     }
 
     /** Makes the deadline of the effect that was recorded last a duration. */
@@ -244,7 +246,8 @@ public final class Effects {
                     last.attempts(),
                     last.behindBound(),
                     last.recorded(),
-                    within));
+                    within,
+                    last.book()));
         }
     }
 

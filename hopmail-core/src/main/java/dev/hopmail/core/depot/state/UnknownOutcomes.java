@@ -3,6 +3,7 @@ package dev.hopmail.core.depot.state;
 import dev.hopmail.core.hold.UnknownOutcome;
 import dev.hopmail.core.uplink.Action;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -23,7 +24,8 @@ public final class UnknownOutcomes {
                 effect.number(),
                 Binding.hostOf(agent, effect),
                 act.connector(),
-                act.device());
+                act.device(),
+                List.of());
     }
 
     public boolean isEmpty() {
@@ -44,21 +46,32 @@ public final class UnknownOutcomes {
         return byDevice.getOrDefault(device, Map.of()).values().stream();
     }
 
-    void add(UnknownOutcome outcome, DepotEvents events) {
-        if (byId.putIfAbsent(outcome.id(), outcome) == null) {
+    /** Whether it lacks that outcome, or one of its heirs. */
+    public boolean lacks(UnknownOutcome outcome) {
+        UnknownOutcome known = get(outcome.id());
+        return known == null || !known.heirs().containsAll(outcome.heirs());
+    }
+
+    void add(UnknownOutcome heard, DepotEvents events) {
+        if (lacks(heard)) {
+            UnknownOutcome before = remove(heard.id());
+            UnknownOutcome outcome = before == null ? heard : before.alsoAt(heard.heirs());
+            byId.put(outcome.id(), outcome);
             byDevice.computeIfAbsent(outcome.device(), _ -> new TreeMap<>()).put(outcome.id(), outcome);
             footprint += outcome.footprint();
             events.outcomeUnknown(outcome);
         }
     }
 
-    void remove(String id) {
+    @Nullable
+    UnknownOutcome remove(String id) {
         UnknownOutcome outcome = byId.remove(id);
         if (outcome != null) {
             byDevice.computeIfPresent(
                     outcome.device(), (_, same) -> same.remove(id) != null && same.isEmpty() ? null : same);
             footprint -= outcome.footprint();
         }
+        return outcome;
     }
 
     void clear() {

@@ -10,6 +10,7 @@ import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
+import dev.hopmail.core.hold.PastHolds;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.core.roster.protocol.Bundle;
@@ -209,8 +210,9 @@ public sealed interface RosterRecord {
     @Tag(251)
     record Runs(Identity process, Release release) implements RosterRecord {}
 
-    /** {@code changes} counts those to the book of holds, with this one. */
+    /** {@code changes} counts those to the book of holds, with this one. Only a snapshot has {@code past} ones. */
     @Tag(200)
     @Since(8)
-    record HoldsChanged(long changes, List<Hold> placed, List<String> released) implements RosterRecord {}
+    record HoldsChanged(long changes, List<Hold> placed, List<String> released, PastHolds.Image past)
+            implements RosterRecord {}
 }

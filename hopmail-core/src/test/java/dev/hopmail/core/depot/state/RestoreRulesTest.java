@@ -33,7 +33,8 @@ class RestoreRulesTest {
                 new Action.Act("gear", "breaker", Payload.EMPTY, 0, true, host, nonce, false, null, false, 0, "", 0)
                         .recordedAt(5),
                 false,
-                SteadyTime.NONE);
+                SteadyTime.NONE,
+                0);
     }
 
     @BeforeEach

@@ -49,7 +49,8 @@ class UnboundAgentsTest {
             agent.effects.record(
                     new Action.Act("gear", device, Payload.EMPTY, 0, false, "", 0, false, null, false, 0, "", 0),
                     false,
-                    SteadyTime.NONE);
+                    SteadyTime.NONE,
+                    0);
         }
         load(4);
 

@@ -62,6 +62,7 @@ public final class EffectDispatcher implements Reviewer {
     private final Consumer<Resident> wake;
     private final OpenAttempts openAttempts;
     private final OffLimits offLimits;
+    private final BookCheck bookCheck;
     private final Uplinks uplinks;
 
     public EffectDispatcher(
@@ -69,11 +70,13 @@ public final class EffectDispatcher implements Reviewer {
             WayBack wayBack,
             OpenAttempts openAttempts,
             OffLimits offLimits,
+            BookCheck bookCheck,
             Uplinks uplinks,
             Consumer<Resident> wake) {
         this.uplinks = uplinks;
         this.openAttempts = openAttempts;
         this.offLimits = offLimits;
+        this.bookCheck = bookCheck;
         this.context = context;
         this.wayBack = wayBack;
         this.wake = wake;
@@ -365,12 +368,15 @@ public final class EffectDispatcher implements Reviewer {
         long wait = noRoom
                         || offLimits.awaitsHolds(effect)
                         || offLimits.awaitsHost(agent, effect)
+                        || offLimits.awaitsRegister(effect)
                         || heldByPause(agent, effect)
                         || heldByDrain(agent, effect)
                 ? POLL_NANOS
                 : nanosUntilRetry(progress, effect);
         if (wait > 0) {
             wakeIn(agent, progress, wait);
+        } else if (bookCheck.delays(agent, effect)) {
+            wakeIn(agent, progress, POLL_NANOS);
         } else if (linkAdmits(agent, progress, effect)) {
             progress.enter(effect.number(), new Phase.Releasing(effect.act().read()));
             context.propose(new DepotRecord.Release(agent.name, agent.incarnation, effect.number(), boot(agent)));
@@ -488,7 +494,8 @@ public final class EffectDispatcher implements Reviewer {
                         effect.ageMicros(context.steady()).orElse(DepotFrame.Perform.UNTIMED),
                         context.appliedCut(),
                         recall && asksHolder(agent, effect),
-                        effect.within()));
+                        effect.within(),
+                        offLimits.refusalAtGate(effect)));
     }
 
     private boolean asksHolder(Resident agent, Effects.Pending effect) {

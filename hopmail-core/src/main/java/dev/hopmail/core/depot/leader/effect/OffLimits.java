@@ -1,6 +1,7 @@
 package dev.hopmail.core.depot.leader.effect;
 
 import dev.hopmail.client.Hold;
+import dev.hopmail.client.HoldScope;
 import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.DepotHolds;
@@ -10,8 +11,11 @@ import dev.hopmail.core.depot.state.Effects;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.depot.state.UnknownOutcomes;
 import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.hold.PastHolds;
+import dev.hopmail.core.hold.UnknownOutcome;
 import dev.hopmail.core.node.Feature;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Says which commands a depot must not release. The host's gate stops those that it had released already. */
@@ -19,8 +23,11 @@ public final class OffLimits {
     private final GroupContext<DepotRecord> context;
     private final DepotHolds holds;
     private final UnknownOutcomes unknown;
+    private final Predicate<UnknownOutcome> mayHaveMoved;
 
-    public OffLimits(GroupContext<DepotRecord> context, DepotState state) {
+    /** {@code mayHaveMoved} says whether the roster has yet to tell where an unknown outcome's device is. */
+    public OffLimits(GroupContext<DepotRecord> context, DepotState state, Predicate<UnknownOutcome> mayHaveMoved) {
+        this.mayHaveMoved = mayHaveMoved;
         this.context = context;
         this.holds = state.holds;
         this.unknown = state.unknownOutcomes;
@@ -40,6 +47,13 @@ public final class OffLimits {
                 && !Objects.requireNonNull(AgentSession.of(agent).host).holds.inStep();
     }
 
+    /** Whether its device may be one that has been rewired from a host where an outcome is unknown. */
+    boolean awaitsRegister(Effects.Pending effect) {
+        return !unknown.isEmpty()
+                && !effect.act().read()
+                && unknown.on(effect.act().device()).anyMatch(mayHaveMoved);
+    }
+
     boolean any() {
         return !holds.book.active().isEmpty() || !unknown.isEmpty();
     }
@@ -47,24 +61,54 @@ public final class OffLimits {
     /** Why the command gets no further attempt, or null. */
     @Nullable
     String why(Resident agent, Effects.Pending effect) {
-        if (!any() || effect.act().read()) {
+        if (effect.act().read() || !(any() || holds.past.anyAfter(effect.book()))) {
             return null;
         }
         Hold hold = holdOn(agent, effect);
         if (hold != null) {
             return "stopped by " + hold.label();
         }
+        String outwaited = outwaited(agent, effect);
+        if (outwaited != null) {
+            return outwaited;
+        }
         String host = Binding.hostOf(agent, effect);
         String connector = effect.act().connector();
         return unknown.on(effect.act().device())
                 .filter(other -> other.sharesDeviceWith(host, connector))
-                // An agent's own commands wait in line behind it.
-                .filter(other ->
-                        !other.agent().equals(agent.name) || !other.connector().equals(connector))
+                // An agent's own commands wait in line behind it, unless they are for another host.
+                .filter(other -> !other.agent().equals(agent.name)
+                        || !other.connector().equals(connector)
+                        || other.heirs().contains(host))
                 .findFirst()
                 .map(other -> "stopped by the unknown outcome of " + other.id() + ", which holds " + other.device()
                         + " until it is resolved. See: hopmail inspect " + other.agent())
                 .orElse(null);
+    }
+
+    /** A hold does not meet a command whose agent is between depots, or whose depot hears of it only after its release. */
+    private @Nullable String outwaited(Resident agent, Effects.Pending effect) {
+        if (holds.past.forgotAnyAfter(effect.book())) {
+            return "over " + PastHolds.MOST + " holds were released while it waited, and one may have covered it";
+        }
+        return holds.past.after(effect.book()).stream()
+                .filter(past -> !past.id().equals(Hold.RESTORE)
+                        && past.scope().coversDevice(effect.act().device())
+                        && coversPlace(past.scope(), agent, effect))
+                .findFirst()
+                .map(past -> "stopped by " + past.label())
+                .orElse(null);
+    }
+
+    /** Why the host's gate is to refuse a command that has outwaited a restore's stop, or empty. */
+    String refusalAtGate(Effects.Pending effect) {
+        return effect.act().read() || !holds.past.anyAfter(effect.book())
+                ? ""
+                : holds.past.after(effect.book()).stream()
+                        .filter(past -> past.id().equals(Hold.RESTORE))
+                        .findFirst()
+                        .map(past -> "stopped by " + past.label())
+                        .orElse("");
     }
 
     /** A restore's stop is left to the host, where a lock must first withhold and count the repeats of lost commands. */
@@ -73,18 +117,20 @@ public final class OffLimits {
         if (holds.book.active().isEmpty() || effect.act().read()) {
             return null;
         }
-        String bound = Binding.hostOf(agent, effect);
-        String host = bound.isEmpty() ? agent.host : bound;
-        String region = context.topology().regionOfHost(host);
         return holds.book
                 .active()
                 .on(effect.act().device())
-                // A shared connector has the same device at every host, so it is held wherever its hold says that it
-                // is.
-                .filter(hold -> (hold.scope().coversHost(region, host)
-                                || (bound.isEmpty() && !hold.scope().device().isEmpty()))
-                        && !hold.id().equals(Hold.RESTORE))
+                .filter(hold ->
+                        coversPlace(hold.scope(), agent, effect) && !hold.id().equals(Hold.RESTORE))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** A shared connector has the same device at every host, so it is held wherever its hold says that it is. */
+    private boolean coversPlace(HoldScope scope, Resident agent, Effects.Pending effect) {
+        String bound = Binding.hostOf(agent, effect);
+        String host = bound.isEmpty() ? agent.host : bound;
+        return scope.coversHost(context.topology().regionOfHost(host), host)
+                || (bound.isEmpty() && !scope.device().isEmpty());
     }
 }

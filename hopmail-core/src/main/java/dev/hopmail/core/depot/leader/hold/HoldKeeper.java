@@ -26,10 +26,12 @@ import java.util.stream.Stream;
 
 /**
  * Commits holds on the depot's own authority, whoever brings them, and passes them on until the roster has them. Only the
- * roster's book ends one.
+ * roster's word that it was released ends one, so a roster that has lost a hold gets it back.
  */
 public final class HoldKeeper {
     private static final int ASK_TICKS = 20;
+    // A roster that has gone back to before its first hold reminds no depot.
+    private static final int RECHECK_TICKS = 1_000;
     private static final int FIRST_SPREAD_TICKS = 50;
     private static final int SPREAD_TICKS = 200;
 
@@ -104,18 +106,19 @@ public final class HoldKeeper {
             return;
         }
         Set<String> ids = book.holds().stream().map(Hold::id).collect(Collectors.toSet());
-        Stream<String> gone = holds.book.active().all().stream()
+        List<String> missing = holds.book.active().all().stream()
                 .filter(hold -> holds.isListed(hold) && !ids.contains(hold.id()))
-                .map(Hold::id);
-        List<String> released = Stream.concat(gone, book.released().stream())
+                .map(Hold::id)
+                .toList();
+        List<String> released = book.released().stream()
                 .filter(id -> !holds.book.wasReleased(id))
                 .distinct()
                 .toList();
         List<Hold> listed =
                 book.holds().stream().filter(hold -> !holds.isListed(hold)).toList();
-        if (book.version() > holds.version() || !released.isEmpty() || !listed.isEmpty()) {
+        if (book.version() > holds.version() || !released.isEmpty() || !listed.isEmpty() || !missing.isEmpty()) {
             learning = true;
-            context.propose(new DepotRecord.LearnHolds(book.version(), listed, released));
+            context.propose(new DepotRecord.LearnHolds(book.version(), listed, released, missing, book.past()));
             context.afterCommit(() -> {
                 learning = false;
                 ask();
@@ -124,9 +127,9 @@ public final class HoldKeeper {
     }
 
     public void ask() {
-        askAt = ticks + ASK_TICKS;
         if (!learning && isInUse()) {
-            context.tellRoster(new HoldFrame.Ask(holds.version(), holds.unlisted()));
+            askAt = ticks + ASK_TICKS;
+            context.tellRoster(holds.question());
         }
     }
 
@@ -169,7 +172,8 @@ public final class HoldKeeper {
     public void tick() {
         ticks++;
         boolean unheard = holds.version() == 0 && context.env().levels().has(Feature.HOLDS);
-        if ((unheard || holds.hasUnlisted()) && ticks >= askAt) {
+        if (((unheard || holds.hasUnlisted()) && ticks >= askAt)
+                || (!holds.book.active().isEmpty() && ticks >= askAt + RECHECK_TICKS)) {
             ask();
         }
         if (!holds.hasUnlisted() && stops().findAny().isEmpty()) {

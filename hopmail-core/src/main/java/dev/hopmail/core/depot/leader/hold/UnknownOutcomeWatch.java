@@ -14,6 +14,7 @@ import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.route.Body;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,7 +24,7 @@ import java.util.stream.Stream;
 /**
  * Has each unknown outcome hold its device wherever another agent could command it. The outcome travels with its agent,
  * whose depot tells those that may release such a command. They keep it until they hear that it is resolved, and ask the
- * agent in case that word is lost.
+ * agent in case that word is lost. If the command's host has lost a device, they ask the roster who has this one now.
  */
 public final class UnknownOutcomeWatch implements Reviewer {
     private static final int ROUND_TICKS = 100;
@@ -35,7 +36,12 @@ public final class UnknownOutcomeWatch implements Reviewer {
     private final Router router;
     private final Set<String> proposed = new HashSet<>();
     private final Map<Integer, List<UnknownOutcome>> untold = new TreeMap<>();
+    private final Set<UnknownOutcome> unlocated = new LinkedHashSet<>();
+    /** The ids of those whose heirs are all known, as of {@link #mapVersion}. */
+    private final Set<String> located = new HashSet<>();
+
     private String lastVisited = "";
+    private long mapVersion;
     private long ticks;
 
     public UnknownOutcomeWatch(GroupContext<DepotRecord> context, DepotState state, Router router) {
@@ -65,7 +71,7 @@ public final class UnknownOutcomeWatch implements Reviewer {
     /** Proposes those that are new to it. */
     public void adopt(List<UnknownOutcome> heard) {
         List<UnknownOutcome> news = heard.stream()
-                .filter(outcome -> known.get(outcome.id()) == null && proposed.add(outcome.id()))
+                .filter(outcome -> known.lacks(outcome) && proposed.add(outcome.id()))
                 .toList();
         if (!news.isEmpty()) {
             context.propose(new DepotRecord.NoteUnknown(news));
@@ -75,6 +81,7 @@ public final class UnknownOutcomeWatch implements Reviewer {
 
     /** It has been committed here. */
     public void noted(UnknownOutcome outcome) {
+        locate(outcome);
         if (state.agent(outcome.agent()) != null) {
             otherDepots(outcome)
                     .forEach(depot -> untold.computeIfAbsent(depot, _ -> new ArrayList<>())
@@ -82,9 +89,42 @@ public final class UnknownOutcomeWatch implements Reviewer {
         }
     }
 
+    /** Whether its device may have gone to a host that it does not list. */
+    public boolean mayHaveMoved(UnknownOutcome outcome) {
+        return hostHasLostDevices(outcome)
+                && !(located.contains(outcome.id())
+                        && mapVersion == context.topology().map().version());
+    }
+
+    private boolean hostHasLostDevices(UnknownOutcome outcome) {
+        ClusterMap.Host host = context.topology().host(outcome.host());
+        return !outcome.host().isEmpty() && (host == null || host.rewired() != 0);
+    }
+
+    /** Also in each round, since no map tells of a device that is assigned after a time with no host. */
+    private void locate(UnknownOutcome outcome) {
+        if (hostHasLostDevices(outcome)) {
+            unlocated.add(outcome);
+        }
+    }
+
+    public void rewired(HoldFrame.Rewired answer) {
+        List<UnknownOutcome> moved = new ArrayList<>();
+        answer.hosts().forEach((id, heir) -> {
+            UnknownOutcome outcome = known.get(id);
+            if (outcome != null && !heir.isEmpty()) {
+                moved.add(outcome.alsoAt(List.of(heir)));
+            } else if (outcome != null && answer.mapVersion() == mapVersion) {
+                located.add(id);
+            }
+        });
+        adopt(moved);
+    }
+
     /** An operator has resolved it here. */
     public void resolved(UnknownOutcome outcome) {
-        untold.values().forEach(outcomes -> outcomes.remove(outcome));
+        untold.values()
+                .forEach(outcomes -> outcomes.removeIf(other -> other.id().equals(outcome.id())));
         otherDepots(outcome).forEach(depot -> context.send(depot, new HoldFrame.Resolved(outcome.id())));
     }
 
@@ -115,6 +155,17 @@ public final class UnknownOutcomeWatch implements Reviewer {
                     known.after(lastVisited).limit(MOST_A_ROUND).toList();
             lastVisited = some.size() < MOST_A_ROUND ? "" : some.getLast().id();
             some.forEach(this::visit);
+            located.removeIf(id -> known.get(id) == null);
+        }
+        if (mapVersion != context.topology().map().version()) {
+            mapVersion = context.topology().map().version();
+            located.clear();
+            known.after("").forEach(this::locate);
+        }
+        if (!unlocated.isEmpty()) {
+            List<UnknownOutcome> some = unlocated.stream().limit(MOST_A_ROUND).toList();
+            some.forEach(unlocated::remove);
+            context.tellRoster(new HoldFrame.Locate(mapVersion, some));
         }
         if (!untold.isEmpty()) {
             untold.forEach((depot, outcomes) -> context.send(depot, new HoldFrame.Unknown(outcomes)));
@@ -125,6 +176,7 @@ public final class UnknownOutcomeWatch implements Reviewer {
     private void visit(UnknownOutcome outcome) {
         Resident agent = state.agent(outcome.agent());
         if (agent == null) {
+            locate(outcome);
             router.send(outcome.agent(), new Body.AskResolved(context.group(), outcome.number(), outcome.id()));
         } else if (hasEnded(agent, outcome.number())) {
             forget(outcome.id());
@@ -134,10 +186,11 @@ public final class UnknownOutcomeWatch implements Reviewer {
     }
 
     private Stream<Integer> otherDepots(UnknownOutcome outcome) {
-        ClusterMap.Host host = context.topology().host(outcome.host());
         Stream<Integer> depots = outcome.host().isEmpty()
                 ? context.topology().usedDepots().stream()
-                : host == null ? Stream.empty() : Stream.of(host.depot(), host.movingFrom());
-        return depots.filter(depot -> depot != 0 && depot != context.group());
+                : Stream.concat(Stream.of(outcome.host()), outcome.heirs().stream())
+                        .flatMap(name -> Stream.ofNullable(context.topology().host(name)))
+                        .flatMap(host -> Stream.of(host.depot(), host.movingFrom()));
+        return depots.filter(depot -> depot != 0 && depot != context.group()).distinct();
     }
 }

@@ -1,0 +1,81 @@
+package dev.hopmail.core.hold;
+
+import dev.hopmail.client.Hold;
+import dev.hopmail.client.HoldScope;
+import dev.hopmail.core.store.Footprint;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * What the latest released holds covered, by the version of the roster's book that released each. A command notes the
+ * version that its depot had when it was recorded, so any depot can tell which holds it has outwaited, without a clock.
+ */
+public final class PastHolds {
+    /** Twice as many as can be released in one go. */
+    public static final int MOST = 2 * Hold.MOST;
+
+    public record Past(long version, String id, HoldScope scope) {
+        public String label() {
+            return "hold " + id + " on " + scope.label() + ", which was released while the command waited";
+        }
+
+        private long footprint() {
+            return Footprint.ENTRY + Footprint.ofTexts(id, scope.region(), scope.host(), scope.device());
+        }
+    }
+
+    /** {@code forgotten} is the version of the latest release that is no longer listed, or 0. */
+    public record Image(List<Past> holds, long forgotten) {
+        public static final Image NONE = new Image(List.of(), 0);
+    }
+
+    private final NavigableMap<Long, Past> byVersion = new TreeMap<>();
+    private long forgotten;
+    private long footprint;
+
+    public void add(Past past) {
+        if (past.version() > forgotten && byVersion.putIfAbsent(past.version(), past) == null) {
+            footprint += past.footprint();
+            if (byVersion.size() > MOST) {
+                forgotten = byVersion.firstKey();
+                footprint -= byVersion.pollFirstEntry().getValue().footprint();
+            }
+        }
+    }
+
+    public void addAll(Image image) {
+        image.holds().forEach(this::add);
+        forgotten = Math.max(forgotten, image.forgotten());
+    }
+
+    /** Those that were released after that version. */
+    public Collection<Past> after(long version) {
+        return byVersion.tailMap(version, false).values();
+    }
+
+    /** Whether any was, be it remembered or not. */
+    public boolean anyAfter(long version) {
+        return !byVersion.isEmpty() && byVersion.lastKey() > version;
+    }
+
+    /** Whether one of those is no longer remembered. */
+    public boolean forgotAnyAfter(long version) {
+        return forgotten > version;
+    }
+
+    public Image imageAfter(long version) {
+        return new Image(List.copyOf(after(version)), forgotten);
+    }
+
+    public void clear() {
+        byVersion.clear();
+        forgotten = 0;
+        footprint = 0;
+    }
+
+    public long footprint() {
+        return footprint;
+    }
+}
