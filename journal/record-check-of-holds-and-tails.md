@@ -26,7 +26,9 @@ A host restarted 13 s before the last backup began. Its calls to the roster got 
 By the logs' times, it tried again only while the backup was being taken. So the cut most likely does not name its process, and the restore could not prove its devices untouched.
 
 That is the safe side, and the manual allows it just after a host starts. The judge is stricter: it assumes that the roster has heard of a process by the next backup. That rule was left as it is.
-Why the calls went unanswered is not known. Of the host's four seeds, one had been removed and one was frozen for the first 3 s. The failure was not reproduced.
+Of the host's four seeds, one had been removed and one was frozen for the first 3 s. The caller asked one server at a time. It doubled its patience with each silent one, and from the second on it waited out a whole handshake.
+`SupervisorCallerTest` shows that two silent servers then cost the whole 10 s. That fits the logs, though the run itself was not reproduced.
+Now the caller keeps a waiting handshake and dials the next server beside it, and doubles its patience only after three. Giving up each handshake after 2 s would bring back the crowd that never gets in.
 
 ## The check left timers behind
 

@@ -11,30 +11,49 @@ import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /**
  * Asks whichever supervisor answers, without holding the cluster map. It is how a host fetches a bundle or asks to be
  * drained, and how a join token is redeemed. It keeps a link only while it has calls.
+ *
+ * <p>A server that leaves a handshake waiting may be frozen, or a crowd may be dialling it. So the caller keeps its place
+ * there and dials the next one too. The first to answer is kept.
  */
 public final class SupervisorCaller implements Node {
     private static final long RETRY_NANOS = 250_000_000;
     private static final long FIRST_PATIENCE_NANOS = 2_000_000_000L;
     private static final long MOST_PATIENCE_NANOS = 60_000_000_000L;
+    private static final int MOST_LINES = 3;
+
+    private static final class Line {
+        final String seed;
+        final Link link;
+        boolean opening = true;
+
+        Line(String seed, Link link) {
+            this.seed = seed;
+            this.link = link;
+        }
+    }
 
     private final Env env;
     private final List<String> seeds;
     private final long lingerNanos;
     private final Map<Long, Call> calls = new LinkedHashMap<>();
-    private @Nullable Link link;
+    private final List<Line> lines = new ArrayList<>();
+
+    private boolean dialDue;
+    private int silences;
     private boolean watching;
     private long heardNanos;
-    // Doubles while supervisors stay silent, so that a large piece can cross a slow line.
+    // Doubles with each round of silent supervisors, so that callers do not add to an overload.
     private long patienceNanos = FIRST_PATIENCE_NANOS;
     private long lastId;
     private int seed;
@@ -75,9 +94,7 @@ public final class SupervisorCaller implements Node {
 
     private void add(Call call) {
         calls.put(++lastId, call);
-        if (link != null) {
-            link.send(new CallFrame.Call(lastId, call.request(), null));
-        }
+        lines.forEach(line -> line.link.send(new CallFrame.Call(lastId, call.request(), null)));
     }
 
     private void watch() {
@@ -90,36 +107,67 @@ public final class SupervisorCaller implements Node {
                                 Problem.TIMEOUT, "no answer from the servers at " + String.join(", ", seeds)));
             }
         }
-        if (link != null && link.opening() && patienceNanos > FIRST_PATIENCE_NANOS) {
-            // One server that leaves a handshake waiting may be frozen. If the next does too, a crowd is dialling.
-            heardNanos = env.nanos();
+        if (calls.isEmpty()) {
+            closeIf(line -> line.link.opening() || env.nanos() - heardNanos >= lingerNanos);
+            patienceNanos = FIRST_PATIENCE_NANOS;
+            silences = 0;
+        } else {
+            seekAnswer();
         }
-        long silentNanos = env.nanos() - heardNanos;
-        if (link != null && (calls.isEmpty() ? silentNanos >= lingerNanos : silentNanos > patienceNanos)) {
-            link.close();
-            link = null;
-            patienceNanos = calls.isEmpty() ? FIRST_PATIENCE_NANOS : Math.min(2 * patienceNanos, MOST_PATIENCE_NANOS);
-        }
-        watching = !calls.isEmpty() || link != null;
+        watching = !calls.isEmpty() || !lines.isEmpty();
         if (watching) {
-            if (link == null) {
-                dialNext();
-            }
             env.schedule(RETRY_NANOS + env.random().nextLong(RETRY_NANOS), this::watch);
         }
     }
 
+    private void seekAnswer() {
+        for (Line line : lines) {
+            if (line.opening && !line.link.opening()) {
+                line.opening = false;
+                heardNanos = silences > 0 ? env.nanos() : heardNanos;
+            }
+        }
+        if (lines.isEmpty() || dialDue) {
+            dialNext();
+        } else if (env.nanos() - heardNanos > patienceNanos) {
+            if (++silences % Math.min(MOST_LINES, seeds.size()) == 0) {
+                patienceNanos = Math.min(2 * patienceNanos, MOST_PATIENCE_NANOS);
+            }
+            closeIf(line -> !line.opening);
+            dialNext();
+        }
+    }
+
+    private boolean has(Link link) {
+        return lines.stream().anyMatch(line -> line.link.equals(link));
+    }
+
+    private void closeIf(Predicate<Line> which) {
+        List<Line> ended = lines.stream().filter(which).toList();
+        lines.removeAll(ended);
+        ended.forEach(line -> line.link.close());
+    }
+
     private void dialNext() {
-        seed = (seed + 1) % seeds.size();
-        Link next = env.connect("", seeds.get(seed), Link.SUPERVISOR);
-        link = next;
+        dialDue = false;
         heardNanos = env.nanos();
-        calls.forEach((id, call) -> next.send(new CallFrame.Call(id, call.request(), null)));
+        for (int tried = 0; tried < seeds.size() && lines.size() < MOST_LINES; tried++) {
+            seed = (seed + 1) % seeds.size();
+            String address = seeds.get(seed);
+            if (lines.stream().noneMatch(line -> line.seed.equals(address))) {
+                Link next = env.connect("", address, Link.SUPERVISOR);
+                lines.add(new Line(address, next));
+                calls.forEach((id, call) -> next.send(new CallFrame.Call(id, call.request(), null)));
+                return;
+            }
+        }
     }
 
     @Override
     public void receive(Link from, Frame frame) {
-        if (frame instanceof CallFrame.Return answer && from.equals(link)) {
+        if (frame instanceof CallFrame.Return answer && has(from)) {
+            closeIf(line -> !line.link.equals(from));
+            dialDue = false;
             heardNanos = env.nanos();
             Call call = calls.remove(answer.id());
             if (call == null) {
@@ -139,15 +187,15 @@ public final class SupervisorCaller implements Node {
     /** To dial again would send the whole answer again, behind the rest of this one. */
     @Override
     public void arriving(Link from) {
-        if (from.equals(link)) {
+        if (has(from)) {
             heardNanos = env.nanos();
         }
     }
 
     @Override
     public void closed(Link ended) {
-        if (ended.equals(link)) {
-            link = null;
+        if (lines.removeIf(line -> line.link.equals(ended))) {
+            dialDue |= lines.stream().allMatch(line -> line.opening);
         }
     }
 }
