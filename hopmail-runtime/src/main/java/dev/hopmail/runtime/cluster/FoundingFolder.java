@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 
@@ -12,13 +14,14 @@ import java.util.List;
  * The files in {@code founded/} that say how far a cluster's founding has got. Servers keep their founding marks beside them.
  *
  * <pre>
- * new           in the operator's folder, from "hopmail init"
+ * new           in the operator's folder, from "hopmail init". It says when the file system made "anchor"
  * begun, done   there too, from "hopmail found"
  * permit        in a folder that the servers share with the operator, as a trial's, in place of that command
  * </pre>
  */
 public record FoundingFolder(Path path) {
     private static final String NEW = "new";
+    private static final String ANCHOR = "anchor";
     private static final String BEGUN = "begun";
     private static final String DONE = "done";
     private static final String PERMIT = "permit";
@@ -34,7 +37,21 @@ public record FoundingFolder(Path path) {
 
     /** Only such a folder can found its cluster unasked. That of an earlier release has no note, so it cannot. */
     public void markNew() throws IOException {
-        note(NEW);
+        note(ANCHOR);
+        PrivateFiles.replace(path.resolve(NEW), birth());
+    }
+
+    /** Whether it was copied while it was new. The original may have founded the cluster since, and this would not show it. */
+    public boolean isCopyOfNew() throws IOException {
+        return isNew() && !(has(ANCHOR) && Arrays.equals(Files.readAllBytes(path.resolve(NEW)), birth()));
+    }
+
+    /** A copy of a file is born later, even if it keeps the other times. A move within its file system changes nothing. */
+    private byte[] birth() throws IOException {
+        return Files.readAttributes(path.resolve(ANCHOR), BasicFileAttributes.class)
+                .creationTime()
+                .toString()
+                .getBytes(StandardCharsets.UTF_8);
     }
 
     public boolean isNew() {
@@ -64,6 +81,7 @@ public record FoundingFolder(Path path) {
     public void finish() throws IOException {
         note(DONE);
         Files.deleteIfExists(path.resolve(NEW));
+        Files.deleteIfExists(path.resolve(ANCHOR));
         Files.deleteIfExists(path.resolve(BEGUN));
     }
 

@@ -99,6 +99,9 @@ public final class Founder {
                             + " have run meanwhile. " + RESTORE + AFRESH);
         } else if (!folder.begun() && !folder.isNew()) {
             throw refusal(folder.path() + " does not show that this cluster is new. " + RESTORE + AFRESH);
+        } else if (!folder.begun() && folder.isCopyOfNew()) {
+            throw refusal(folder.path() + " is a copy of the folder that \"hopmail init\" made, which may have founded"
+                    + " this cluster since. Use that folder. " + RESTORE + AFRESH);
         }
     }
 
