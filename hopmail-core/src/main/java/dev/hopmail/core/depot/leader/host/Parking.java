@@ -5,6 +5,7 @@ import dev.hopmail.core.depot.state.DepotRecord;
 import dev.hopmail.core.depot.state.Resident;
 import dev.hopmail.core.group.GroupContext;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -12,6 +13,9 @@ import java.util.Set;
  * effects have finished, so that no later leader starts one on a host that has been called safe.
  */
 public final class Parking {
+    private static final long STRANDED_NANOS = 10_000_000_000L;
+    private static final int LOOKED_AT = 64;
+
     private final GroupContext<DepotRecord> context;
     private final Set<HostSession> occupied = new LinkedHashSet<>();
 
@@ -39,6 +43,20 @@ public final class Parking {
             return session.traits.stayingOn(session.host);
         }
         return session.releases > 0 ? 0 : session.traits.parkedOn(session.host);
+    }
+
+    /** One that has long been kept from running on that draining host, and has not been sent on. It looks only at a few. */
+    public static Optional<Resident> strandedNewcomer(HostSession session, long nowNanos) {
+        return session.agents.stream()
+                .limit(LOOKED_AT)
+                .filter(agent -> {
+                    AgentSession stay = AgentSession.of(agent);
+                    return stay.withheld
+                            && !agent.staying
+                            && !stay.leaving
+                            && nowNanos - stay.sinceNanos > STRANDED_NANOS;
+                })
+                .findFirst();
     }
 
     /** Takes over a parking that an earlier leader committed. */

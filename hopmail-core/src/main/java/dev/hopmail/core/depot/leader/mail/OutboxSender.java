@@ -644,14 +644,24 @@ public final class OutboxSender {
         }
 
         @Override
-        public void transmitCreation(Transmission transmission) {
+        public boolean transmitCreation(Transmission transmission) {
             int index = transmission.creation();
             ReceiverQueue queue = transmission.queue;
             // Letters that are being recalled will soon be gone, and then its message can be the first.
-            if (index >= 0 && transmission.sender.outbox().recallOf(queue, queue.seq(0)) == null) {
+            boolean goes = index >= 0
+                    && transmission.sender.outbox().recallOf(queue, queue.seq(0)) == null
+                    && (queue.bytes(index) < Channels.BULK_BYTES || spendCredit(queue, index));
+            if (goes) {
                 Body.Mail mail = transmission.mail(index, router.placeOf(transmission.sender));
                 router.sendHome(Envelope.of(transmission.queue.receiver(), 0, mail));
             }
+            return goes;
+        }
+
+        private boolean spendCredit(ReceiverQueue queue, int index) {
+            int home = context.topology().homeOf(queue.receiver());
+            long cost = Credits.cost(queue.bytes(index));
+            return context.hasCreditFor(home, cost, 0) && context.spendCredit(home, cost);
         }
 
         @Override

@@ -28,6 +28,8 @@ final class Waitlists {
     private static final long YOUNG_NANOS = 10_000_000_000L;
     // About as long as the first five requests take.
     private static final long MISSING_MICROS = 2_000_000;
+    private static final long FIRST_COPY_NANOS = 1_000_000_000;
+    private static final int MOST_COPY_DOUBLINGS = 4;
     private static final int AGED_PER_TICK = 4_096;
 
     /** {@code sender} is empty for the list that a receiver's ordinary senders share. */
@@ -41,12 +43,16 @@ final class Waitlists {
         private boolean unknownName;
         private int requests;
         private long askedMicros;
+        // Of a large creation.
+        private int copies;
+        private long nextCopyNanos;
         /** Senders that were given room, and whose mail has yet to be answered. */
         private int released;
 
         private Waitlist(Key key, long sinceNanos) {
             this.key = key;
             this.sinceNanos = sinceNanos;
+            this.nextCopyNanos = sinceNanos;
         }
 
         private String reason() {
@@ -81,7 +87,8 @@ final class Waitlists {
         /** A repeat goes only if there is credit for it. */
         void requestRoom(String receiver, String sender, boolean repeat);
 
-        void transmitCreation(Transmission transmission);
+        /** Says whether it went. A large one goes only if there is credit for it. */
+        boolean transmitCreation(Transmission transmission);
 
         void probe(Transmission transmission);
 
@@ -164,12 +171,21 @@ final class Waitlists {
             list.senders.forEach(sender::nameMissing);
         }
         if (first.creates) {
-            sender.transmitCreation(first);
+            repeatCreation(list, first);
         } else if (!list.key.sender().isEmpty()) {
             // It may hold letters whose answer was lost. Unsettled, they would go on holding its sender's timers.
             sender.probe(first);
         }
         sender.requestRoom(list.key.receiver(), list.key.sender(), list.requests > 1);
+    }
+
+    /** A home keeps no creation that it has refused, so only a whole copy can ask again. A large one does so ever more rarely. */
+    private void repeatCreation(Waitlist list, Transmission creator) {
+        int index = creator.creation();
+        boolean large = index >= 0 && creator.queue.bytes(index) >= Channels.BULK_BYTES;
+        if ((!large || env.nanos() - list.nextCopyNanos >= 0) && sender.transmitCreation(creator) && large) {
+            list.nextCopyNanos = env.nanos() + (FIRST_COPY_NANOS << Math.min(list.copies++, MOST_COPY_DOUBLINGS));
+        }
     }
 
     /** Shares the room out, in the order of waiting. */

@@ -234,6 +234,17 @@ public final class Census {
                         "it has not loaded the deployed code in " + session.uplink.codeLateSeconds
                                 + " s, so its agents run the old code, and hops to it wait; see its log, or drain it"));
             }
+            if (host.draining() && !session.down) {
+                Parking.strandedNewcomer(session, context.env().nanos())
+                        .ifPresent(
+                                agent -> alerts.add(
+                                        new DepotStatus.Alert(
+                                                "unseated",
+                                                host.name(),
+                                                agent.name
+                                                        + " came while it drains, and waits for another host with room for it;"
+                                                        + " end the drain, start a host in its district, or give the servers more heap")));
+            }
             if (session.down && others > 0) {
                 alerts.add(new DepotStatus.Alert("unseated", host.name(), others + " agents wait for a live host"));
             } else if (session.inSession()
