@@ -1,11 +1,14 @@
-# Records that reach no leader raise no alert
+# Records that reached no leader raised no alert
 
-**Found by** a model, reading the code. **Open, and not tried in code.**
+**Found by** a model, reading the code.
 
-**How it shows.** A source's calls time out for 70 s on their way to a sound depot, and no group has an alert.
+**How it showed.** A source's calls timed out for 70 s on their way to a sound depot, and no group had an alert.
 
-**Cause.** `source-waits` is raised by the leader that refuses the records.
+**Cause.** `source-waits` was raised only by the leader that refuses the records.
 
-**What a fix needs.** A sender that is cut off from one depot could tell another group, with a new request. One that is cut off from all looks like one that was stopped, so the cluster would have to be told which bridges to expect.
+**Fix.** A client that repeats records after a timeout tells the agent's home, or else the roster, and tells them again once it has an answer.
+One that is cut off from all servers looks like one that was stopped. That stays a limit, since the cluster would have to be told which bridges to expect.
 
-**Test.** `SourceTest.soDoRecordsThatReachNoLeader` is expected to fail.
+**Test.** `SourceTest.soDoRecordsThatReachNoLeader`.
+
+**Cost.** A request of level 8, for at most 20 agents of a client at a time.

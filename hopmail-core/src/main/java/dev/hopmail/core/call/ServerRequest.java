@@ -114,6 +114,20 @@ public sealed interface ServerRequest extends Request {
         }
     }
 
+    /**
+     * Of any group's leader, which raises an alert: the caller's records for that agent have had no answer.
+     *
+     * @param waitedMicros how long their last call took to time out, or 0 now that one has been answered
+     */
+    @Tag(238)
+    @Since(8)
+    record RecordsWait(String source, String agent, long waitedMicros) implements ServerRequest {
+        @Override
+        public Identity.Role needs() {
+            return Identity.Role.SEND;
+        }
+    }
+
     /** Of any member: the events that it has recorded lately. */
     @Tag(7)
     record GetEvents() implements ServerRequest {}

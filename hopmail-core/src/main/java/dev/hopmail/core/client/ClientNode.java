@@ -438,8 +438,7 @@ public final class ClientNode implements Node, Client {
     }
 
     private SourceWriters newSources() {
-        return new SourceWriters(
-                env, (agent, ingest) -> calls.start(calls.toAgent(agent, ingest)), pool, this::handOver);
+        return new SourceWriters(env, new ClientCarrier(env, calls), pool, this::handOver);
     }
 
     @Override

@@ -66,6 +66,8 @@ final class SourceWriter {
     private boolean busy;
     private boolean withdrawn;
     private boolean agentUnknown;
+    private boolean stalled;
+    private long sentNanos;
     private long pauseNanos = FIRST_PAUSE_NANOS;
 
     SourceWriter(Env env, SourceWriters.Carrier carrier, SourceWriters.Key key, Runnable onIdle) {
@@ -152,6 +154,7 @@ final class SourceWriter {
 
     private void sendBatch() {
         if (queue.isEmpty()) {
+            unstall();
             busy = false;
             withdrawn = false;
             endIfIdle();
@@ -161,6 +164,7 @@ final class SourceWriter {
         Declaration sent = sendable(first.options().declaration());
         AgentRequest.Ingest ingest = new AgentRequest.Ingest(
                 key.source(), key.era(), first.after(), first.options().createAs(), false, nextLetters());
+        sentNanos = env.nanos();
         var _ = carrier.carry(key.agent(), ingest.as(key.source(), sent))
                 .whenComplete((answer, thrown) -> answered(first.options().declaration(), sent, answer, thrown));
     }
@@ -205,11 +209,21 @@ final class SourceWriter {
         } else {
             failure = Calls.cause(Objects.requireNonNull(thrown));
         }
+        if (failure == null || failure.problem() != Problem.TIMEOUT) {
+            unstall();
+        }
         if (failure == null || (failure.problem() == Problem.CONFLICT && !sent.equals(sendable(declared)))) {
             pauseNanos = FIRST_PAUSE_NANOS;
             sendBatch();
         } else {
             failed(failure);
+        }
+    }
+
+    private void unstall() {
+        if (stalled) {
+            stalled = false;
+            carrier.unstalled(key.source(), key.agent());
         }
     }
 
@@ -254,6 +268,10 @@ final class SourceWriter {
             abandon(failure);
             sendBatch();
         } else if (keepsTrying(first.patience, first, failure)) {
+            if (failure.problem() == Problem.TIMEOUT) {
+                stalled = true;
+                carrier.stalled(key.source(), key.agent(), env.nanos() - sentNanos);
+            }
             env.schedule(pauseNanos, this::sendBatch);
             pauseNanos = Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
         } else {

@@ -33,6 +33,12 @@ public final class SourceWriters {
     /** Takes records to their agent's depot. The future fails with a {@link HopmailException} on a refusal or a timeout. */
     public interface Carrier {
         CompletableFuture<Answer> carry(String agent, AgentRequest.Ingest ingest);
+
+        /** Records whose call has timed out after that long will be sent again. */
+        default void stalled(String source, String agent, long nanos) {}
+
+        /** They wait for an answer no longer. */
+        default void unstalled(String source, String agent) {}
     }
 
     /** Hears of every receipt, on any thread. */

@@ -435,6 +435,8 @@ public final class Member<R> implements Node, GroupContext<R> {
             link.send(new CallFrame.NotLeader(id, "", log.term()));
         } else if (request instanceof ServerRequest.CommitRevocations) {
             batches.afterCommit(() -> link.send(CallFrame.Return.of(id, new ServerAnswer.Done())));
+        } else if (request instanceof ServerRequest.RecordsWait word) {
+            link.send(CallFrame.Return.of(id, sourceWaits.told(caller, word)));
         } else {
             service.call(link, id, caller, request);
         }

@@ -1,10 +1,14 @@
 package dev.hopmail.core.group;
 
+import dev.hopmail.api.Limits;
+import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.call.ServerRequest;
 import dev.hopmail.core.node.Env;
+import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.source.Gap;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -13,12 +17,13 @@ import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
-/** Notices records that a leader sees refused again and again, and counters that jump. Both happen where no status looks. */
+/** Notices records that a leader sees refused again and again or is told of, and counters that jump. Both happen where no status looks. */
 public final class SourceWaits {
     private static final long LONG_NANOS = 30_000_000_000L;
     /** Well over a sender's longest pause between two attempts. */
     private static final long QUIET_NANOS = 15_000_000_000L;
 
+    private static final long LONGEST_CALL_MICROS = 600_000_000;
     private static final long GAP_NANOS = 3_600_000_000_000L;
 
     private static final int MOST_KEPT = 4_096;
@@ -28,7 +33,8 @@ public final class SourceWaits {
 
     private record Call(long session, long id) {}
 
-    private record Wait(Line line, long since, long latest, String reason) {}
+    /** {@code teller} is the caller who said so, or empty if this leader saw the refusal. */
+    private record Wait(Line line, long since, long latest, long until, String teller, String reason) {}
 
     private record Jump(Gap gap, long nanos) {}
 
@@ -82,16 +88,43 @@ public final class SourceWaits {
     }
 
     private void refused(Line line, ServerAnswer.Refused refusal) {
+        note(line, 0, "", refusal.detail());
+    }
+
+    /** A sender's own word, since no leader may have seen its records. */
+    Answer told(Identity caller, ServerRequest.RecordsWait word) {
+        Line line = new Line(word.source(), word.agent());
+        try {
+            Limits.checkName("a source's", word.source());
+            Limits.checkName("an agent's", word.agent());
+        } catch (IllegalArgumentException breach) {
+            return new ServerAnswer.Refused(Problem.INVALID, String.valueOf(breach.getMessage()));
+        }
+        if (word.waitedMicros() > 0) {
+            note(
+                    line,
+                    Math.min(word.waitedMicros(), LONGEST_CALL_MICROS) * 1_000,
+                    caller.name(),
+                    caller.name() + " says so. Check its way to the servers of that agent's depot");
+        } else {
+            waits.computeIfPresent(line, (_, wait) -> wait.teller().equals(caller.name()) ? null : wait);
+        }
+        return new ServerAnswer.Done();
+    }
+
+    /** {@code callNanos} is how long the attempt took, and so how long the next may. */
+    private void note(Line line, long callNanos, String teller, String reason) {
         dropQuiet();
+        long now = env.nanos();
         Wait before = waits.remove(line);
+        long since = before == null || now - before.until() > 0 ? now - callNanos : before.since();
         if (waits.size() < MOST_KEPT) {
-            waits.put(
-                    line, new Wait(line, before == null ? env.nanos() : before.since(), env.nanos(), refusal.detail()));
+            waits.put(line, new Wait(line, since, now, now + callNanos + QUIET_NANOS, teller, reason));
         }
     }
 
     private void dropQuiet() {
-        while (!waits.isEmpty() && env.nanos() - waits.firstEntry().getValue().latest() > QUIET_NANOS) {
+        while (!waits.isEmpty() && env.nanos() - waits.firstEntry().getValue().until() > 0) {
             waits.pollFirstEntry();
         }
     }
@@ -108,7 +141,7 @@ public final class SourceWaits {
     }
 
     private Stream<DepotStatus.Alert> waitAlerts() {
-        dropQuiet();
+        waits.values().removeIf(wait -> env.nanos() - wait.until() > 0);
         return waits.values().stream()
                 .filter(wait -> wait.latest() - wait.since() >= LONG_NANOS)
                 .sorted(Comparator.comparingLong(Wait::since))
@@ -116,7 +149,8 @@ public final class SourceWaits {
                 .map(wait -> new DepotStatus.Alert(
                         "source-waits",
                         wait.line().agent(),
-                        "the records of " + wait.line().source() + " have been refused for "
+                        "the records of " + wait.line().source()
+                                + (wait.teller().isEmpty() ? " have been refused for " : " have had no answer for ")
                                 + TimeUnit.NANOSECONDS.toSeconds(wait.latest() - wait.since()) + " s: "
                                 + wait.reason()));
     }

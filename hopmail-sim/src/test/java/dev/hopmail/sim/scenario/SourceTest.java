@@ -241,7 +241,7 @@ class SourceTest {
         assertThat(alertsOfLeaders(rig)).isEmpty();
     }
 
-    @KnownIssue
+    @Test
     void soDoRecordsThatReachNoLeader() {
         rig.create("a", "host-1");
         List<Problem> heard = new ArrayList<>();
@@ -255,7 +255,9 @@ class SourceTest {
         List<String> alerts = alertsOfLeaders(rig);
         mend.run();
         assertThat(rig.await(sent).acknowledged()).isTrue();
-        ExpectedFailure.rightBehaviour(() -> assertThat(alerts).contains("source-waits a"));
+        assertThat(alerts).contains("source-waits a");
+        rig.runSeconds(1);
+        assertThat(alertsOfLeaders(rig)).isEmpty();
     }
 
     @Test
