@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.api.AttemptException;
-import dev.hopmail.api.Connector;
 import dev.hopmail.api.DeviceRead;
 import dev.hopmail.api.DeviceReading;
 import dev.hopmail.api.Effect;
@@ -155,7 +154,7 @@ class RestoredCommandsTest extends RestoredGrid {
     }
 
     @Test
-    void aCommandThatWasUnderWayAtTheCutLocksNothingAndIsRepeatedOnlyUnderItsId() {
+    void aCommandThatWasUnderWayAtTheCutLocksNothingAndIsNotSentByTheReleaseOfTheStop() {
         grid.answerNanos = 10 * World.SECOND;
         order(turn -> turn.effect(trip(GATEWAY)));
         Backup backup = new Backup(grid.cluster);
@@ -164,11 +163,9 @@ class RestoredCommandsTest extends RestoredGrid {
         restore(backup);
 
         assertThat(locked()).isEmpty();
-        assertThat(grid.attempts)
-                .extracting(Connector.Command::id)
-                .hasSize(2)
-                .containsOnly(grid.attempts.getFirst().id());
-        assertThat(grid.statuses()).containsExactly(Status.CONFIRMED);
+        assertThat(grid.attempts).hasSize(1);
+        assertThat(grid.statuses()).containsExactly(Status.UNKNOWN);
+        assertThat(grid.outcomes.iterator().next().detail()).contains("hold restore");
     }
 
     @Test
