@@ -23,9 +23,9 @@ A command was sent after the release if it had been in a parcel throughout, or i
 |---|---|
 | Refuse a release until every depot has confirmed the hold | One dead depot would keep a line off for ever, and a parcel belongs to no depot |
 | Compare the time of the release with that of the command | It trusts two machines' wall clocks |
-| Have each command note the version of its depot's book, and keep released scopes by version | Chosen. It costs 8 bytes for each waiting command |
+| Have each command note the version of its depot's book, and keep released holds by version | Chosen. It costs 8 bytes for each waiting command |
 
-It errs on the safe side. A depot that lags refuses a covered command that was recorded just after the release.
+It errs on the safe side. A depot that lags refuses a covered command that was recorded just after the release. So a release names the depots that lack its version.
 
 A depot that returns may have its host back before it has the book. So an old command first asks the roster, and waits up to 1 s. Waiting longer would make commands depend on the roster.
 A depot that cannot reach it therefore still sends the command, as it would while the hold was pending there.

@@ -114,16 +114,17 @@ final class HoldCalls {
         return tally().statuses();
     }
 
-    /** Gives the depots that may still have it. */
+    /** Gives the depots that may still have it, or may yet refuse a new command for it. */
     static CompletableFuture<List<Integer>> release(Env env, Calls calls, String id) {
         HoldRequest release = new HoldRequest.Release(Limits.checkText("a hold's", id));
         return calls.start(calls.to(new Attempt.Leader(ClusterMap.ROSTER), release))
-                .thenCompose(_ -> {
+                .thenCompose(answer -> {
+                    long book = ((HoldAnswer.Standing) answer).book();
                     HoldCalls call = new HoldCalls(
                             env,
                             calls,
                             new HoldRequest.Read(id),
-                            standing -> standing.holds().isEmpty());
+                            standing -> standing.holds().isEmpty() && standing.book() >= book);
                     return call.run(LISTING_NANOS, () -> call.unsettledDepots().isEmpty());
                 })
                 .thenApply(HoldCalls::unsettledDepots);

@@ -19,6 +19,7 @@ public sealed interface HoldAnswer extends Answer {
      * @param elsewhere the same for unknown outcomes of agents in other depots, which alone know if they can still land
      * @param mapVersion the newest that the group has heard of
      * @param depots those in use, by its map
+     * @param book the version of the roster's book that it has
      */
     @Tag(200)
     @Since(8)
@@ -28,7 +29,8 @@ public sealed interface HoldAnswer extends Answer {
             List<HoldStatus.OpenAttempt> attempts,
             List<HoldStatus.OpenAttempt> elsewhere,
             long mapVersion,
-            List<Integer> depots)
+            List<Integer> depots,
+            long book)
             implements HoldAnswer {}
 
     /** A hold, and for how long this leader has known that it is committed. */

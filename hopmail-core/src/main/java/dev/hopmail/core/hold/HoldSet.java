@@ -109,7 +109,7 @@ public final class HoldSet {
         return footprint;
     }
 
-    private static long footprintOf(Hold hold) {
+    static long footprintOf(Hold hold) {
         HoldScope scope = hold.scope();
         return 2L * Footprint.ENTRY
                 + Footprint.ofTexts(

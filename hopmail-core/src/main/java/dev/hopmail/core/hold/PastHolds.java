@@ -1,28 +1,26 @@
 package dev.hopmail.core.hold;
 
 import dev.hopmail.client.Hold;
-import dev.hopmail.client.HoldScope;
-import dev.hopmail.core.store.Footprint;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * What the latest released holds covered, by the version of the roster's book that released each. A command notes the
+ * The latest released holds, by the version of the roster's book that released each. A command notes the
  * version that its depot had when it was recorded, so any depot can tell which holds it has outwaited, without a clock.
  */
 public final class PastHolds {
     /** Twice as many as can be released in one go. */
     public static final int MOST = 2 * Hold.MOST;
 
-    public record Past(long version, String id, HoldScope scope) {
+    public record Past(long version, Hold hold) {
         public String label() {
-            return "hold " + id + " on " + scope.label() + ", which was released while the command waited";
+            return hold.label() + ", which was released while the command waited";
         }
 
         private long footprint() {
-            return Footprint.ENTRY + Footprint.ofTexts(id, scope.region(), scope.host(), scope.device());
+            return HoldSet.footprintOf(hold);
         }
     }
 

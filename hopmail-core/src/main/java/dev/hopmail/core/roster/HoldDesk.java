@@ -72,7 +72,8 @@ final class HoldDesk {
                 List.of(),
                 List.of(),
                 state.version(),
-                state.founded() ? state.topology().usedDepots() : List.of());
+                state.founded() ? state.topology().usedDepots() : List.of(),
+                state.holds.version());
     }
 
     /** Takes those that are new to it. The audit trail names whoever placed each, wherever that was. */

@@ -13,6 +13,7 @@ import dev.hopmail.client.Hold;
 import dev.hopmail.client.HoldScope;
 import dev.hopmail.client.HoldStatus;
 import dev.hopmail.core.call.CallFrame;
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.HostProfile;
 import dev.hopmail.core.hold.HoldFrame;
 import dev.hopmail.core.hold.HoldRequest;
@@ -210,6 +211,19 @@ class HoldLoopholesTest extends HeldGrid {
         assertThat(grid.operated).isEmpty();
         assertStopped(grid.outcomes.iterator().next(), Hold.RESTORE);
         assertThat(closeAt(farHost()).status()).isEqualTo(Outcome.Status.CONFIRMED);
+    }
+
+    @Test
+    void aReleaseNamesADepotThatHasHeardOfNeitherTheHoldNorItsEnd() {
+        Runnable mend = drop(frame -> frame instanceof HoldFrame.Book);
+        HoldRequest.Place place = new HoldRequest.Place("permit", TIE, "Ana", "work");
+        grid.await(grid.client.call(ClusterMap.ROSTER, place));
+
+        assertThat(grid.await(grid.client.releaseHold(place.id()))).contains(depotOf("host-1"));
+
+        mend.run();
+        assertThat(grid.await(grid.client.releaseHold(place.id()))).isEmpty();
+        assertThat(closeAt("host-1").status()).isEqualTo(Outcome.Status.CONFIRMED);
     }
 
     @Test

@@ -42,7 +42,7 @@ public final class RosterHolds {
         for (String id : change.released()) {
             Hold ended = book.release(id);
             if (ended != null) {
-                past.add(new PastHolds.Past(version(), id, ended.scope()));
+                past.add(new PastHolds.Past(version(), ended));
             }
         }
         past.addAll(change.past());

@@ -92,9 +92,9 @@ public final class OffLimits {
             return "over " + PastHolds.MOST + " holds were released while it waited, and one may have covered it";
         }
         return holds.past.after(effect.book()).stream()
-                .filter(past -> !past.id().equals(Hold.RESTORE)
-                        && past.scope().coversDevice(effect.act().device())
-                        && coversPlace(past.scope(), agent, effect))
+                .filter(past -> !past.hold().id().equals(Hold.RESTORE)
+                        && past.hold().scope().coversDevice(effect.act().device())
+                        && coversPlace(past.hold().scope(), agent, effect))
                 .findFirst()
                 .map(past -> "stopped by " + past.label())
                 .orElse(null);
@@ -105,7 +105,7 @@ public final class OffLimits {
         return effect.act().read() || !holds.past.anyAfter(effect.book())
                 ? ""
                 : holds.past.after(effect.book()).stream()
-                        .filter(past -> past.id().equals(Hold.RESTORE))
+                        .filter(past -> past.hold().id().equals(Hold.RESTORE))
                         .findFirst()
                         .map(past -> "stopped by " + past.label())
                         .orElse("");

@@ -107,7 +107,8 @@ final class HoldReports {
                         .toList(),
                 asked.isEmpty() ? List.of() : elsewhere(asked),
                 newestMap,
-                topology.usedDepots());
+                topology.usedDepots(),
+                state.holds.version());
     }
 
     private List<Open> open() {
