@@ -166,5 +166,6 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Two wrong answers that the record check found](exact-gaps-and-deadlines.md) |
 | | [Holds](holds.md) |
 | | [Loopholes in holds](loopholes-in-holds.md) |
+| | [Rights](rights.md) |
 | | [A hop that costs the same whatever waits](mailbox-tails.md) |
 | | [Thin and metered lines](thin-lines.md) |

@@ -130,7 +130,7 @@ class Client:
 
     def hold(self, reason: str, *, device: str | None = None, host: str | None = None, region: str | None = None,
              everything: bool = False, person: str | None = None) -> Hold:
-        """Has the commands that match each name refused, until the hold is released. It needs the admin role.
+        """Has the commands that match each name refused, until the hold is released. It needs the right to hold.
 
         It returns once the hold is in force, or after 5 s, so look at `in_force`.
         """

@@ -1,6 +1,7 @@
 import { describe, inDoubt } from "./api";
 import { type Child, el, openDialog } from "./dom";
-import type { Caller } from "./model";
+import type { Caller, Right } from "./model";
+import { may } from "./rights";
 
 export interface Action {
   label: string;
@@ -13,17 +14,18 @@ export interface Action {
 }
 
 /**
- * A button for an operator's action. The cluster checks the role again.
+ * A button for an operator's action. The cluster checks the right again.
  * `value` names what it acts on: `fill` keeps a button that looks the same, and with it the old action.
  */
 export function actionButton(
   caller: Caller,
+  right: Right,
   label: string,
   action: () => Omit<Action, "label">,
   value = "",
 ): HTMLElement {
-  const denied = caller.role !== "admin";
-  const title = denied ? "Needs the admin role" : "";
+  const denied = !may(caller, right);
+  const title = denied ? `Needs the right to ${right}` : "";
   return el(
     "button",
     { type: "button", disabled: denied, title, value, onclick: () => ask({ label, ...action() }) },

@@ -29,6 +29,7 @@ export function drainButton(
   const draining = tally.draining < tally.hosts;
   return actionButton(
     caller,
+    "operate",
     draining ? "Drain" : "Undo drain",
     (order = orderer(STATUS_PATH)) => ({
       question: draining

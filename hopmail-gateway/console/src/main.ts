@@ -13,6 +13,7 @@ import { holdsPage, stopButton } from "./pages/holds";
 import { hostsPage } from "./pages/hosts";
 import { locksPage } from "./pages/locks";
 import { overviewPage } from "./pages/overview";
+import { rightsPage } from "./pages/rights";
 
 const PAGES = new Map<string, Page>([
   ["overview", overviewPage],
@@ -25,8 +26,9 @@ const PAGES = new Map<string, Page>([
   ["history", feedsPage],
   ["events", eventsPage],
   ["audit", auditPage],
+  ["rights", rightsPage],
 ]);
-const TABS = ["overview", "agents", "hosts", "cluster", "holds", "locks", "history", "events", "audit"];
+const TABS = ["overview", "agents", "hosts", "cluster", "holds", "locks", "history", "events", "audit", "rights"];
 const CAUSES: Record<Cause, { badge: string; banner: string }> = {
   "sign-in": { badge: "Signed out", banner: "You are signed out" },
   connection: { badge: "Not connected", banner: "This page has lost its connection" },

@@ -1,10 +1,22 @@
 // The shapes of the API's answers, as openapi.json describes them.
 
-export type Role = "read" | "send" | "admin";
+export type Role = "read" | "send" | "admin" | "granted";
+
+export type Right = "status" | "read" | "send" | "operate" | "hold" | "deploy" | "administer" | "command";
+
+export interface Grant {
+  holder: string;
+  right: Right;
+  region: string;
+  prefix: string;
+}
 
 export interface Caller {
   name: string;
   role: Role;
+  /** Those of its role. */
+  rights: Right[];
+  grants: Grant[];
   authority: string;
 }
 

@@ -4,6 +4,7 @@ import { el } from "../dom";
 import type { Agent, Failure } from "../model";
 import { orderer } from "../orders";
 import type { Visit } from "../page";
+import { may } from "../rights";
 import { sending } from "./sending";
 
 interface Order {
@@ -40,7 +41,7 @@ function orderButton({ caller }: Visit, agent: string, given: Order) {
       perform: () => order(`${agentPath(agent)}/${verb}`, body && { ...body, ...ticks() }).then(() => done),
     };
   };
-  return actionButton(caller, label, action, JSON.stringify(body ?? {}));
+  return actionButton(caller, "operate", label, action, JSON.stringify(body ?? {}));
 }
 
 export function agentButtons(visit: Visit, { name, phase }: Agent, failure: Failure | null): HTMLElement[] {
@@ -70,8 +71,8 @@ export function agentButtons(visit: Visit, { name, phase }: Agent, failure: Fail
   }
   const onclick = () => ask(sending(visit, name));
   return [
-    el("button", { type: "button", disabled: caller.role === "read", onclick }, "Send"),
-    actionButton(caller, "Move", () => moving(name, feed.latest?.hosts.map((host) => host.name) ?? [])),
+    el("button", { type: "button", disabled: !may(caller, "send"), onclick }, "Send"),
+    actionButton(caller, "operate", "Move", () => moving(name, feed.latest?.hosts.map((host) => host.name) ?? [])),
     ...pausing,
     button({
       label: "Retire",

@@ -9,6 +9,7 @@ import { agentLink, hostLink, href } from "../links";
 import type { Host } from "../model";
 import { type Agent, type AgentPage, PHASES, type Retried } from "../model";
 import type { Page, Visit } from "../page";
+import { limits } from "../rights";
 
 const HEADINGS = ["Agent", "Type", "Host", "Phase", "#Incarnation", "#Turns", "#Mailbox", "#Outbox", "#State"];
 const TYPING_MILLIS = 120;
@@ -17,7 +18,9 @@ const REFRESH_MILLIS = 3000;
 
 /** Search, a page at a time. The depots filter, so the browser never holds the fleet. */
 export const agentsPage: Page = (visit) => {
-  const given = (name: string) => visit.query.get(name) ?? "";
+  // A listing that is wider than the caller's grant is refused.
+  const granted: Filters = { ...limits(visit.caller, "read")[0] };
+  const given = (name: string) => visit.query.get(name) ?? granted[name] ?? "";
   const input = (name: string, label: string) =>
     el("input", { name, value: given(name), placeholder: label, ariaLabel: label, autocomplete: "off" });
   const phases = PHASES.map((phase) => el("option", { selected: phase === given("phase") }, phase));
@@ -27,8 +30,9 @@ export const agentsPage: Page = (visit) => {
     input("prefix", "Name starts with"),
     input("type", "Type"),
     input("host", "Host"),
+    Boolean(granted.region) && input("region", "Region"),
     el("select", { name: "phase", ariaLabel: "Phase" }, el("option", { value: "" }, "any phase"), ...phases),
-    actionButton(visit.caller, "Retry failed", () => retrying(filters())),
+    actionButton(visit.caller, "operate", "Retry failed", () => retrying(filters())),
   );
   const results = el("div", "card");
   const filters = () => Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value)]));
@@ -74,7 +78,10 @@ async function list(filters: Filters, after: string): Promise<[AgentPage, Filter
   const read = (used: Filters) => poll<AgentPage>(`/v1/agents?${new URLSearchParams({ ...used, after, limit: "50" })}`);
   const exact = await read(filters);
   const lower = { ...filters, prefix: filters.prefix?.toLowerCase() ?? "" };
-  const loose = exact.agents.length === 0 && !after && lower.prefix !== filters.prefix ? await read(lower) : undefined;
+  const loose =
+    exact.agents.length === 0 && !after && lower.prefix !== filters.prefix
+      ? await read(lower).catch(() => undefined)
+      : undefined;
   return loose?.agents.length ? [loose, lower] : [exact, filters];
 }
 

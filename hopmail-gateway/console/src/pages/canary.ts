@@ -25,8 +25,8 @@ export function canaryLines(caller: Caller, { bundle, canary }: Status): Child[]
     el(
       "div",
       "buttons",
-      actionButton(caller, "Withdraw canary", ending("withdraw", bundle), String(id)),
-      actionButton(caller, "Promote canary", ending("promote", version), String(id)),
+      actionButton(caller, "deploy", "Withdraw canary", ending("withdraw", bundle), String(id)),
+      actionButton(caller, "deploy", "Promote canary", ending("promote", version), String(id)),
     ),
   ];
 }

@@ -1,5 +1,5 @@
 import { describe, poll } from "../api";
-import { badge, el, fill, table } from "../dom";
+import { badge, el, empty, fill, table } from "../dom";
 import { repeat } from "../feed";
 import { clock } from "../format";
 import type { AuditEntry, ClusterEvent } from "../model";
@@ -14,12 +14,21 @@ function historyPage<T>(title: string, path: string, show: (answer: T) => HTMLEl
   };
 }
 
-export const auditPage = historyPage<{ entries: AuditEntry[] }>("Audit trail", "/v1/audit?limit=500", ({ entries }) =>
-  table(
-    ["Time", "Operator", "Action", "Subject", "Detail"],
-    entries.map(({ time, operator, action, subject, detail }) => [clock(time), operator, action, subject, detail]),
-    "No operator has done anything yet.",
-  ),
+export const auditPage = historyPage<{ entries: AuditEntry[]; dropped: number }>(
+  "Audit trail",
+  "/v1/audit?limit=500",
+  ({ entries, dropped }) =>
+    el(
+      "div",
+      "",
+      table(
+        ["Time", "Operator", "Action", "Subject", "Detail"],
+        entries.map(({ time, operator, action, subject, detail }) => [clock(time), operator, action, subject, detail]),
+        "No operator has done anything yet.",
+      ),
+      dropped > 0 &&
+        empty(`${dropped} older entries are no longer kept. A program can keep all by reading the audit feed.`),
+    ),
 );
 
 export const eventsPage = historyPage<{ events: ClusterEvent[] }>("Events", "/v1/events?limit=500", ({ events }) =>

@@ -6,6 +6,7 @@ import { clock, counted } from "../format";
 import { agentLink } from "../links";
 import type { Caller } from "../model";
 import type { Page } from "../page";
+import { limits } from "../rights";
 
 interface Hold {
   id: string;
@@ -86,16 +87,18 @@ function placer(): (body: object) => Promise<HTMLElement> {
   };
 }
 
-/** For every page's header. Nothing has to be typed. */
+/** For every page's header. Nothing has to be typed. It stops as much as the caller may. */
 export function stopButton(caller: Caller): HTMLElement {
-  const button = actionButton(caller, "Emergency stop", (place = placer()) => {
+  const regions = [...new Set(limits(caller, "hold").map(({ region }) => region))];
+  const scopes = regions.length ? regions.map((region) => ({ region })) : [{ all: true }];
+  const button = actionButton(caller, "hold", "Emergency stop", (place = placer()) => {
     const reason = el("input", { value: "emergency stop", required: true, maxLength: 200 });
     return {
-      question:
-        "Stop all commands to all devices? Those that wait are refused. Reads and events go on. This replaces no physical lock.",
+      question: `Stop all commands to all devices${regions.length ? ` in ${regions.join(", ")}` : ""}? Those that wait are refused. Reads and events go on. This replaces no physical lock.`,
       fields: [field("Reason", reason)],
       danger: true,
-      perform: () => place({ all: true, reason: reason.value }),
+      perform: async () =>
+        el("div", "", ...(await Promise.all(scopes.map((scope) => place({ ...scope, reason: reason.value }))))),
     };
   });
   button.classList.add("danger");
@@ -103,10 +106,11 @@ export function stopButton(caller: Caller): HTMLElement {
 }
 
 function addButton(caller: Caller): HTMLElement {
-  return actionButton(caller, "Add a hold", (place = placer()) => {
+  return actionButton(caller, "hold", "Add a hold", (place = placer()) => {
     const name = () => el("input", { autocomplete: "off", maxLength: 200 });
     const inputs = { Device: name(), Host: name(), Region: name(), Person: name(), Reason: name() };
     inputs.Reason.required = true;
+    inputs.Region.value = limits(caller, "hold")[0]?.region ?? "";
     const given = (input: HTMLInputElement) => input.value.trim() || undefined;
     return {
       question:
@@ -126,6 +130,7 @@ function addButton(caller: Caller): HTMLElement {
 function releaseButton(caller: Caller, hold: Hold): HTMLElement {
   return actionButton(
     caller,
+    "hold",
     "Release",
     () => ({
       question: `End ${hold.person}’s hold on ${label(hold)} (${hold.reason})? Agents may then send commands, unless another hold covers them. Those that it has refused are not sent.`,

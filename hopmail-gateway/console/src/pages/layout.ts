@@ -19,8 +19,8 @@ export function layoutLines(caller: Caller, { layout, regions }: Status): Child[
     el(
       "div",
       "buttons",
-      actionButton(caller, "Set group size", () => resizing(groupSize), String(groupSize)),
-      !trial && actionButton(caller, "Set quorum", () => choosingQuorum(names), names.join()),
+      actionButton(caller, "administer", "Set group size", () => resizing(groupSize), String(groupSize)),
+      !trial && actionButton(caller, "administer", "Set quorum", () => choosingQuorum(names), names.join()),
     ),
   ];
 }

@@ -147,6 +147,7 @@ function unlockButton(caller: Caller, lock: Lock): HTMLElement {
   const target = connector ? { connector } : device ? { host, device } : { host };
   return actionButton(
     caller,
+    "hold",
     balanced ? "Unlock" : "Write off and unlock",
     (order = orderer(STATUS_PATH)) => ({
       question: balanced

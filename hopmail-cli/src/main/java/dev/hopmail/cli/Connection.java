@@ -67,7 +67,7 @@ public final class Connection {
         try {
             List<Path> clients = here.credentialNames().stream()
                     .map(here::credentials)
-                    .filter(path -> Credentials.load(path).identity().may(Identity.Role.READ))
+                    .filter(path -> Credentials.load(path).identity().isClient())
                     .toList();
             if (clients.size() != 1) {
                 throw new IllegalArgumentException(here.path() + " has credentials for " + clients.size()

@@ -26,7 +26,7 @@ final class ConsoleCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Credentials credentials = Credentials.load(connection.credentials());
         Identity operator = credentials.identity();
-        if (!operator.may(Identity.Role.READ)) {
+        if (!operator.isClient()) {
             throw new IllegalArgumentException(
                     operator.name() + " is a server or a host; give a client's --credentials");
         }

@@ -26,6 +26,7 @@ import dev.hopmail.cli.cluster.CredentialsCommand;
 import dev.hopmail.cli.cluster.DevicesCommand;
 import dev.hopmail.cli.cluster.DrainCommand;
 import dev.hopmail.cli.cluster.FoundCommand;
+import dev.hopmail.cli.cluster.GrantCommand;
 import dev.hopmail.cli.cluster.HoldCommand;
 import dev.hopmail.cli.cluster.HostCommand;
 import dev.hopmail.cli.cluster.HostsCommand;
@@ -109,6 +110,7 @@ public final class Main {
             DevicesCommand.class,
             UpgradeCommand.class,
             CredentialsCommand.class,
+            GrantCommand.class,
             AllowCommand.class,
             TokenCommand.class,
             JoinCommand.class,

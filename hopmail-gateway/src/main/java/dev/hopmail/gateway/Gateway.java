@@ -1,6 +1,7 @@
 package dev.hopmail.gateway;
 
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.node.Right;
 import dev.hopmail.core.supervisor.Watchdog;
 import dev.hopmail.gateway.access.CertificateDoor;
 import dev.hopmail.gateway.api.Api;
@@ -44,7 +45,8 @@ public final class Gateway implements AutoCloseable {
             Network network, String address, List<String> seeds, Supplier<Watchdog.@Nullable Verdict> verdicts) {
         this.verdicts = verdicts;
         String server = network.credentials().identity().name();
-        door = new CertificateDoor(network::isRevoked, caller -> Hopmail.client(network, seeds, CALL_TIMEOUT, caller));
+        door = new CertificateDoor(
+                network::isRevoked, network::policy, caller -> Hopmail.client(network, seeds, CALL_TIMEOUT, caller));
         watcher = Hopmail.client(network, seeds, WATCH_TIMEOUT, null);
         members = new Fresh<>(
                 MEMBERS_LIFE, System::nanoTime, () -> OwnMembers.ask(watcher, server, network.credentials()));
@@ -86,7 +88,10 @@ public final class Gateway implements AutoCloseable {
                 routes, "/healthz", context -> Json.respond(context, 200, Map.of("status", liveness(verdicts.get()))));
         Handlers.get(routes, "/readyz", this::readiness);
         Handlers.get(routes, "/metrics", context -> {
-            door.identify(context);
+            HttpProblem denial = door.denial(door.identify(context), Right.STATUS);
+            if (denial != null) {
+                throw denial;
+            }
             context.contentType(Metrics.CONTENT_TYPE).result(metrics.scrape());
         });
     }

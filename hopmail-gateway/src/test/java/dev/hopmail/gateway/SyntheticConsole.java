@@ -14,7 +14,7 @@ public final class SyntheticConsole {
         long start = System.nanoTime();
         StatusFeed status = new StatusFeed(() -> fleet.at((System.nanoTime() - start) / 1e9));
         try (LocalConsole console =
-                new LocalConsole(null, new Identity(Identity.Role.READ, "viewer"), "synthetic", 0, status)) {
+                new LocalConsole(null, new Identity(Identity.Role.ADMIN, "viewer"), "synthetic", 0, status)) {
             console.offerLinks(System.in, System.out::println);
         }
     }

@@ -22,6 +22,14 @@ abstract class HistoryCommand<T> extends ClientCommand {
 
     abstract Table table(List<T> entries);
 
+    final boolean hasSubject() {
+        return subject != null;
+    }
+
+    final int limit() {
+        return limit.value();
+    }
+
     @Override
     protected void prepare() {
         limit.check();

@@ -37,6 +37,7 @@ public final class CredentialsCommand {
 
     /** What a client may do. Each includes those before it. */
     enum ClientRole {
+        GRANTED,
         READ,
         SEND,
         ADMIN
@@ -47,7 +48,11 @@ public final class CredentialsCommand {
         @Parameters(paramLabel = "NAME", description = "The client's name, under which it also sends.")
         private String name = "";
 
-        @Option(names = "--role", required = true, paramLabel = "ROLE", description = "read, send or admin.")
+        @Option(
+                names = "--role",
+                required = true,
+                paramLabel = "ROLE",
+                description = "read, send or admin; or granted, for only what \"hopmail grant\" gives it.")
         private ClientRole role = ClientRole.READ;
 
         @Mixin
@@ -106,9 +111,8 @@ public final class CredentialsCommand {
             List<Identity> identities = (names.isEmpty() ? here.credentialNames() : names)
                     .stream()
                             .map(here::identity)
-                            .filter(identity -> !names.isEmpty()
-                                    || identity.may(Identity.Role.READ)
-                                    || current.contains(identity.name()))
+                            .filter(identity ->
+                                    !names.isEmpty() || identity.isClient() || current.contains(identity.name()))
                             .toList();
             if (!apiNames.isEmpty()) {
                 here.authority()

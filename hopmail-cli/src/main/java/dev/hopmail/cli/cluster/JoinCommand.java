@@ -3,7 +3,6 @@ package dev.hopmail.cli.cluster;
 import dev.hopmail.cli.FolderOption;
 import dev.hopmail.cli.Output;
 import dev.hopmail.core.cluster.Names;
-import dev.hopmail.core.node.Identity;
 import dev.hopmail.runtime.cluster.ClusterFolder;
 import dev.hopmail.runtime.operate.JoinToken;
 import java.io.IOException;
@@ -42,7 +41,7 @@ public final class JoinCommand implements Callable<Integer> {
         List<String> names = List.copyOf(
                 JoinToken.parse(text).redeem(here, timeout).credentials().keySet());
         boolean runsSomething =
-                !names.stream().allMatch(name -> here.identity(name).may(Identity.Role.READ));
+                !names.stream().allMatch(name -> here.identity(name).isClient());
         output.print(
                 Map.of("names", names, "folder", here.path().toString()),
                 "Joined as " + Names.summary(names) + ". Next: hopmail " + (runsSomething ? "start" : "status")

@@ -1,10 +1,13 @@
 package dev.hopmail.core.call;
 
 import dev.hopmail.api.Payload;
+import dev.hopmail.core.broadcast.Coordinator;
+import dev.hopmail.core.broadcast.Courier;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.mail.Digests;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Right;
 import dev.hopmail.core.source.Declaration;
 import dev.hopmail.core.source.SourceLetter;
 import dev.hopmail.core.source.SourceMark;
@@ -17,12 +20,13 @@ public sealed interface AgentRequest extends Request {
     @Tag(20)
     record ToAgent(String agent, long seek, Op op) implements AgentRequest {
         @Override
-        public Identity.Role needs() {
-            return switch (op) {
-                case Look _, ReadFailure _, Match _ -> Identity.Role.READ;
-                case LaneOp _, Ingest _ -> Identity.Role.SEND;
-                case Command _ -> Identity.Role.ADMIN;
-            };
+        public Right right() {
+            return op.right();
+        }
+
+        @Override
+        public Need need() {
+            return op instanceof Match match ? match.query().need(agent) : new Need.Named(right(), agent);
         }
     }
 
@@ -35,13 +39,44 @@ public sealed interface AgentRequest extends Request {
             @Nullable Payload first,
             long token) implements AgentRequest {
         @Override
-        public Identity.Role needs() {
-            return Identity.Role.ADMIN;
+        public Right right() {
+            return Right.OPERATE;
+        }
+
+        @Override
+        public Need need() {
+            if (type.equals(Courier.TYPE) || type.equals(Coordinator.TYPE)) {
+                // It sends to whichever agents its first message names.
+                return Need.everywhere(right()).and(Need.everywhere(Right.SEND));
+            }
+            Need creation = Need.at(right(), agent, host);
+            return first == null ? creation : creation.and(Need.at(Right.SEND, agent, host));
         }
     }
 
     /** What is asked of the depot where the agent is resident. Operations are logged, so they are a disk format too. */
-    sealed interface Op {}
+    sealed interface Op {
+        /** As {@link Request#right}. */
+        default Right right() {
+            return switch (this) {
+                case Look _, ReadFailure _, Match _ -> Right.READ;
+                case LaneOp _, Ingest _ -> Right.SEND;
+                case Command _ -> Right.OPERATE;
+            };
+        }
+
+        /** For that agent, while it is on that host. */
+        default Need need(String agent, String host) {
+            Need here = Need.at(right(), agent, host);
+            return switch (this) {
+                // Its answer says nothing of an agent that the query does not match.
+                case Match match -> match.query().need(agent);
+                case Command order
+                when order.verb() == Verb.MOVE -> here.and(Need.at(right(), agent, order.argument()));
+                default -> here;
+            };
+        }
+    }
 
     /** What to read. */
     enum View {

@@ -3,7 +3,7 @@ package dev.hopmail.core.call;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.log.LogPosition;
-import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Right;
 
 /** What a backup asks of members. It reads all that the cluster holds, so only an admin may. */
 public sealed interface BackupRequest extends Request {
@@ -11,8 +11,8 @@ public sealed interface BackupRequest extends Request {
     int MOST_STEPS = 16;
 
     @Override
-    default Identity.Role needs() {
-        return Identity.Role.ADMIN;
+    default Right right() {
+        return Right.RECOVER;
     }
 
     /** Of a leader: commits an entry with at least that cut number. Answered with {@link BackupAnswer.Raised}. */

@@ -10,6 +10,7 @@ import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.core.node.Identity;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -146,7 +147,25 @@ public sealed interface ServerAnswer extends Answer {
     record Parcels(List<String> agents, long departures, List<Integer> targets) implements ServerAnswer {}
 
     @Tag(7)
-    record Audit(List<AuditEntry> entries) implements ServerAnswer {}
+    record Audit(List<AuditEntry> entries, @Since(8) long dropped) implements ServerAnswer {}
+
+    /** Of the {@code total} entries that a group has ever made, those after the first {@code before}. */
+    @Tag(160)
+    @Since(8)
+    record AuditRun(long before, List<AuditEntry> entries, long total) implements ServerAnswer {
+        /** It begins with the first that is kept, unless the one that was asked for is among them or comes next. */
+        public static AuditRun of(ServerRequest.ReadAudit read, long dropped, Collection<AuditEntry> kept) {
+            long total = dropped + kept.size();
+            long before = read.after() < dropped || read.after() > total ? dropped : read.after();
+            return new AuditRun(
+                    before,
+                    kept.stream()
+                            .skip(before - dropped)
+                            .limit(Math.max(0, read.limit()))
+                            .toList(),
+                    total);
+        }
+    }
 
     @Tag(8)
     record Events(List<Event> events) implements ServerAnswer {}

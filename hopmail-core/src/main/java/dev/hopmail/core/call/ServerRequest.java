@@ -6,7 +6,7 @@ import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.cluster.MapStamp;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
-import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Right;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,8 +15,26 @@ import org.jspecify.annotations.Nullable;
 /** Requests for a supervisor, a member or a group's leader. */
 public sealed interface ServerRequest extends Request {
     @Override
-    default Identity.Role needs() {
-        return Identity.Role.READ;
+    default Right right() {
+        return switch (this) {
+            case AskMembers ask -> ask.events() ? Right.READ : Right.STATUS;
+            case GetMap _, GetMapUpdate _, GetMapVersion _, GetStatus _ -> Right.STATUS;
+            case ListResidents _, ListParcels _, ReadPage _, GetAudit _, ReadAudit _, GetEvents _ -> Right.READ;
+            case RecordsWait _ -> Right.SEND;
+            case TrustDisk _, CommitRevocations _ -> Right.ADMINISTER;
+            case FindDistrict _, FindDepots _ -> Right.SERVE;
+        };
+    }
+
+    @Override
+    default Need need() {
+        return switch (this) {
+            case ListResidents list -> list.query().need(list.query().filter().prefix());
+            case RecordsWait word -> new Need.Named(right(), word.agent());
+            // A page's random number comes only with a read that was allowed.
+            case ListParcels _, ReadPage _ -> new Need.Anywhere(right());
+            default -> Request.super.need();
+        };
     }
 
     /** Of a supervisor. Answered with the map, or with {@code Done} if it has nothing newer than {@code have}. */
@@ -59,12 +77,7 @@ public sealed interface ServerRequest extends Request {
      * @param acceptLoss even if the member knows that it has lost part of its log
      */
     @Tag(4)
-    record TrustDisk(long boot, boolean acceptLoss) implements ServerRequest {
-        @Override
-        public Identity.Role needs() {
-            return Identity.Role.ADMIN;
-        }
-    }
+    record TrustDisk(long boot, boolean acceptLoss) implements ServerRequest {}
 
     /**
      * Asks for the first agents in name order after {@code after}.
@@ -87,6 +100,10 @@ public sealed interface ServerRequest extends Request {
             return new ListAgents(name, most, filter, phase, namesOnly);
         }
 
+        Need need(String names) {
+            return new Need.Over(Right.READ, names, filter.region(), filter.host());
+        }
+
         public boolean covers(String name) {
             return name.compareTo(after) > 0 && name.startsWith(filter.prefix());
         }
@@ -104,15 +121,15 @@ public sealed interface ServerRequest extends Request {
     @Tag(6)
     record GetAudit() implements ServerRequest {}
 
+    /** Of the same leaders: the entries after that many. Answered with {@link ServerAnswer.AuditRun}. */
+    @Tag(160)
+    @Since(8)
+    record ReadAudit(long after, int limit) implements ServerRequest {}
+
     /** Of a group's leader. Answered with {@code Done} once its log counts that many of the map's revocations. */
     @Tag(237)
     @Since(7)
-    record CommitRevocations(int count) implements ServerRequest {
-        @Override
-        public Identity.Role needs() {
-            return Identity.Role.ADMIN;
-        }
-    }
+    record CommitRevocations(int count) implements ServerRequest {}
 
     /**
      * Of any group's leader, which raises an alert: the caller's records for that agent have had no answer.
@@ -121,12 +138,7 @@ public sealed interface ServerRequest extends Request {
      */
     @Tag(238)
     @Since(8)
-    record RecordsWait(String source, String agent, long waitedMicros) implements ServerRequest {
-        @Override
-        public Identity.Role needs() {
-            return Identity.Role.SEND;
-        }
-    }
+    record RecordsWait(String source, String agent, long waitedMicros) implements ServerRequest {}
 
     /** Of any member: the events that it has recorded lately. */
     @Tag(7)

@@ -164,7 +164,7 @@ final class Attempt {
     }
 
     boolean onlyReads() {
-        return request.needs() == Identity.Role.READ || op() instanceof AgentRequest.AwaitReply;
+        return request.right().leastRole() == Identity.Role.READ || op() instanceof AgentRequest.AwaitReply;
     }
 
     /** Whether it has ever left in a form that can take effect. */
@@ -195,7 +195,7 @@ final class Attempt {
             case null, default ->
                 request instanceof AgentRequest.Create
                         ? problem == Problem.OVERLOADED || problem == Problem.DENIED
-                        : problem == Problem.DENIED && request.needs() == Identity.Role.ADMIN;
+                        : problem == Problem.DENIED && request.right().leastRole() == Identity.Role.ADMIN;
         };
     }
 

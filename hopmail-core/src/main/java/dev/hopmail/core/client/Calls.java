@@ -193,8 +193,20 @@ final class Calls {
             refreshedAt = now;
             // Another each time, since a server that has been removed or cut off still answers with its old map.
             lines.nextSteward();
-            var _ = topology().whenComplete((_, _) -> refreshing = false);
+            var _ = topology().whenComplete((_, thrown) -> {
+                refreshing = false;
+                if (thrown != null && lines.topology() == null && cause(thrown).problem() == Problem.DENIED) {
+                    refuseUnsent(cause(thrown));
+                }
+            });
         }
+    }
+
+    /** They wait for a map that this caller may not have, and would otherwise report that no server answers. */
+    private void refuseUnsent(HopmailException refusal) {
+        List.copyOf(pending.values()).stream()
+                .filter(call -> call.seeksLeader() && !call.sent())
+                .forEach(call -> fail(call, refusal.problem(), String.valueOf(refusal.getMessage())));
     }
 
     private void transmit(Attempt call, long now) {

@@ -27,6 +27,7 @@ import dev.hopmail.core.call.AgentAnswer;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.AuditEntry;
+import dev.hopmail.core.call.AuditPage;
 import dev.hopmail.core.call.Event;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
@@ -367,14 +368,27 @@ public final class ClientNode implements Node, Client {
 
     /** Operators' latest actions, oldest first. */
     public CompletableFuture<List<AuditEntry>> audit() {
+        return auditTrail().thenApply(ServerAnswer.Audit::entries);
+    }
+
+    /** The same, with the number of older ones that are no longer kept. */
+    public CompletableFuture<ServerAnswer.Audit> auditTrail() {
         return confirmedTopology()
                 .thenCompose(topology ->
                         gather(Stream.concat(Stream.of(ClusterMap.ROSTER), topology.usedDepots().stream())
                                 .map(group -> call(group, new ServerRequest.GetAudit())
-                                        .thenApply(answer -> ((ServerAnswer.Audit) answer).entries()))))
-                .thenApply(all -> all.stream()
-                        .sorted(Comparator.comparingLong(AuditEntry::micros))
-                        .toList());
+                                        .thenApply(answer -> List.of((ServerAnswer.Audit) answer)))))
+                .thenApply(parts -> new ServerAnswer.Audit(
+                        parts.stream()
+                                .flatMap(part -> part.entries().stream())
+                                .sorted(Comparator.comparingLong(AuditEntry::micros))
+                                .toList(),
+                        parts.stream().mapToLong(ServerAnswer.Audit::dropped).sum()));
+    }
+
+    /** The audit entries after that cursor, and any gaps. The first cursor is {@link FeedPage#START}. */
+    public CompletableFuture<AuditPage> auditFeed(String cursor, int limit) {
+        return submit(() -> AuditFeed.read(this, cursor, limit));
     }
 
     /** The events that members remember, oldest first. The last is {@link Event#INCOMPLETE} if some may be missing. */

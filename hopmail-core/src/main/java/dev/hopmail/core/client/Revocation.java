@@ -38,10 +38,18 @@ public final class Revocation {
 
     /** Follows the order that removes a grant. A repeat is told that there is no such grant, which must be as true. */
     public static CompletableFuture<Answer> ofGrant(ClientNode client, CompletableFuture<Answer> order) {
-        Revocation revocation =
-                new Revocation(client, "the grant's removal", group -> group.kind() == ClusterMap.Kind.HOME);
+        return new Revocation(client, "the grant's removal", group -> group.kind() == ClusterMap.Kind.HOME)
+                .follow(order);
+    }
+
+    /** The same for an order that changes the policy, which every group goes by. */
+    public static CompletableFuture<Answer> ofPolicy(ClientNode client, CompletableFuture<Answer> order) {
+        return new Revocation(client, "the change", _ -> true).follow(order);
+    }
+
+    private CompletableFuture<Answer> follow(CompletableFuture<Answer> order) {
         return order.handle((_, thrown) -> thrown == null || Calls.cause(thrown).problem() == Problem.CONFLICT)
-                .thenCompose(gone -> gone ? revocation.confirm().thenCompose(_ -> order) : order);
+                .thenCompose(gone -> gone ? confirm().thenCompose(_ -> order) : order);
     }
 
     private CompletableFuture<Void> confirm() {

@@ -38,7 +38,7 @@ final class RollCall<A> {
     private final CompletableFuture<List<A>> result = new CompletableFuture<>();
     private int expected;
     private int ended;
-    /** Why a server that runs gives no account. Without it, servers that wait for a restore would all pass for down. */
+    /** Why a server that runs gives no account. Without it, servers that wait for a restore, or refuse the caller, would all pass for down. */
     private @Nullable HopmailException standstill;
 
     private RollCall(Env env, Calls calls, ServerRequest request, Class<A> type) {
@@ -91,7 +91,7 @@ final class RollCall<A> {
         var _ = calls.start(call).whenComplete((answer, failure) -> {
             if (group == Link.SUPERVISOR
                     && failure instanceof HopmailException refusal
-                    && refusal.problem() == Problem.CONFLICT) {
+                    && (refusal.problem() == Problem.CONFLICT || refusal.problem() == Problem.DENIED)) {
                 standstill = refusal;
             }
             then.accept(answer);

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param replaceAfterSeconds how long a server stays down before a spare replaces it; 0 for never
  * @param era the {@link Era}'s number. 0 in data of an earlier release, until its roster has taken one.
  * @param restores those that led to this era, the oldest first
+ * @param policy null until the first grant. {@link #rules} is never null
  * @param canary null unless a share of the agents is trying another bundle
  */
 public record ClusterMap(
@@ -43,7 +44,8 @@ public record ClusterMap(
         @Since(5) List<Restore> restores,
         @Since(5) Quorums quorums,
         @Since(5) List<CreationGrant> grants,
-        @Since(Canary.LEVEL) @Nullable Canary canary) {
+        @Since(Canary.LEVEL) @Nullable Canary canary,
+        @Since(8) @Nullable Policy policy) {
     public static final int ROSTER = 0;
     public static final int DEFAULT_REPLACE_AFTER_SECONDS = 600;
     // An entry of the revoked that bars nobody, since a drill works at the level of whatever backup it is given.
@@ -76,6 +78,7 @@ public record ClusterMap(
                 List.of(),
                 Quorums.AS_PLACED,
                 List.of(),
+                null,
                 null);
     }
 
@@ -106,7 +109,7 @@ public record ClusterMap(
         String kind = switch (identity.role()) {
             case SERVER -> "server:";
             case HOST -> "host:";
-            case READ, SEND, ADMIN -> "client:";
+            case READ, SEND, ADMIN, GRANTED -> "client:";
         };
         return kind + identity.name();
     }
@@ -181,6 +184,9 @@ public record ClusterMap(
         @Nullable
         Canary canary = canary();
 
+        @Nullable
+        Policy policy = policy();
+
         ClusterMap finish() {
             return new ClusterMap(
                     cluster,
@@ -197,7 +203,8 @@ public record ClusterMap(
                     restores,
                     quorums,
                     grants,
-                    canary);
+                    canary,
+                    policy);
         }
     }
 
@@ -225,6 +232,15 @@ public record ClusterMap(
     /** This map with other grants. */
     public ClusterMap granting(List<CreationGrant> granted) {
         return copy(draft -> draft.grants = granted);
+    }
+
+    public Policy rules() {
+        return policy == null ? Policy.NONE : policy;
+    }
+
+    /** This map with that policy, unless its own is newer. */
+    public ClusterMap withNewer(Policy other) {
+        return other.version() > rules().version() ? copy(draft -> draft.policy = other) : this;
     }
 
     /** How many members each group has, or will have once a change of size has ended. */

@@ -135,7 +135,7 @@ public final class Topology {
     /** The heap that it takes with its map, and with the edits that a {@link MapHistory} keeps. */
     public long footprint() {
         if (footprint == 0) {
-            long all = index.footprint + hosts.footprint();
+            long all = index.footprint + hosts.footprint() + map.rules().footprint();
             for (CreationGrant grant : map.grants()) {
                 all += Footprint.ITEM
                         + Footprint.ofTexts(grant.sender(), grant.type(), grant.prefix() + grant.source());

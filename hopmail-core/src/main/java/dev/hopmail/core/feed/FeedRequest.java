@@ -1,16 +1,33 @@
 package dev.hopmail.core.feed;
 
+import dev.hopmail.core.call.Need;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.codec.Slice;
 import dev.hopmail.core.codec.Tag;
-import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Right;
 import org.jspecify.annotations.Nullable;
 
 /** What a reader of feeds asks of a home's leader. */
 public sealed interface FeedRequest extends Request {
     @Override
-    default Identity.Role needs() {
-        return Identity.Role.READ;
+    default Right right() {
+        return switch (this) {
+            case Describe _ -> Right.STATUS;
+            case Read _ -> Right.READ;
+            case Keep _ -> Right.ADMINISTER;
+        };
+    }
+
+    @Override
+    default Need need() {
+        return this instanceof Read read
+                ? Need.at(
+                        right(),
+                        read.filter().agent().isEmpty()
+                                ? read.filter().prefix()
+                                : read.filter().agent(),
+                        "")
+                : Request.super.need();
     }
 
     /** An empty part matches anything. */
@@ -46,11 +63,6 @@ public sealed interface FeedRequest extends Request {
     record Keep(Feed feed, long bytes, long resizes) implements FeedRequest {
         private static final long LEAST_BYTES = 1 << 10;
         private static final long MOST_BYTES = 1 << 30;
-
-        @Override
-        public Identity.Role needs() {
-            return Identity.Role.ADMIN;
-        }
 
         /** Null if it is within the limits. */
         public @Nullable String refusal() {

@@ -1,6 +1,7 @@
 package dev.hopmail.core.group;
 
 import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.Access;
 import dev.hopmail.core.call.AgentRequest;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.BackupRequest;
@@ -36,6 +37,7 @@ import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.MemoryBudget;
 import dev.hopmail.core.node.Node;
 import dev.hopmail.core.node.Observer;
+import dev.hopmail.core.node.Right;
 import dev.hopmail.core.node.Tuning;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -277,6 +279,9 @@ public final class Member<R> implements Node, GroupContext<R> {
 
     private void dispatch(Link link, Frame frame) {
         Identity.Role role = link.peer().role();
+        if (link.peer().isClient() && !(frame instanceof CallFrame.Call)) {
+            return;
+        }
         if (frame instanceof Testimony testimony && strangers.turnsAway(link, testimony)) {
             return;
         }
@@ -379,17 +384,15 @@ public final class Member<R> implements Node, GroupContext<R> {
         Identity peer = link.peer();
         Identity caller = peer.role() == Identity.Role.SERVER && call.onBehalfOf() != null ? call.onBehalfOf() : peer;
         Request request = call.request();
+        Answer denial = isDeviceEvent(caller, request) ? null : Access.refusal(caller, request, topology);
         if (topology.bars(caller)) {
             // A gateway that was away may not know yet.
             link.send(CallFrame.Return.of(call.id(), ServerAnswer.Refused.revoked(caller)));
-        } else if (caller.role() != Identity.Role.SERVER
-                && !caller.may(request.needs())
-                && !isDeviceEvent(caller, request)) {
-            link.send(CallFrame.Return.of(
-                    call.id(), new ServerAnswer.Refused(Problem.DENIED, caller.lacks(request.needs()))));
+        } else if (denial != null) {
+            link.send(mayLackGrant(caller, request) ? notLeader(call.id()) : CallFrame.Return.of(call.id(), denial));
         } else if (request instanceof AgentRequest
-                && request.needs() != Identity.Role.READ
-                && caller.may(Identity.Role.READ)
+                && request.right() != Right.READ
+                && caller.isClient()
                 && topology.host(caller.name()) != null) {
             // The roster does not know clients' names, and an agent could not tell this one's mail from that host's
             // events.
@@ -418,8 +421,25 @@ public final class Member<R> implements Node, GroupContext<R> {
         } else if (!log.halted().isEmpty()) {
             link.send(CallFrame.Return.of(call.id(), Objects.requireNonNull(haltRefusal())));
         } else {
-            link.send(new CallFrame.NotLeader(call.id(), Objects.requireNonNullElse(log.leader(), ""), log.term()));
+            link.send(notLeader(call.id()));
         }
+    }
+
+    private CallFrame.NotLeader notLeader(long id) {
+        return new CallFrame.NotLeader(id, leading ? "" : Objects.requireNonNullElse(log.leader(), ""), log.term());
+    }
+
+    /** Only a leader whose map is as new as its log can be sure that there is no grant. Otherwise the caller goes on asking. */
+    private boolean mayLackGrant(Identity caller, Request request) {
+        boolean granting =
+                caller.role() == Identity.Role.GRANTED || topology.map().policy() != null;
+        boolean forAnyMember = request instanceof ServerRequest.GetStatus
+                || request instanceof ServerRequest.GetEvents
+                || request instanceof ServerRequest.TrustDisk;
+        return caller.isClient()
+                && request.right().grantable()
+                && !forAnyMember
+                && (leading ? mapLacksRevocation() : granting && log.halted().isEmpty());
     }
 
     private static boolean isDeviceEvent(Identity caller, Request request) {

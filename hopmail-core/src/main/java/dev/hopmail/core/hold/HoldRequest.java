@@ -4,11 +4,12 @@ import dev.hopmail.api.Limits;
 import dev.hopmail.api.Payload;
 import dev.hopmail.client.Hold;
 import dev.hopmail.client.HoldScope;
+import dev.hopmail.core.call.Need;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.mail.Digests;
-import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Right;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -18,13 +19,24 @@ import java.util.stream.Stream;
 
 /** What clients ask about holds. Each is safe to repeat, and is answered with {@link HoldAnswer.Standing}. */
 public sealed interface HoldRequest extends Request {
-    /** The one place that says who may place, release and list holds. */
     @Override
-    default Identity.Role needs() {
+    default Right right() {
         return switch (this) {
-            case Place _, Release _, Recall _ -> Identity.Role.ADMIN;
-            case Read _ -> Identity.Role.READ;
+            case Read _ -> Right.STATUS;
+            case Place _, Release _ -> Right.HOLD;
+            case Recall _ -> Right.RECOVER;
         };
+    }
+
+    /** Only the roster knows what a release would free, and asks again. */
+    @Override
+    default Need need() {
+        return this instanceof Place place ? needFor(place.scope()) : new Need.Anywhere(right());
+    }
+
+    /** To place or release a hold with that scope. */
+    static Need needFor(HoldScope scope) {
+        return new Need.Over(Right.HOLD, "", scope.region(), scope.host());
     }
 
     /**

@@ -178,7 +178,11 @@ final class HomeLeader {
     }
 
     private void createFor(Envelope envelope, Ticket ticket, AgentRequest.Ingest ingest) {
-        if (ingest.after() > SourceMark.NONE) {
+        // The new agent could be placed in any region.
+        Answer denial = ticket.denial(ingest, envelope.to(), "", context.topology());
+        if (denial != null) {
+            ifStillUnborn(envelope, () -> desk.answer(ticket, denial, Place.UNKNOWN));
+        } else if (ingest.after() > SourceMark.NONE) {
             // A new agent would not save these, and so would begin with other mail.
             ifStillUnborn(
                     envelope,

@@ -23,6 +23,8 @@ public enum Feature {
     /** Servers dial each other afresh, and tell each other of stuck members. */
     HEALTH_CHECKS(8),
 
+    /** The map has grants of rights, and the audit trail counts what it drops. */
+    RIGHTS(8),
     /** Operators and unknown outcomes hold devices against every agent. */
     HOLDS(8),
 

@@ -1,16 +1,32 @@
 package dev.hopmail.core.node;
 
 import dev.hopmail.api.Limits;
+import dev.hopmail.core.codec.Since;
+import java.util.List;
 
-/** Who a peer has proved to be. */
-public record Identity(Role role, String name) {
-    /** A client's role includes those before it. */
+/**
+ * Who a peer has proved to be.
+ *
+ * @param groups those that the company's provider names for a person
+ */
+public record Identity(Role role, String name, @Since(8) List<String> groups) {
+    /** What the name of a person who has signed on begins with. */
+    public static final String PERSON = "user:";
+
+    public Identity(Role role, String name) {
+        this(role, name, List.of());
+    }
+
+    /** From READ to ADMIN, a role includes those before it. */
     public enum Role {
         SERVER,
         HOST,
         READ,
         SEND,
-        ADMIN;
+        ADMIN,
+        /** A client that may do only what grants allow. */
+        @Since(8)
+        GRANTED;
 
         // For the names and numbers around a payload.
         private static final int SLACK_BYTES = 64 << 10;
@@ -26,14 +42,32 @@ public record Identity(Role role, String name) {
                 case SERVER -> Frame.MAX_BYTES;
                 case HOST -> Limits.TURN_BYTES + SLACK_BYTES;
                 // A reader too, so that one that tries to send is told why it may not.
-                case READ, SEND, ADMIN -> Limits.MESSAGE_BYTES + SLACK_BYTES;
+                case READ, SEND, ADMIN, GRANTED -> Limits.MESSAGE_BYTES + SLACK_BYTES;
             };
         }
     }
 
     /** Whether this is a client with at least that role. */
     public boolean may(Role needed) {
-        return role.compareTo(Role.READ) >= 0 && role.compareTo(needed) >= 0;
+        return isClient() && role != Role.GRANTED && role.compareTo(needed) >= 0;
+    }
+
+    public boolean isClient() {
+        return role != Role.SERVER && role != Role.HOST;
+    }
+
+    public boolean isPerson() {
+        return role == Role.GRANTED && name.startsWith(PERSON);
+    }
+
+    /** Whether its role has that right, with no need of a grant. */
+    public boolean has(Right right) {
+        Role least = right.leastRole();
+        return role == Role.SERVER || (least != Role.HOST && may(least));
+    }
+
+    public Identity inGroups(List<String> others) {
+        return new Identity(role, name, others);
     }
 
     /** Why it is refused something that needs that role. */

@@ -133,7 +133,7 @@ public final class Levels {
 
     /** A client may be one level behind, since all that it is sent can do without what is newer. */
     private int neededBy(Identity peer) {
-        return Math.max(Codec.FIRST_LEVEL, peer.may(Identity.Role.READ) ? current() - 1 : current());
+        return Math.max(Codec.FIRST_LEVEL, peer.isClient() ? current() - 1 : current());
     }
 
     /** Why the cluster has {@link #outgrown} it. */
@@ -154,7 +154,7 @@ public final class Levels {
     }
 
     private synchronized void noteRefusal(Identity peer, Release theirs) {
-        if (!peer.may(Identity.Role.READ) && refused.size() < MOST_REFUSED) {
+        if (!peer.isClient() && refused.size() < MOST_REFUSED) {
             refused.put(peer, theirs);
         }
     }

@@ -9,6 +9,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.cluster.Fence;
 import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.cluster.Policy;
 import dev.hopmail.core.cluster.Reseating;
 import dev.hopmail.core.cluster.Restore;
 import dev.hopmail.core.cluster.Topology;
@@ -127,6 +128,10 @@ public final class Plan {
             return Reseating.of(
                     restored.reseated(contents.servers(), contents.groups(), hosts, entries)
                             .granting(lastingGrants(contents))
+                            .withNewer(
+                                    Feature.RIGHTS.existsAt(level())
+                                            ? site.map().rules()
+                                            : Policy.NONE)
                             .numbered(version),
                     wanted,
                     running);

@@ -2,8 +2,10 @@ package dev.hopmail.core.roster;
 
 import dev.hopmail.api.HostFilter;
 import dev.hopmail.api.Limits;
+import dev.hopmail.client.Hold;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.Access;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.BackupRequest;
 import dev.hopmail.core.call.CallFrame;
@@ -194,10 +196,10 @@ public final class Roster implements Service<RosterRecord> {
         Consumer<Answer> reply = answer -> link.send(CallFrame.Return.of(id, answer));
         Task task = new Task(
                 caller.name(),
-                // Its turn may come just after its caller's revocation, which no server's map shows yet.
-                decision -> state.founded() && state.topology().revokes(caller)
-                        ? constant(ServerAnswer.Refused.revoked(caller))
-                        : decide(decision, request),
+                decision -> {
+                    Answer denial = denial(caller, request);
+                    return denial != null ? constant(denial) : decide(decision, request);
+                },
                 reply,
                 request instanceof SupervisorRequest.FetchPiece);
         Request change = request instanceof RosterRequest.Order order ? order.change() : request;
@@ -214,6 +216,20 @@ public final class Roster implements Service<RosterRecord> {
         } else {
             enqueue(task);
         }
+    }
+
+    /** A request's turn may come just after its caller has lost its rights, which no server's map shows yet. */
+    private @Nullable Answer denial(Identity caller, Request request) {
+        if (!state.founded()) {
+            return null;
+        } else if (state.topology().revokes(caller)) {
+            return ServerAnswer.Refused.revoked(caller);
+        }
+        Hold freed = request instanceof HoldRequest.Release release
+                ? state.holds.book.active().get(release.id())
+                : null;
+        return Access.refusal(
+                caller, freed == null ? request.need() : HoldRequest.needFor(freed.scope()), state.topology());
     }
 
     /** Placing a group needs to know who is up, and after a start or an election a server takes a moment to be heard. */
@@ -302,6 +318,7 @@ public final class Roster implements Service<RosterRecord> {
             case RosterRequest.AssignDevices assign -> new DeviceChanges(decision).assign(assign);
             case RosterRequest.UnassignDevices unassign -> new DeviceChanges(decision).unassign(unassign.devices());
             case RosterRequest.Allow allow -> new AccessChanges(decision).allow(allow.grant(), allow.allowed());
+            case RosterRequest.GrantRights order -> new PolicyChanges(decision).grant(order);
             case RosterRequest.PutToken token -> new AccessChanges(decision).put(token, context.headroom());
             case RosterRequest.Unlock unlock -> LockDesk.unlock(decision, unlock);
             case RosterRequest.Finalize order -> upgrades.finalise(decision, order, watchers.up());
@@ -343,7 +360,8 @@ public final class Roster implements Service<RosterRecord> {
             case RosterRequest.ReadMap _ -> () -> new ServerAnswer.CurrentMap(state.map());
             case RosterRequest.ReadMapUpdate get ->
                 () -> new ServerAnswer.MapNews(state.maps().since(get.have()));
-            case ServerRequest.GetAudit _ -> () -> new ServerAnswer.Audit(state.audit.entries());
+            case ServerRequest.GetAudit _ -> () -> state.audit.latest();
+            case ServerRequest.ReadAudit read -> () -> state.audit.read(read);
             case SupervisorRequest.FetchPiece fetch -> constant(BundleChanges.fetch(state.shelf, fetch));
 
             default ->

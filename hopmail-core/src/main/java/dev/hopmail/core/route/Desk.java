@@ -50,6 +50,10 @@ public final class Desk {
         }
         Ticket ticket = ticket(link, id, caller);
         AgentRequest.Op op = request.op();
+        if (caller.isClient() && !caller.has(op.right())) {
+            Identity granted = context.topology().map().rules().essence(caller);
+            ticket = new Ticket(ticket.group(), ticket.session(), id, caller.name(), granted);
+        }
         if (op instanceof AgentRequest.Ingest ingest) {
             op = ingest.by(caller);
             context.sourceWaits().asked(ticket.session(), id, new SourceWaits.Line(ingest.source(), request.agent()));

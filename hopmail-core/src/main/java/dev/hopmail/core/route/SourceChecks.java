@@ -36,7 +36,7 @@ public final class SourceChecks {
                     Problem.OVERLOADED, caller.name() + " has not heard of the cluster's level yet");
         }
         // Agents keep a removed host's positions, so this client's records could pass for duplicates.
-        if (caller.may(Identity.Role.READ) && topology.removedHost(caller.name())) {
+        if (caller.isClient() && topology.removedHost(caller.name())) {
             return new ServerAnswer.Refused(
                     Problem.DENIED,
                     caller.name()

@@ -1,6 +1,7 @@
 package dev.hopmail.core.supervisor;
 
 import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.Access;
 import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerAnswer;
@@ -281,6 +282,11 @@ public final class ServerSupervisor implements Node {
             link.close();
             return;
         }
+        Answer denial = caller.isClient() ? Access.refusal(caller, call.request(), topology) : null;
+        if (denial != null) {
+            reply.accept(denial);
+            return;
+        }
         boolean isHost = caller.role() == Identity.Role.HOST;
         ClusterMap.Host host = isHost ? topology.host(caller.name()) : null;
         switch (call.request()) {
@@ -300,7 +306,7 @@ public final class ServerSupervisor implements Node {
             case ServerRequest.FindDistrict _ when isHost -> reply.accept(districtOf(caller.name()));
             case ServerRequest.FindDepots find when isHost -> reply.accept(depots(find.depots(), host != null));
             case SupervisorRequest.FetchPiece fetch
-            when host != null || caller.may(Identity.Role.ADMIN) ->
+            when host != null || caller.isClient() ->
                 relays.fetch(caller, fetch, piece -> {
                     // Thousands of one caller's may have waited for the same piece.
                     if (!link.swamped()) {
@@ -328,7 +334,7 @@ public final class ServerSupervisor implements Node {
             case StagingRequest step
             when link.peer().role() == Identity.Role.ADMIN -> staging.call(step, topology.map(), reply);
             case SupervisorRequest.GetBoot _ when !isHost -> reply.accept(new RosterAnswer.Boot(boot));
-            case SupervisorRequest.Restart asked when caller.may(Identity.Role.ADMIN) -> reply.accept(restart(asked));
+            case SupervisorRequest.Restart asked when caller.isClient() -> reply.accept(restart(asked));
             case ServerRequest.TrustDisk word
             when link.peer().role() == Identity.Role.ADMIN -> reply.accept(found(word));
             default ->

@@ -2,7 +2,9 @@ package dev.hopmail.gateway.access;
 
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.Policy;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Right;
 import dev.hopmail.gateway.http.HttpProblem;
 import dev.hopmail.runtime.tls.Credentials;
 import io.javalin.http.Context;
@@ -11,6 +13,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Admits the holders of the cluster's client certificates. TLS has already checked who signed them. */
 public final class CertificateDoor implements Door, AutoCloseable {
@@ -22,11 +25,14 @@ public final class CertificateDoor implements Door, AutoCloseable {
     private record Used(ClientNode client, long nanos) {}
 
     private final Predicate<Identity> revoked;
+    private final Supplier<Policy> policy;
     private final Function<Identity, ClientNode> connect;
     /** Least recently used first. */
     private final LinkedHashMap<Identity, Used> clients = new LinkedHashMap<>();
 
-    public CertificateDoor(Predicate<Identity> revoked, Function<Identity, ClientNode> connect) {
+    public CertificateDoor(
+            Predicate<Identity> revoked, Supplier<Policy> policy, Function<Identity, ClientNode> connect) {
+        this.policy = policy;
         this.revoked = revoked;
         this.connect = connect;
     }
@@ -44,16 +50,21 @@ public final class CertificateDoor implements Door, AutoCloseable {
             throw unauthenticated("The certificate of " + caller.name()
                     + " has been revoked or has expired, or since a restore it waits for: hopmail credentials admit");
         }
-        if (!caller.may(Identity.Role.READ)) {
+        if (!caller.isClient()) {
             throw HttpProblem.of(Problem.DENIED, caller.name() + " is a server or a host; use a client's certificate");
         }
         return caller;
     }
 
+    @Override
+    public Policy policy() {
+        return policy.get();
+    }
+
+    /** Whether the caller may see the cluster's status. */
     public boolean admits(Context context) {
         try {
-            identify(context);
-            return true;
+            return denial(identify(context), Right.STATUS) == null;
         } catch (HttpProblem refused) {
             return false;
         }

@@ -1,8 +1,14 @@
 package dev.hopmail.gateway.access;
 
+import dev.hopmail.core.call.Access;
+import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.Policy;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Right;
+import dev.hopmail.gateway.http.HttpProblem;
 import io.javalin.http.Context;
+import org.jspecify.annotations.Nullable;
 
 /** A way in. */
 public interface Door {
@@ -11,4 +17,13 @@ public interface Door {
 
     /** A client that acts as this caller, so that the cluster decides what is allowed and audits the right name. */
     ClientNode clientFor(Identity caller);
+
+    /** The newest that it can get. */
+    Policy policy();
+
+    /** Null if the caller has that right anywhere. */
+    default @Nullable HttpProblem denial(Identity caller, Right right) {
+        ServerAnswer.Refused refusal = caller.has(right) ? null : Access.refusalAnywhere(caller, right, policy());
+        return refusal == null ? null : HttpProblem.of(refusal.problem(), refusal.detail());
+    }
 }

@@ -1,7 +1,9 @@
 package dev.hopmail.gateway.access;
 
+import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.Policy;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.gateway.http.HttpProblem;
 import io.javalin.http.Context;
@@ -12,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HexFormat;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,7 @@ public final class LinkDoor implements Door {
     private final String token = secret();
     private String code = "";
     private Instant codeExpiry = Instant.MIN;
+    private volatile Policy policy = Policy.NONE;
 
     public LinkDoor(Identity operator, ClientNode client, InstantSource clock) {
         this.operator = operator;
@@ -72,6 +76,22 @@ public final class LinkDoor implements Door {
     @Override
     public ClientNode clientFor(Identity caller) {
         return client;
+    }
+
+    @Override
+    public Policy policy() {
+        if (!operator.may(Identity.Role.ADMIN)) {
+            // A page must load while the cluster is out of reach. The cluster decides each request anyway.
+            policy = client.topology()
+                    .thenApply(topology -> topology.map().rules())
+                    .exceptionally(thrown ->
+                            thrown.getCause() instanceof HopmailException refusal && refusal.problem() == Problem.DENIED
+                                    ? Policy.NONE
+                                    : policy)
+                    .completeOnTimeout(policy, ClientNode.STATUS_QUIET.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+        }
+        return policy;
     }
 
     private static HttpProblem signedOut(String cause) {

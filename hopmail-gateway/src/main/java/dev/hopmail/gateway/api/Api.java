@@ -1,7 +1,7 @@
 package dev.hopmail.gateway.api;
 
-import dev.hopmail.client.Problem;
 import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Right;
 import dev.hopmail.gateway.access.Door;
 import dev.hopmail.gateway.http.Allowance;
 import dev.hopmail.gateway.http.Handlers;
@@ -38,6 +38,7 @@ public final class Api {
     public static List<Route> routes(StatusFeed status, String authority) {
         return Stream.of(
                         AgentRoutes.ALL,
+                        AuditRoutes.ALL,
                         BroadcastRoutes.ALL,
                         FailureRoutes.ALL,
                         FeedRoutes.ALL,
@@ -45,7 +46,8 @@ public final class Api {
                         LockRoutes.ALL,
                         MailRoutes.ALL,
                         SourceRoutes.ALL,
-                        ClusterRoutes.all(status, authority),
+                        ClusterRoutes.all(status),
+                        RightRoutes.all(authority),
                         BundleRoutes.ALL,
                         DeviceRoutes.ALL,
                         UpgradeRoutes.ALL)
@@ -54,18 +56,22 @@ public final class Api {
     }
 
     public void mount(RoutesConfig config) {
-        routes.forEach(route -> Handlers.add(config, route.method(), route.path(), context -> serve(route, context)));
+        for (Route route : routes) {
+            Right right = RouteRights.of(route).orElse(Right.RECOVER);
+            Handlers.add(config, route.method(), route.path(), context -> serve(route, right, context));
+        }
     }
 
-    private void serve(Route route, Context context) {
+    private void serve(Route route, Right right, Context context) {
         long start = System.nanoTime();
         try {
             Identity caller = door.identify(context);
             checkQuery(route, context);
             try (Allowance.Share share = allowance.admit(context, caller.name(), route.bodyBytes())) {
-                if (!caller.may(route.role())) {
+                HttpProblem denial = door.denial(caller, right);
+                if (denial != null) {
                     share.discardBody();
-                    throw HttpProblem.of(Problem.DENIED, caller.lacks(route.role()));
+                    throw denial;
                 }
                 if (ignoresTag(route, context)) {
                     share.discardBody();

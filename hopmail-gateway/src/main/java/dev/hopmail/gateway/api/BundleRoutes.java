@@ -2,7 +2,6 @@ package dev.hopmail.gateway.api;
 
 import dev.hopmail.client.CanaryPlan;
 import dev.hopmail.client.CanaryStatus;
-import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.roster.protocol.Bundle;
 import dev.hopmail.core.roster.protocol.RosterAnswer;
 import dev.hopmail.gateway.api.EntityTags.Subject;
@@ -79,16 +78,7 @@ final class BundleRoutes {
     }
 
     private static Route upload(String path, Consumer<Call> handler, String... query) {
-        return new Route(
-                        HandlerType.POST,
-                        path,
-                        List.of(query),
-                        Identity.Role.ADMIN,
-                        Bundle.MAX_BYTES,
-                        false,
-                        true,
-                        handler)
-                .needingTag();
+        return new Route(HandlerType.POST, path, List.of(query), Bundle.MAX_BYTES, false, true, handler).needingTag();
     }
 
     private static void list(Call call) {

@@ -2,7 +2,6 @@ package dev.hopmail.gateway.api;
 
 import dev.hopmail.api.Limits;
 import dev.hopmail.client.Problem;
-import dev.hopmail.core.call.AuditEntry;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.cluster.Topology;
@@ -18,19 +17,14 @@ import dev.hopmail.runtime.operate.DiskTrust;
 import dev.hopmail.runtime.operate.DrainProgress;
 import dev.hopmail.runtime.operate.Operator;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Status, the audit trail, drains and membership. */
+/** Status, events, drains and membership. */
 final class ClusterRoutes {
     private static final Map<String, Identity.Role> KINDS =
             Map.of("client", Identity.Role.READ, "host", Identity.Role.HOST, "server", Identity.Role.SERVER);
-
-    record Who(String name, Identity.Role role, String authority) {}
-
-    record Action(Instant time, String operator, String action, String subject, String detail) {}
 
     record EventView(Instant time, String server, String kind, String subject, String text) {}
 
@@ -43,12 +37,8 @@ final class ClusterRoutes {
 
     private ClusterRoutes() {}
 
-    static List<Route> all(StatusFeed status, String authority) {
+    static List<Route> all(StatusFeed status) {
         return List.of(
-                Route.get(
-                        "/v1/whoami",
-                        call -> call.answer(
-                                new Who(call.caller().name(), call.caller().role(), authority))),
                 Route.get("/v1/status", call -> status(call, status), "brief"),
                 Route.get(
                         "/v1/hosts",
@@ -60,7 +50,6 @@ final class ClusterRoutes {
                         "state",
                         "after",
                         "limit"),
-                Route.get("/v1/audit", ClusterRoutes::audit, "limit"),
                 Route.get("/v1/events", ClusterRoutes::events, "limit"),
                 Route.order("/v1/drain", call -> drain(call, true)),
                 Route.order("/v1/undrain", call -> drain(call, false)),
@@ -117,16 +106,6 @@ final class ClusterRoutes {
         body.require(body.has("regions") != regions.isEmpty(), "regions", "left out, or a list of at least one region");
         call.operator(near, regions).ask(new RosterRequest.SetNear(regions, near));
         call.context().status(202);
-    }
-
-    private static void audit(Call call) {
-        int limit = call.queryNumber("limit", 100, 10_000);
-        List<Action> entries = call.client().audit().join().stream()
-                .sorted(Comparator.comparingLong(AuditEntry::micros).reversed())
-                .limit(limit)
-                .map(e -> new Action(AgentView.time(e.micros()), e.operator(), e.action(), e.subject(), e.detail()))
-                .toList();
-        call.answer(Map.of("entries", entries));
     }
 
     private static void events(Call call) {

@@ -22,9 +22,8 @@ import java.util.stream.IntStream;
 /** Lanes and the mail in them. There is no way to send without a number, so every send can be retried. */
 final class MailRoutes {
     static final List<Route> ALL = List.of(
-            Route.post("/v1/lanes", MailRoutes::open).forSenders().takingTag(),
-            Route.delete("/v1/lanes/{lane}", call -> call.finish(call.client().closeLane(lane(call))))
-                    .forSenders(),
+            Route.post("/v1/lanes", MailRoutes::open).takingTag(),
+            Route.delete("/v1/lanes/{lane}", call -> call.finish(call.client().closeLane(lane(call)))),
             Route.send(HandlerType.PUT, "/v1/lanes/{lane}/messages/{number}", MailRoutes::send),
             Route.send(HandlerType.POST, "/v1/lanes/{lane}/messages", MailRoutes::sendBatch),
             Route.get("/v1/lanes/{lane}/messages/{number}/reply", MailRoutes::reply));

@@ -1,15 +1,13 @@
 package dev.hopmail.gateway.api;
 
-import dev.hopmail.core.node.Identity;
 import io.javalin.http.HandlerType;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * One operation of the API.
+ * One operation of the API. {@link RouteRights} has the right that it needs.
  *
  * @param query the query parameters that it takes; any other is refused
- * @param role what is asked of a caller before its body is read; the cluster may ask for more
  * @param sends whether each of its problems must say what became of the mail
  * @param takesTag whether it obeys {@code If-Match}; any other that is no GET refuses the header
  */
@@ -17,7 +15,6 @@ public record Route(
         HandlerType method,
         String path,
         List<String> query,
-        Identity.Role role,
         int bodyBytes,
         boolean sends,
         boolean takesTag,
@@ -25,24 +22,23 @@ public record Route(
     private static final int JSON_BYTES = 8 << 20;
 
     static Route get(String path, Consumer<Call> handler, String... query) {
-        return new Route(HandlerType.GET, path, List.of(query), Identity.Role.READ, 0, false, false, handler);
+        return new Route(HandlerType.GET, path, List.of(query), 0, false, false, handler);
     }
 
     static Route post(String path, Consumer<Call> handler, String... query) {
-        return new Route(
-                HandlerType.POST, path, List.of(query), Identity.Role.ADMIN, JSON_BYTES, false, false, handler);
+        return new Route(HandlerType.POST, path, List.of(query), JSON_BYTES, false, false, handler);
     }
 
     static Route put(String path, Consumer<Call> handler) {
-        return new Route(HandlerType.PUT, path, List.of(), Identity.Role.ADMIN, JSON_BYTES, false, false, handler);
+        return new Route(HandlerType.PUT, path, List.of(), JSON_BYTES, false, false, handler);
     }
 
     static Route delete(String path, Consumer<Call> handler, String... query) {
-        return new Route(HandlerType.DELETE, path, List.of(query), Identity.Role.ADMIN, 0, false, false, handler);
+        return new Route(HandlerType.DELETE, path, List.of(query), 0, false, false, handler);
     }
 
     static Route send(HandlerType method, String path, Consumer<Call> handler) {
-        return new Route(method, path, List.of(), Identity.Role.SEND, JSON_BYTES, true, false, handler);
+        return new Route(method, path, List.of(), JSON_BYTES, true, false, handler);
     }
 
     /** An order is refused without a tag, before its body is judged. */
@@ -51,7 +47,7 @@ public record Route(
     }
 
     Route needingTag() {
-        return new Route(method, path, query, role, bodyBytes, sends, true, call -> {
+        return new Route(method, path, query, bodyBytes, sends, true, call -> {
             call.requireTag();
             handler.accept(call);
         });
@@ -59,7 +55,7 @@ public record Route(
 
     /** Refuses a body with any field, which its caller would think obeyed. */
     private Route withoutFields() {
-        return new Route(method, path, query, role, bodyBytes, sends, takesTag, call -> {
+        return new Route(method, path, query, bodyBytes, sends, takesTag, call -> {
             call.requireNoFields();
             handler.accept(call);
         });
@@ -74,14 +70,10 @@ public record Route(
     Route withInBody(String parameter, Consumer<Call> other) {
         List<String> rest =
                 query.stream().filter(name -> !name.equals(parameter)).toList();
-        return new Route(HandlerType.POST, path, rest, role, JSON_BYTES, sends, takesTag, other);
-    }
-
-    Route forSenders() {
-        return new Route(method, path, query, Identity.Role.SEND, bodyBytes, sends, takesTag, handler);
+        return new Route(HandlerType.POST, path, rest, JSON_BYTES, sends, takesTag, other);
     }
 
     Route takingTag() {
-        return new Route(method, path, query, role, bodyBytes, sends, true, handler);
+        return new Route(method, path, query, bodyBytes, sends, true, handler);
     }
 }

@@ -3,6 +3,7 @@ package dev.hopmail.gateway.access;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hopmail.core.cluster.Policy;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.gateway.http.HttpProblem;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ class CertificateDoorTest {
     @Test
     void aFullGatewayRefusesNewCallersAndKeepsThoseThatItHas() {
         List<Identity> connected = new ArrayList<>();
-        CertificateDoor door = new CertificateDoor(_ -> false, caller -> {
+        CertificateDoor door = new CertificateDoor(_ -> false, () -> Policy.NONE, caller -> {
             connected.add(caller);
             return null;
         });

@@ -3,6 +3,7 @@ package dev.hopmail.gateway.api;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.Policy;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.gateway.access.Door;
 import dev.hopmail.gateway.http.HttpProblem;
@@ -14,6 +15,11 @@ class CallTest {
     @Test
     void anAnswerIsWithheldFromACallerWhoseCertificateEndedDuringTheWait() {
         Door shut = new Door() {
+            @Override
+            public Policy policy() {
+                return Policy.NONE;
+            }
+
             @Override
             public Identity identify(Context context) {
                 throw new HttpProblem(401, "unauthenticated", "it has expired");

@@ -48,6 +48,18 @@ class OpenApiTest {
     }
 
     @Test
+    void eachRouteHasARightAndTheDocumentNamesIt() {
+        for (Route route : Api.routes(new StatusFeed(() -> null), "")) {
+            JsonNode operation = document.get("paths")
+                    .path(route.path())
+                    .path(route.method().name().toLowerCase(Locale.ROOT));
+            assertThat(RouteRights.of(route).map(Json::word))
+                    .as("the right of %s %s, in RouteRights and as x-right", route.method(), route.path())
+                    .contains(operation.path("x-right").asString("none"));
+        }
+    }
+
+    @Test
     void namesEveryProblemOfTheCluster() {
         assertThat(document.at("/components/schemas/Problem/properties/code/enum")
                         .valueStream()

@@ -80,6 +80,7 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors, List<S
                 List.of(),
                 new Quorums(0, root.has("near") ? root.texts("near", Names::checkRegion) : List.of()),
                 List.of(),
+                null,
                 null);
         Map<String, String> connectors = root.settings("connectors");
         boolean drill = root.has("drill") && root.text("drill", ClusterFile::drill);

@@ -112,7 +112,7 @@ final class Reception implements TlsConnection.Owner {
 
     /** Clients do not know whether they have come to a drill, nor does a join token, which has no era. */
     private boolean belongs(Identity peer, Greeting.Hello hello, Greeting.Standing theirs) {
-        boolean visitor = peer.may(Identity.Role.READ)
+        boolean visitor = peer.isClient()
                 || (peer.role() != Identity.Role.SERVER && theirs.era().none());
         return hello.cluster().equals(Greeting.clusterOf(network))
                 || (visitor && hello.cluster().equals(network.cluster()));

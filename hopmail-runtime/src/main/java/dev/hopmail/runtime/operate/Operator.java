@@ -371,6 +371,31 @@ public final class Operator {
         await(allowed ? order : Revocation.ofGrant(client, order));
     }
 
+    /** Gives an order that changes the policy, and waits until every group goes by it. */
+    public void changePolicy(RosterRequest.Change change) {
+        await(Revocation.ofPolicy(client, start(change)));
+        ClusterMap map = map();
+        long deadline = System.nanoTime() + ClientNode.STATUS_QUIET.toNanos();
+        // Each server's gateway goes by its own map. One that is down gets the newest as it starts.
+        List<String> behind =
+                map.servers().stream().map(ClusterMap.Server::name).toList();
+        while (!behind.isEmpty() && System.nanoTime() - deadline < 0) {
+            behind = serversBehind(behind, map.version());
+        }
+    }
+
+    private List<String> serversBehind(List<String> servers, long version) {
+        Map<String, CompletableFuture<Answer>> asked = new TreeMap<>();
+        Answer current = new RosterAnswer.Version(version);
+        servers.forEach(server -> asked.put(
+                server,
+                client.callMember(server, Link.SUPERVISOR, new ServerRequest.GetMapVersion())
+                        .exceptionally(_ -> current)
+                        .completeOnTimeout(current, ClientNode.STATUS_QUIET.toMillis(), TimeUnit.MILLISECONDS)));
+        asked.values().removeIf(answer -> ((RosterAnswer.Version) answer.join()).version() >= version);
+        return List.copyOf(asked.keySet());
+    }
+
     /**
      * Overrides the restart rule for those servers' unverified members of stalled groups, and returns each one's groups. If
      * a disk is in fact old, acknowledged mail can be lost, and any witness of that then halts the group.

@@ -125,11 +125,15 @@ public final class Credentials {
         List<Identity.Role> roles = Arrays.stream(Identity.Role.values())
                 .filter(role -> units.stream().anyMatch(role.name()::equalsIgnoreCase))
                 .toList();
+        // Before that role existed, a certificate may have had its word as just another unit.
+        if (roles.size() == 2 && roles.getLast() == Identity.Role.GRANTED) {
+            roles = roles.subList(0, 1);
+        }
         List<String> names = subjectParts(certificate, "CN");
         if (roles.size() != 1 || names.size() != 1) {
             throw new IllegalArgumentException(
                     "the certificate for " + certificate.getSubjectX500Principal()
-                            + " has an unknown role or name: it needs one CN, and one OU that is read, send, admin, host or server");
+                            + " has an unknown role or name: it needs one CN, and one OU that is read, send, admin, granted, host or server");
         }
         if (names.getFirst().contains("/")) {
             throw new IllegalArgumentException("the certificate's name " + names.getFirst()

@@ -152,6 +152,7 @@ public final class DepotLeader implements DepotEvents {
     private final LeavingHosts leavingHosts;
     private final WorkReports workReports;
     private final OpenAttempts openAttempts;
+    private final OffLimits offLimits;
     private final EffectDispatcher effects;
     private final HoldKeeper holds;
     private final BookCheck bookCheck;
@@ -216,14 +217,9 @@ public final class DepotLeader implements DepotEvents {
         openAttempts = new OpenAttempts(context, state, hosts);
         unknownOutcomes = new UnknownOutcomeWatch(context, state, router);
         bookCheck = new BookCheck(context, state.holds, this::wake);
+        offLimits = new OffLimits(context, state, unknownOutcomes::mayHaveMoved);
         effects = new EffectDispatcher(
-                context,
-                departures::goBack,
-                openAttempts,
-                new OffLimits(context, state, unknownOutcomes::mayHaveMoved),
-                bookCheck,
-                uplinks,
-                this::wake);
+                context, departures::goBack, openAttempts, offLimits, bookCheck, uplinks, this::wake);
         recalls = new Recalls(context, router, this::wake);
         clientRequests = new ClientRequests(context, router, desk, departures, memory, copies, mapCheck, recalls);
         heldCommands = new HeldCommands(context.env(), state.outbound);
@@ -319,8 +315,11 @@ public final class DepotLeader implements DepotEvents {
                 holds.call(caller, ofHolds, answer -> link.send(CallFrame.Return.of(id, answer)));
             case ServerRequest.ReadPage page -> link.send(CallFrame.Return.of(id, copies.page(page)));
             case ServerRequest.GetAudit _ ->
-                context.confirm(
-                        () -> link.send(CallFrame.Return.of(id, new ServerAnswer.Audit(List.copyOf(state.audit)))));
+                context.confirm(() -> link.send(
+                        CallFrame.Return.of(id, new ServerAnswer.Audit(List.copyOf(state.audit), state.auditDropped))));
+            case ServerRequest.ReadAudit read ->
+                context.confirm(() -> link.send(
+                        CallFrame.Return.of(id, ServerAnswer.AuditRun.of(read, state.auditDropped, state.audit))));
             default ->
                 link.send(CallFrame.Return.of(
                         id, new ServerAnswer.Refused(Problem.INVALID, "a depot takes no such request")));
@@ -466,12 +465,17 @@ public final class DepotLeader implements DepotEvents {
         }
     }
 
-    /** Its caller may have been revoked since another group let it in. */
+    /** Its caller may have lost its rights since another group let it in, and only this one knows the agent's region. */
     private void takeQuery(Resident agent, Envelope envelope, Body.Query query) {
         Identity caller = query.ticket().identity(query.op(), context.topology());
+        Answer denial = query.ticket().denial(query.op(), agent.name, agent.host, context.topology());
         if (context.topology().revokes(caller)) {
             clientRequests.answer(agent, envelope, ServerAnswer.Refused.revoked(caller));
-        } else if (!context.mapLacksRevocation()) {
+        } else if (context.mapLacksRevocation()) {
+            return;
+        } else if (denial != null) {
+            clientRequests.answer(agent, envelope, denial);
+        } else {
             if (query.op() instanceof AgentRequest.Post post && clientRequests.obstacle(agent, post) == null) {
                 EarlyPosts.offer(context, agent, post);
             }
@@ -660,6 +664,7 @@ public final class DepotLeader implements DepotEvents {
         canaries.tick();
         holds.tick();
         unknownOutcomes.tick();
+        offLimits.reviewIfPolicyChanged(this::wake);
         departures.tick();
         joiningHosts.tick();
         leavingHosts.tick();

@@ -17,6 +17,7 @@ import dev.hopmail.core.mail.Digests;
 import dev.hopmail.core.mail.Entry;
 import dev.hopmail.core.mail.OutsideLane;
 import dev.hopmail.core.mail.ReceiverQueue;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.FeedAddress;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.route.Body;
@@ -199,7 +200,9 @@ public final class ClientRules {
             OrderEnd.begin(rules, agent, command);
             OrderEnd.settle(agent, rules.depot());
             String action = command.verb().name().toLowerCase(Locale.ROOT).replace('_', '-');
-            rules.state.audit(new AuditEntry(rules.micros, operator, action, agent.name, detail));
+            rules.state.audit(
+                    new AuditEntry(rules.micros, operator, action, agent.name, detail),
+                    Feature.RIGHTS.existsAt(rules.format));
             rules.endIfDrained(agent);
         }
         return switch (command.verb()) {

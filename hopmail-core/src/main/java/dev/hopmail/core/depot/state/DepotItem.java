@@ -31,7 +31,8 @@ public sealed interface DepotItem {
             Map<Integer, Long> issued,
             List<Inbound.Landed> landed,
             List<OldPieces.Partial> partials,
-            List<AuditEntry> audit)
+            List<AuditEntry> audit,
+            @Since(8) long auditDropped)
             implements DepotItem {}
 
     @Tag(2)

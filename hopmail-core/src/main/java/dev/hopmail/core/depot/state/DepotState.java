@@ -40,6 +40,8 @@ public final class DepotState {
     public final SequencedMap<String, DepotItem.Pointer> pointers = new LinkedHashMap<>();
 
     public final ArrayDeque<AuditEntry> audit = new ArrayDeque<>();
+    /** The entries that have made room for others, since the level at which snapshots keep this count. */
+    public long auditDropped;
 
     /** By group, the last entry on which its log may rest. Only format 4 wrote it, so that copies of folders can be compared. */
     public final Map<Integer, LogPosition> heard = new TreeMap<>();
@@ -306,11 +308,12 @@ public final class DepotState {
                         + Footprint.ofChars(pointer.next().host());
     }
 
-    void audit(AuditEntry entry) {
+    void audit(AuditEntry entry, boolean countsDrops) {
         audit.add(entry);
         auditFootprint += entry.footprint();
         if (audit.size() > AUDIT_ENTRIES) {
             auditFootprint -= audit.remove().footprint();
+            auditDropped += countsDrops ? 1 : 0;
         }
     }
 
@@ -336,8 +339,8 @@ public final class DepotState {
         int number = ++snapshots;
         streams.abandon();
         List<DepotItem> fixed = new ArrayList<>(pointers.values());
-        fixed.add(
-                new DepotItem.Header(attachments, outbound.issued(), inbound.landed(), List.of(), List.copyOf(audit)));
+        fixed.add(new DepotItem.Header(
+                attachments, outbound.issued(), inbound.landed(), List.of(), List.copyOf(audit), auditDropped));
         inbound.old.partials().forEach(partial -> fixed.add(new DepotItem.OldLanding(partial)));
         inbound.kept().forEach(kept -> fixed.add(new DepotItem.Landing(kept)));
         fixed.add(new DepotItem.Heard(new TreeMap<>(heard)));
@@ -406,7 +409,8 @@ public final class DepotState {
                 outbound.restore(header.issued());
                 header.landed().forEach(inbound::restore);
                 header.partials().forEach(inbound.old::restore);
-                header.audit().forEach(this::audit);
+                header.audit().forEach(entry -> audit(entry, false));
+                auditDropped = header.auditDropped();
             }
             case DepotItem.Seated(AgentImage image, long attachment) -> {
                 Resident agent = add(image);

@@ -2,22 +2,78 @@ package dev.hopmail.core.roster.protocol;
 
 import dev.hopmail.client.CanaryPlan;
 import dev.hopmail.client.Problem;
+import dev.hopmail.core.call.Need;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.cluster.MapStamp;
+import dev.hopmail.core.cluster.RightGrant;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.lock.Target;
-import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Right;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What an operator asks of the roster's leader. Each is answered with {@code Done} unless it says otherwise. */
 public sealed interface RosterRequest extends Request {
     @Override
-    default Identity.Role needs() {
-        return Identity.Role.ADMIN;
+    default Right right() {
+        return switch (this) {
+            case Order order -> order.change().right();
+            case CountOrders _,
+                    ListLocks _,
+                    ListDevices _,
+                    ReadUpgrade _,
+                    ListProcesses _,
+                    ListBundles _,
+                    ReadMap _,
+                    ReadMapUpdate _ -> Right.STATUS;
+            case SwapBridgeNote _ -> Right.SEND;
+            case Drain _ -> Right.OPERATE;
+            case Unlock _ -> Right.HOLD;
+            case PutPiece _, Deploy _, StartCanary _, EndCanary _, Activate _ -> Right.DEPLOY;
+            case AddServer _,
+                    RemoveServer _,
+                    SetGroupSize _,
+                    SetNear _,
+                    AddHosts _,
+                    RemoveHosts _,
+                    MoveHosts _,
+                    SetBalancing _,
+                    AssignDevices _,
+                    UnassignDevices _,
+                    Allow _,
+                    GrantRights _,
+                    Revoke _,
+                    PutToken _,
+                    Finalize _,
+                    Note _,
+                    Decline _ -> Right.ADMINISTER;
+        };
+    }
+
+    @Override
+    default Need need() {
+        return switch (this) {
+            case Order order -> order.change().need();
+            case SwapBridgeNote _ -> new Need.Anywhere(right());
+            case Unlock unlock
+            when unlock.target().connector().isEmpty() ->
+                Need.at(right(), "", unlock.target().host());
+            case Drain drain
+            when !drain.hosts().isEmpty() ->
+                new Need.All(drain.hosts().stream()
+                        .map(host -> Need.at(right(), "", host))
+                        .toList());
+            // It changes nothing, and stands in for any order that its giver's own check has refused.
+            case Decline _ ->
+                new Need.Either(Stream.of(right(), Right.OPERATE, Right.HOLD, Right.DEPLOY)
+                        .<Need>map(Need.Anywhere::new)
+                        .toList());
+            default -> Request.super.need();
+        };
     }
 
     /** What a late copy could undo or repeat. The roster takes it only in an {@link Order}. */
@@ -38,21 +94,11 @@ public sealed interface RosterRequest extends Request {
 
     /** Answered with {@link RosterAnswer.Count}. */
     @Tag(65)
-    record CountOrders() implements RosterRequest {
-        @Override
-        public Identity.Role needs() {
-            return Identity.Role.READ;
-        }
-    }
+    record CountOrders() implements RosterRequest {}
 
     /** Lists the locks of one host, or all for an empty name. Answered with {@link RosterAnswer.Locks}. */
     @Tag(121)
-    record ListLocks(String host) implements RosterRequest {
-        @Override
-        public Identity.Role needs() {
-            return Identity.Role.READ;
-        }
-    }
+    record ListLocks(String host) implements RosterRequest {}
 
     /**
      * Ends locks: one device's, all of a host's, a shared connector's, or {@link Target#ALL}.
@@ -129,16 +175,20 @@ public sealed interface RosterRequest extends Request {
     @Tag(142)
     record ListDevices(String after, int limit) implements RosterRequest {
         public static final int MOST = 1_000;
-
-        @Override
-        public Identity.Role needs() {
-            return Identity.Role.READ;
-        }
     }
 
     /** Adds that grant to the map, or takes it off. */
     @Tag(210)
     record Allow(CreationGrant grant, boolean allowed) implements Change {}
+
+    /**
+     * Gives those grants, or takes them back.
+     *
+     * @param undeployed a type among their holders need not exist yet
+     */
+    @Tag(161)
+    @Since(8)
+    record GrantRights(List<RightGrant> grants, boolean given, boolean undeployed) implements Change {}
 
     /**
      * Replaces a bridge's note, but only if it is the expected one. An empty text stands for no note, so two empty ones only
@@ -148,12 +198,7 @@ public sealed interface RosterRequest extends Request {
      */
     @Tag(215)
     @Since(8)
-    record SwapBridgeNote(String key, String expected, String next) implements RosterRequest {
-        @Override
-        public Identity.Role needs() {
-            return Identity.Role.SEND;
-        }
-    }
+    record SwapBridgeNote(String key, String expected, String next) implements RosterRequest {}
 
     /** Adds an entry to {@link ClusterMap#revoked}. */
     @Tag(55)
@@ -205,12 +250,7 @@ public sealed interface RosterRequest extends Request {
 
     /** Answered with {@link RosterAnswer.Upgrade}. */
     @Tag(251)
-    record ReadUpgrade() implements RosterRequest {
-        @Override
-        public Identity.Role needs() {
-            return Identity.Role.READ;
-        }
-    }
+    record ReadUpgrade() implements RosterRequest {}
 
     /**
      * Answered with {@link RosterAnswer.Processes}.
@@ -221,11 +261,6 @@ public sealed interface RosterRequest extends Request {
     @Tag(252)
     record ListProcesses(String after, int limit, int below) implements RosterRequest {
         public static final int MOST = 5_000;
-
-        @Override
-        public Identity.Role needs() {
-            return Identity.Role.READ;
-        }
     }
 
     /**
@@ -249,30 +284,15 @@ public sealed interface RosterRequest extends Request {
 
     /** Answered with {@link RosterAnswer.Bundles}. */
     @Tag(60)
-    record ListBundles() implements RosterRequest {
-        @Override
-        public Identity.Role needs() {
-            return Identity.Role.READ;
-        }
-    }
+    record ListBundles() implements RosterRequest {}
 
     /** Answered with {@code CurrentMap}, which unlike a supervisor's is never behind. */
     @Tag(61)
-    record ReadMap() implements RosterRequest {
-        @Override
-        public Identity.Role needs() {
-            return Identity.Role.READ;
-        }
-    }
+    record ReadMap() implements RosterRequest {}
 
     /** Answered with what the holder of that map lacks. */
     @Tag(233)
-    record ReadMapUpdate(MapStamp have) implements RosterRequest {
-        @Override
-        public Identity.Role needs() {
-            return Identity.Role.READ;
-        }
-    }
+    record ReadMapUpdate(MapStamp have) implements RosterRequest {}
 
     /** Adds to the audit trail something that an operator did elsewhere. */
     @Tag(62)

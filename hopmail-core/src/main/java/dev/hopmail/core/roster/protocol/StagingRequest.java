@@ -4,7 +4,7 @@ import dev.hopmail.core.call.Request;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
-import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.node.Right;
 import java.util.Map;
 
 /** The steps of a restore, in their order. A supervisor takes them in any era, and needs no quorum for them. */
@@ -13,8 +13,8 @@ public sealed interface StagingRequest extends Request {
     int PROMISE_LEVEL = 7;
 
     @Override
-    default Identity.Role needs() {
-        return Identity.Role.ADMIN;
+    default Right right() {
+        return Right.RECOVER;
     }
 
     /** Answered with {@link RosterAnswer.Standing}. */

@@ -8,16 +8,21 @@ import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.lock.Claim;
 import dev.hopmail.core.lock.CommandNote;
 import dev.hopmail.core.lock.Losses;
-import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Release;
+import dev.hopmail.core.node.Right;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a host, an operator or the bearer of a join token asks of a supervisor. The supervisor decides who may ask. */
 public sealed interface SupervisorRequest extends Request {
     @Override
-    default Identity.Role needs() {
-        return Identity.Role.ADMIN;
+    default Right right() {
+        return switch (this) {
+            case GetBoot _, ReadVersion _ -> Right.STATUS;
+            case FetchPiece _ -> Right.DEPLOY;
+            case Restart _ -> Right.ADMINISTER;
+            case FetchSlice _, Stopping _, Redeem _, Describe _, FindHosts _, CheckLocks _ -> Right.SERVE;
+        };
     }
 
     /** What a host says of itself. Answered with {@link RosterAnswer.Count} if it is to be repeated with that. */
@@ -92,12 +97,7 @@ public sealed interface SupervisorRequest extends Request {
 
     /** Answered with {@link RosterAnswer.Version}. */
     @Tag(77)
-    record ReadVersion() implements SupervisorRequest {
-        @Override
-        public Identity.Role needs() {
-            return Identity.Role.READ;
-        }
-    }
+    record ReadVersion() implements SupervisorRequest {}
 
     /**
      * A host's one question about locks. Answered with {@link RosterAnswer.Cleared}. A late copy does no harm.

@@ -1,6 +1,9 @@
 package dev.hopmail.core.roster.state;
 
 import dev.hopmail.core.call.AuditEntry;
+import dev.hopmail.core.call.ServerAnswer;
+import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.store.Footprint;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -18,19 +21,31 @@ public final class AuditTrail {
     private final ArrayDeque<AuditEntry> operators = new ArrayDeque<>();
     private final Map<String, ArrayDeque<AuditEntry>> hosts = new TreeMap<>();
     private long footprint;
+    /** The operators' entries that have made room for others, since the level at which snapshots keep this count. */
+    long dropped;
 
-    void add(AuditEntry entry, boolean byHost) {
+    void add(AuditEntry entry, boolean byHost, int level) {
         ArrayDeque<AuditEntry> entries =
                 byHost ? hosts.computeIfAbsent(entry.subject(), _ -> new ArrayDeque<>(ENTRIES_OF_A_HOST)) : operators;
         entries.add(entry);
         footprint += entry.footprint();
         if (entries.size() > (byHost ? ENTRIES_OF_A_HOST : ENTRIES)) {
             footprint -= entries.remove().footprint();
+            dropped += !byHost && Feature.RIGHTS.existsAt(level) ? 1 : 0;
         }
     }
 
     long footprint() {
         return footprint + (long) Footprint.ITEM * hosts.size();
+    }
+
+    public ServerAnswer.Audit latest() {
+        return new ServerAnswer.Audit(entries(), dropped);
+    }
+
+    /** Without what hosts did to themselves. */
+    public ServerAnswer.AuditRun read(ServerRequest.ReadAudit request) {
+        return ServerAnswer.AuditRun.of(request, dropped, operators);
     }
 
     /** Oldest first. */
@@ -54,7 +69,8 @@ public final class AuditTrail {
     }
 
     Stream<RosterRecord> asRecords() {
-        return Stream.concat(
+        Stream<RosterRecord> kept = Stream.concat(
                 operators.stream().map(RosterRecord.Audited::new), byHosts().map(RosterRecord.HostAudited::new));
+        return dropped == 0 ? kept : Stream.concat(kept, Stream.of(new RosterRecord.AuditDropped(dropped)));
     }
 }

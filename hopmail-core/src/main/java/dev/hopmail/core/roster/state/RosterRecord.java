@@ -7,6 +7,7 @@ import dev.hopmail.core.cluster.Canary;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.cluster.HostProfile;
+import dev.hopmail.core.cluster.Policy;
 import dev.hopmail.core.cluster.Quorums;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
@@ -125,6 +126,15 @@ public sealed interface RosterRecord {
     /** All that sources may create from now on. */
     @Tag(110)
     record Granted(List<CreationGrant> grants) implements RosterRecord {}
+
+    @Tag(160)
+    @Since(8)
+    record PolicySet(Policy policy) implements RosterRecord {}
+
+    /** Only in snapshots. */
+    @Tag(161)
+    @Since(8)
+    record AuditDropped(long count) implements RosterRecord {}
 
     /** A bridge's new note. An empty text removes it. */
     @Tag(215)

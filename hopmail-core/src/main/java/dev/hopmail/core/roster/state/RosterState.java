@@ -154,6 +154,7 @@ public final class RosterState {
             case RosterRecord.EraTaken taken -> changeSettings(map().inEra(taken.era(), List.of()), version() + 1);
             case RosterRecord.QuorumsChosen chosen -> changeSettings(map().with(chosen.quorums()), version() + 1);
             case RosterRecord.Granted granted -> changeSettings(map().granting(granted.grants()), version() + 1);
+            case RosterRecord.PolicySet set -> changeSettings(map().withNewer(set.policy()), version() + 1);
             case RosterRecord.Locking locking -> locks.apply(locking.record(), this);
             case RosterRecord.Edited edit -> {
                 locks.noteAdded(edit.hosts(), topology());
@@ -205,8 +206,9 @@ public final class RosterState {
             }
             case RosterRecord.Activated activated -> activate(activated.version());
             case RosterRecord.CanaryChanged changed -> changeCanary(changed);
-            case RosterRecord.Audited audited -> audit.add(audited.entry(), false);
-            case RosterRecord.HostAudited audited -> audit.add(audited.entry(), true);
+            case RosterRecord.Audited audited -> audit.add(audited.entry(), false, releases.level);
+            case RosterRecord.HostAudited audited -> audit.add(audited.entry(), true, releases.level);
+            case RosterRecord.AuditDropped(long count) -> audit.dropped = count;
             case RosterRecord.BackedUp newest -> newestBackup = newest;
             case RosterRecord.Ordered decided -> orders.add(decided);
             case RosterRecord.Resumed resumed -> {

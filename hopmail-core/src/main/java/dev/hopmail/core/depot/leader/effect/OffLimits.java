@@ -2,6 +2,7 @@ package dev.hopmail.core.depot.leader.effect;
 
 import dev.hopmail.client.Hold;
 import dev.hopmail.client.HoldScope;
+import dev.hopmail.core.cluster.Policy;
 import dev.hopmail.core.depot.leader.host.AgentSession;
 import dev.hopmail.core.depot.state.Binding;
 import dev.hopmail.core.depot.state.DepotHolds;
@@ -14,7 +15,10 @@ import dev.hopmail.core.group.GroupContext;
 import dev.hopmail.core.hold.PastHolds;
 import dev.hopmail.core.hold.UnknownOutcome;
 import dev.hopmail.core.node.Feature;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +28,8 @@ public final class OffLimits {
     private final DepotHolds holds;
     private final UnknownOutcomes unknown;
     private final Predicate<UnknownOutcome> mayHaveMoved;
+    private final DepotState state;
+    private long reviewedPolicy;
 
     /** {@code mayHaveMoved} says whether the roster has yet to tell where an unknown outcome's device is. */
     public OffLimits(GroupContext<DepotRecord> context, DepotState state, Predicate<UnknownOutcome> mayHaveMoved) {
@@ -31,6 +37,22 @@ public final class OffLimits {
         this.context = context;
         this.holds = state.holds;
         this.unknown = state.unknownOutcomes;
+        this.state = state;
+        this.reviewedPolicy = policy().version();
+    }
+
+    private Policy policy() {
+        return context.topology().map().rules();
+    }
+
+    /** So that a command that waits is refused now, and does not act once its type is allowed again. */
+    public void reviewIfPolicyChanged(Consumer<Resident> review) {
+        if (reviewedPolicy != policy().version()) {
+            reviewedPolicy = policy().version();
+            List<Resident> unusual = new ArrayList<>();
+            state.totals.directory.unusual().forEach(unusual::add);
+            unusual.stream().filter(agent -> agent.effects.size() > 0).forEach(review);
+        }
     }
 
     /** Whether it has yet to hear from the roster. A new or restored depot would otherwise miss holds that are in force. */
@@ -55,7 +77,9 @@ public final class OffLimits {
     }
 
     boolean any() {
-        return !holds.book.active().isEmpty() || !unknown.isEmpty();
+        return !holds.book.active().isEmpty()
+                || !unknown.isEmpty()
+                || !policy().limitedTypes().isEmpty();
     }
 
     /** Why the command gets no further attempt, or null. */
@@ -73,6 +97,12 @@ public final class OffLimits {
             return outwaited;
         }
         String host = Binding.hostOf(agent, effect);
+        String region = context.topology().regionOfHost(host);
+        if (!policy().mayCommand(agent.type, agent.name, region)) {
+            return "its agent's type " + agent.type + " has no grant to command "
+                    + (region.isEmpty() ? "a device that could be in any region" : "in region " + region)
+                    + " as " + agent.name + ". See: hopmail grant";
+        }
         String connector = effect.act().connector();
         return unknown.on(effect.act().device())
                 .filter(other -> other.sharesDeviceWith(host, connector))

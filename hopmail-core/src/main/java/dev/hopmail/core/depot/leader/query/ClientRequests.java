@@ -97,7 +97,8 @@ public final class ClientRequests implements Reviewer {
         mapCheck.ask(current -> {
             // The newer map may revoke its caller.
             if (agent.session == null
-                    || context.topology().revokes(query.ticket().identity(move, context.topology()))) {
+                    || context.topology().revokes(query.ticket().identity(move, context.topology()))
+                    || query.ticket().denial(move, agent.name, agent.host, context.topology()) != null) {
                 router.route(envelope);
             } else if (current || !mapMayMislead(move)) {
                 judge(agent, envelope, query);

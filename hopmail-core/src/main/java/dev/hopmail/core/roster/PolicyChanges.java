@@ -1,0 +1,83 @@
+package dev.hopmail.core.roster;
+
+import dev.hopmail.client.HopmailException;
+import dev.hopmail.client.Problem;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Policy;
+import dev.hopmail.core.cluster.RightGrant;
+import dev.hopmail.core.roster.protocol.RosterRequest;
+import dev.hopmail.core.roster.state.RosterRecord;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Decides changes to who may do what. */
+final class PolicyChanges {
+    /** Every edit of the map carries them all. */
+    private static final int MOST_GRANTS = 2_000;
+
+    private final Decision decision;
+    private final ClusterMap map;
+    private final Policy policy;
+
+    PolicyChanges(Decision decision) {
+        this.decision = decision;
+        this.map = decision.state.map();
+        this.policy = map.rules();
+    }
+
+    void grant(RosterRequest.GrantRights order) {
+        if (order.grants().isEmpty() || order.grants().size() > MOST_GRANTS) {
+            throw new IllegalArgumentException("name from 1 to " + MOST_GRANTS + " rights");
+        }
+        List<RightGrant> grants = new ArrayList<>(policy.grants());
+        List<String> types = new ArrayList<>(policy.limitedTypes());
+        for (RightGrant grant : order.grants()) {
+            boolean firstOfType = !grant.checked().type().isEmpty() && !types.contains(grant.type());
+            if (firstOfType) {
+                requireType(grant.type(), order.undeployed());
+                types.add(grant.type());
+            }
+            if (order.given() && !grants.contains(grant)) {
+                requireRegion(grant.region());
+                grants.add(grant);
+                decision.audit("grant", grant.holder(), grant.text());
+            } else if (!order.given()) {
+                // Until its first grant, a type may command everywhere.
+                if (!grants.remove(grant) && !(firstOfType && !grant.limited())) {
+                    throw new HopmailException(
+                            Problem.CONFLICT,
+                            grant.holder() + " has no grant of " + grant.text() + "; list them with: hopmail grant");
+                }
+                decision.audit("remove grant", grant.holder(), grant.text());
+            }
+        }
+        if (Math.max(grants.size(), types.size()) > MOST_GRANTS) {
+            throw new HopmailException(Problem.CONFLICT, "the cluster has its limit of " + MOST_GRANTS + " grants");
+        }
+        adopt(policy.withGrants(grants, types));
+    }
+
+    /** A limit on a misspelt type would bind nobody. */
+    private void requireType(String type, boolean undeployed) {
+        if (!undeployed && !map.agentTypes().contains(type)) {
+            throw new HopmailException(
+                    Problem.CONFLICT,
+                    "no deployed type is named " + type + "; if it is still to come, add --undeployed");
+        }
+    }
+
+    private void requireRegion(String region) {
+        if (!region.isEmpty()
+                && map.hosts().stream().noneMatch(host -> host.region().equals(region))) {
+            throw new IllegalArgumentException("no host is in a region named " + region);
+        }
+    }
+
+    private void adopt(Policy next) {
+        if (!next.equals(policy)) {
+            decision.records.add(new RosterRecord.PolicySet(next.numbered(map.version() + 1)));
+            // It counts as a revocation that bars nobody, so a leader whose map is older serves no client.
+            decision.records.add(RosterRecord.Edited.ofRevoked(List.of("policy:" + map.version())));
+        }
+    }
+}

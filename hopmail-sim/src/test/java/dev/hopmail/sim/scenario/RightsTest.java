@@ -1,0 +1,241 @@
+package dev.hopmail.sim.scenario;
+
+import static dev.hopmail.sim.scenario.Substations.CREW;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.api.AttemptException;
+import dev.hopmail.api.Effect;
+import dev.hopmail.api.Outcome;
+import dev.hopmail.client.AgentFilter;
+import dev.hopmail.client.AgentInfo;
+import dev.hopmail.client.FeedPage;
+import dev.hopmail.client.HoldScope;
+import dev.hopmail.client.HoldStatus;
+import dev.hopmail.core.broadcast.Courier;
+import dev.hopmail.core.call.AuditEntry;
+import dev.hopmail.core.call.AuditPage;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.RightGrant;
+import dev.hopmail.core.roster.protocol.RosterFrame;
+import dev.hopmail.core.roster.protocol.RosterRequest;
+import dev.hopmail.core.route.Envelope;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.world.Network;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** What grants allow, and where they stop. */
+class RightsTest extends GrantedGrid {
+    @Test
+    void aRegionsGrantFollowsTheAgentsHost() {
+        grant("group:control-room", "read,send,operate", near, "");
+        ClientNode ana = person("ana", "canteen", "control-room");
+
+        grid.await(ana.pause(CREW));
+        grid.await(ana.resume(CREW));
+        grid.await(ana.sender("user:ana").send(CREW, grid.script(_ -> {})));
+        assertDenied(ana.move(CREW, elsewhere), "lacks the right to operate crew in region");
+        assertThat(grid.await(ana.find(new AgentFilter("", "", "", near, Map.of()))))
+                .containsExactly(CREW);
+        assertDenied(ana.find(new AgentFilter("", "", "", "", Map.of())), "read everywhere");
+
+        grid.await(grid.client.move(CREW, elsewhere));
+        assertDenied(ana.pause(CREW), "operate in region " + near);
+        assertDenied(ana.peek(CREW), "read crew");
+        assertThatThrownBy(() -> grid.await(ana.sender("user:ana").send(CREW, grid.script(RestoredGrid::stepTap))))
+                .hasMessageContaining("send crew");
+        grid.runSeconds(3);
+        assertThat(grid.attempts).isEmpty();
+        assertThat(grid.await(grid.client.audit()))
+                .filteredOn(entry -> entry.operator().equals("user:ana"))
+                .map(AuditEntry::action)
+                .containsExactly("pause", "resume");
+    }
+
+    @Test
+    void aPrefixReachesNoOtherAgentByABroadcastEither() {
+        grant("user:ana", "read,send,operate", "", "b");
+        ClientNode ana = person("ana");
+
+        grid.await(ana.create("b1", "Crew"));
+        assertDenied(ana.create("c1", "Crew"), "operate c1");
+        assertDenied(ana.inspect(CREW), "read crew");
+        assertDenied(ana.create("b2", Courier.TYPE), "operate everywhere");
+        assertDenied(ana.create("broadcast/7", "Crew"), "operate broadcast/7");
+        assertDenied(ana.audit(), "read everywhere");
+    }
+
+    @Test
+    void aCreationsMessageNeedsTheRightToSend() {
+        grant("user:ana", "operate", near, "");
+        ClientNode ana = person("ana");
+
+        assertDenied(ana.create("new", "Crew", "host-1", grid.script(RestoredGrid::stepTap)), "send new");
+        assertDenied(ana.create("new", "Crew"), "operate new");
+        grid.await(ana.create("new", "Crew", "host-1", null));
+    }
+
+    @Test
+    void aRegionsHolderReleasesNoWiderHold() {
+        grant("user:ana", "hold", near, "");
+        ClientNode ana = person("ana");
+        HoldStatus wide = hold(TIE);
+
+        assertDenied(ana.releaseHold(wide.hold().id()), "hold everywhere");
+        assertDenied(ana.hold(HoldScope.EVERYTHING, "", "fire"), "hold everywhere");
+        assertDenied(ana.hold(HoldScope.ofHost(elsewhere), "", "work"), "lacks the right to hold in region");
+        HoldStatus own = grid.await(ana.hold(HoldScope.ofHost("host-1"), "", "work"));
+        assertThat(own.inForce()).isTrue();
+        grid.await(ana.releaseHold(own.hold().id()));
+        assertThat(holds()).map(HoldStatus::hold).containsExactly(wide.hold());
+    }
+
+    @Test
+    void aRemovalIsPendingUntilEveryGroupHasIt() {
+        grant("user:ana", "read,operate", "", "");
+        ClientNode ana = person("ana");
+        grid.await(ana.inspect(CREW));
+        SimServer behind = grid.cluster.leadingServer(depotOf("host-1")).orElseThrow();
+        Network.Tap tap = (_, to, frame, _) ->
+                !(frame instanceof RosterFrame.Pulse pulse && pulse.map() != null && to.equals(behind.machine()));
+        grid.cluster.network().tap(tap);
+
+        assertThatThrownBy(() -> remove("user:ana", "operate", "", "")).hasMessageContaining("pending");
+        grid.cluster.network().untap(tap);
+        assertThatThrownBy(() -> remove("user:ana", "operate", "", "")).hasMessageContaining("has no grant");
+        assertDenied(ana.pause(CREW), "lacks the right to operate");
+    }
+
+    @Test
+    void anOrderOnItsWayBetweenGroupsMeetsTheRemoval() {
+        grant("user:ana", "read,operate", "", "");
+        ClientNode ana = person("ana");
+        Runnable heal = drop(frame -> frame instanceof Envelope);
+        CompletableFuture<Void> pause = ana.pause(CREW);
+        grid.runSeconds(1);
+
+        remove("user:ana", "operate", "", "");
+        heal.run();
+
+        assertThatThrownBy(() -> grid.await(pause)).hasMessageContaining("lacks the right to operate");
+        assertThat(grid.inspect().phase()).isEqualTo(AgentInfo.Phase.RUNNING);
+    }
+
+    @Test
+    void aLimitedTypeCommandsOnlyWhereItIsGranted() {
+        grant("type:Crew", "command", near, "");
+
+        assertThat(closeAt("host-1").status()).isEqualTo(Outcome.Status.CONFIRMED);
+        assertThat(closeAt(elsewhere).detail()).contains("Crew has no grant to command in region");
+        remove("type:Crew", "command", near, "");
+        assertThat(closeAt("host-1").status())
+                .as("taking its last grant does not free it")
+                .isEqualTo(Outcome.Status.REFUSED);
+        grant("type:Crew", "command", "", "");
+        assertThat(closeAt(elsewhere).status()).isEqualTo(Outcome.Status.CONFIRMED);
+        assertThat(grid.operated).containsExactly("close@host-1", "close@" + elsewhere);
+    }
+
+    @Test
+    void aRegionsTypeCannotUseASharedConnector() {
+        grid.shared = true;
+        restartHost(() -> {});
+        grid.await(grid.client.move(CREW, "host-1"));
+        grant("type:Crew", "command", near, "");
+
+        order(turn -> turn.effect(Effect.of(Substations.GATEWAY, "tie", "close")));
+
+        assertThat(grid.attempts).isEmpty();
+        assertThat(grid.outcomes).singleElement().matches(end -> end.detail().contains("any region"));
+    }
+
+    @Test
+    void aNewLimitEndsTheCommandsThatWait() {
+        grid.failure = AttemptException.notSent("no connection");
+        order(turn -> turn.effect(close("host-1").withoutDeadline()));
+        grid.runSeconds(40);
+
+        remove("type:Crew", "command", "", "");
+        grant("type:Crew", "command", "", "");
+        grid.failure = null;
+        grid.runSeconds(60);
+
+        assertThat(grid.statuses()).containsExactly(Outcome.Status.REFUSED);
+        assertThat(grid.operated).isEmpty();
+    }
+
+    @Test
+    void aRestoreKeepsLaterChangesOfRights() {
+        grant("user:ana", "read", "", "");
+        Backup backup = new Backup(grid.cluster);
+        remove("user:ana", "read", "", "");
+        grant("type:Crew", "command", near, "");
+
+        restore(backup);
+
+        assertDenied(person("ana").peek(CREW), "has no grant");
+        assertThat(grid.await(grid.client.confirmedTopology()).map().rules().limitedTypes())
+                .containsExactly("Crew");
+    }
+
+    @Test
+    void slipsAreRefused() {
+        assertThatThrownBy(() -> grant("group:a", "read", "nort", "")).hasMessageContaining("region named nort");
+        assertThatThrownBy(() -> grant("type:crew", "command", near, "")).hasMessageContaining("no deployed type");
+        assertThatThrownBy(() -> grant("groups:a", "read", "", "")).hasMessageContaining("goes to client:NAME");
+        assertThatThrownBy(() -> grant("group:a", "deploy", near, "")).hasMessageContaining("whole cluster");
+        assertThatThrownBy(() -> grant("group:a", "hold", "", "b")).hasMessageContaining("no prefix");
+        assertThatThrownBy(() -> grant("group:a", "recover", "", "")).hasMessageContaining("no right is called");
+        assertThatThrownBy(() -> grant("group:a", "command", "", "")).hasMessageContaining("for a type");
+    }
+
+    @Test
+    void theAuditFeedHasEachEntryOnceOrCountsItInAGap() {
+        String cursor = grid.await(grid.client.auditFeed(FeedPage.START, 1_000)).cursor();
+        for (int i = 0; i < 1_005; i++) {
+            grid.await(grid.client.pause(CREW));
+            grid.await(grid.client.resume(CREW));
+        }
+        List<RightGrant> many = Rig.numbered("group:", 1_002).stream()
+                .flatMap(name -> grants(name, "read", "", "").stream())
+                .toList();
+        change(new RosterRequest.GrantRights(many, true, false));
+        change(new RosterRequest.GrantRights(many, false, false));
+        // So that the counts come from snapshots and logs.
+        grid.cluster.servers().forEach(server -> server.machine().kill());
+        grid.cluster.servers().forEach(server -> grid.cluster.restart(server.machine()));
+        grid.runSeconds(10);
+
+        List<AuditEntry> entries = new ArrayList<>();
+        List<AuditPage.Gap> gaps = new ArrayList<>();
+        for (boolean more = true; more; ) {
+            AuditPage page = grid.await(grid.client.auditFeed(cursor, 700));
+            entries.addAll(page.entries());
+            gaps.addAll(page.gaps());
+            cursor = page.cursor();
+            more = page.more();
+        }
+
+        assertThat(entries).hasSize(4_000).doesNotHaveDuplicates();
+        assertThat(gaps).map(AuditPage.Gap::missed).containsExactly(4L, 10L);
+        assertThat(grid.await(grid.client.auditFeed(cursor, 700)).entries()).isEmpty();
+    }
+
+    @Test
+    void theAuditFeedReportsARestore() {
+        Backup backup = new Backup(grid.cluster);
+        grid.await(grid.client.call(ClusterMap.ROSTER, new RosterRequest.Note("lost", "", "")));
+        String cursor = grid.await(grid.client.auditFeed(FeedPage.START, 100)).cursor();
+
+        restore(backup);
+
+        AuditPage page = grid.await(grid.client.auditFeed(cursor, 100));
+        assertThat(page.gaps()).singleElement().matches(gap -> gap.detail().contains("restore"));
+        assertThat(page.entries()).map(AuditEntry::action).contains("restore").doesNotContain("lost");
+    }
+}

@@ -1,0 +1,28 @@
+# Rights
+
+## The problem
+
+There were three roles. Resolving an unknown outcome needed `admin`, which could also run any code on every host. A contractor's `send` certificate closed a breaker through an agent. The audit trail dropped entries past 2,000 without a word. Checks lay in the member, the supervisor and the gateway, each with its own rule.
+
+## Decisions
+
+| Question | Chosen | The other way, and why not |
+|---|---|---|
+| Where do grants lie? | In the map, which every server has | In certificates: a change would need the authority's key and a visit to each machine. In the roster alone: no order or hold would work without its majority |
+| Who checks a region? | The agent's depot, from the caller in the ticket | The group that takes the call: it may be a home, whose word on the agent's place is up to a second old |
+| How does a stale map not revive a grant? | Each change adds an entry to the map's revocations, whose count each log already keeps | A second count in each entry's header. It would cost every entry a byte, and repeat a mechanism |
+| Is a listing narrowed to the grant? | No, a wider one is refused | Narrowing silently: a script would take part of the fleet for all of it |
+| What does removing a type's last grant do? | It may command nowhere | It is free again: taking a grant back would widen a right |
+| Is the audit feed one of the homes' feeds? | No. Each group numbers its own entries, and a cursor has a count for each | Mail to a home, as history is: the roster has no outbox, and an entry would then wait for a second group |
+| What does a request's default right do? | There is none: each family has a switch without a default | The earlier default of `read` for `ServerRequest` opened each new request to every reader |
+
+## Cost
+
+A caller whose role has the right costs one comparison, as before, and builds no `Need`. Its ticket has a null in place of the caller, which is one byte in the log for each message from a client. Mail between agents meets no check. A cluster with no limited type pays one test of an empty list for each command.
+
+## What the tests found
+
+- A client that was refused the map said that no server answered, since its calls waited for that map. They now fail with the refusal.
+- `GET /v1/events` gave a limited reader an empty list and "18 of 18 members did not answer". The roll call took each refusal for silence.
+
+Two holes were closed by reading: a prefix's operator could have created a broadcast's courier under its prefix, which sends to anyone. And a source's record that creates its agent never passes a depot's check, so the home makes it.
