@@ -169,3 +169,4 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Rights](rights.md) |
 | | [A hop that costs the same whatever waits](mailbox-tails.md) |
 | | [Thin and metered lines](thin-lines.md) |
+| | [The spool](spool.md) |

@@ -51,8 +51,8 @@ public interface Connector {
     }
 
     /**
-     * Begins to listen to its devices, without blocking. It is called once its host has joined the cluster, and again after
-     * a restore.
+     * Begins to listen to its devices, without blocking. It is called as its host starts, even if the cluster is out of
+     * reach, and again after a restore.
      */
     default void start(Inlet inlet) {}
 
@@ -68,6 +68,11 @@ public interface Connector {
          * acknowledge an event to its device once {@link Source#settles} holds for its receipt.
          */
         Source source(String name);
+
+        /** The spool for a device that the device register assigns to this host. Its events come from {@code @device:NAME/spool}. */
+        default Spool spool(String name) {
+            throw new UnsupportedOperationException("this inlet has no spool");
+        }
     }
 
     /** Room in a host's heap for the value of one read. */

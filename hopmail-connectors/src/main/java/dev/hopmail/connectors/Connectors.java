@@ -135,17 +135,29 @@ public final class Connectors {
     }
 
     private static Connector instantiate(String name, Settings settings) {
+        ClassLoader hosts = Thread.currentThread().getContextClassLoader();
+        Optional<ClassLoader> own = settings.text("classpath").map(path -> ConnectorLoader.of(path, hosts, settings));
         try {
-            return Class.forName(name, true, Thread.currentThread().getContextClassLoader())
+            Thread.currentThread().setContextClassLoader(own.orElse(hosts));
+            return Class.forName(name, true, own.orElse(hosts))
                     .asSubclass(Connector.class)
                     .getConstructor(Map.class)
                     .newInstance(settings.rest());
+        } catch (LinkageError e) {
+            throw settings.wrong("class", name + " cannot be loaded: " + e);
         } catch (ClassNotFoundException e) {
-            throw settings.wrong("class", name + " is not on the host's class path");
+            throw settings.wrong(
+                    "class",
+                    name
+                            + (own.isEmpty()
+                                    ? " is not on the host's class path"
+                                    : " is not in the jars of its classpath"));
         } catch (InvocationTargetException e) {
             throw settings.wrong("class", name + " refused its settings: " + e.getCause());
         } catch (ReflectiveOperationException | ClassCastException e) {
             throw settings.wrong("class", name + " must be a public Connector with a constructor that takes a Map");
+        } finally {
+            Thread.currentThread().setContextClassLoader(hosts);
         }
     }
 }

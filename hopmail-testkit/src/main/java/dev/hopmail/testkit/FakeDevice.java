@@ -2,6 +2,7 @@ package dev.hopmail.testkit;
 
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
+import dev.hopmail.api.Spool;
 import dev.hopmail.client.Source;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -81,9 +82,17 @@ public final class FakeDevice implements Connector {
      * assigns a device that has no host to the first that reported it.
      */
     public Source events(String host, String device) {
+        return inletFor(host, device).source(device);
+    }
+
+    /** That device's spool at that host. Pass its futures to {@link TestCluster#forward}. */
+    public Spool spool(String host, String device) {
+        return inletFor(host, device).spool(device);
+    }
+
+    private Inlet inletFor(String host, String device) {
         firstHosts.putIfAbsent(device.split("/", 2)[0], host);
-        return Objects.requireNonNull(inlets.get(host), () -> host + " has not started this connector")
-                .source(device);
+        return Objects.requireNonNull(inlets.get(host), () -> host + " has not started this connector");
     }
 
     /** By device, the first host at which it has reported events. */

@@ -72,6 +72,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TestCluster {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(20);
+    private static final long FORWARDING_NANOS = 2_500 * World.MILLI;
     private static final long QUIET_NANOS = 100 * World.MILLI;
     /** Longer than a depot waits before it runs a failed turn again. */
     private static final long RETRY_NANOS = 600 * World.MILLI;
@@ -164,13 +165,26 @@ public final class TestCluster {
         }
     }
 
-    /** Gives a record's receipt, once all that follows from the record at once has happened. */
-    public Receipt deliver(CompletableFuture<Receipt> sent) {
+    private void assignReportedDevices() {
         for (Connector connector : connectors.values()) {
             if (connector instanceof FakeDevice fake) {
                 fake.firstHosts().forEach(this::assignIfNew);
             }
         }
+    }
+
+    /** Waits until an event is spooled, and until all that follows from it at once has happened. */
+    public void forward(CompletableFuture<Void> appended) {
+        assignReportedDevices();
+        await(appended);
+        // A device that has only now been assigned is refused for up to a second, and its spool then pauses.
+        world.runFor(FORWARDING_NANOS);
+        settle();
+    }
+
+    /** Gives a record's receipt, once all that follows from the record at once has happened. */
+    public Receipt deliver(CompletableFuture<Receipt> sent) {
+        assignReportedDevices();
         Receipt receipt = await(sent.exceptionally(Receipt::of));
         settle();
         return receipt;

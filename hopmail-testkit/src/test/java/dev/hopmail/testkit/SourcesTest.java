@@ -34,6 +34,13 @@ class SourcesTest {
             TestCluster.builder().agents(Feeder.class).connector("rtu", relay).start();
 
     @Test
+    void aSpooledEventCreatesItsAgent() {
+        cluster.allow("host-1", Feeder.class);
+        cluster.forward(relay.spool("host-1", "relay-7").creating("Feeder").append("f-12", null, "trip"));
+        assertThat(cluster.get("f-12", HEARD)).hasValue("@device:relay-7/spool 0;");
+    }
+
+    @Test
     void aRecordCreatesItsAgentAndIsAsOldAsItsTime() {
         Source alarms = cluster.source("alarms").creating("Feeder");
         Instant made = cluster.now().minusSeconds(150);

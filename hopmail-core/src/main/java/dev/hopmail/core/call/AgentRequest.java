@@ -279,6 +279,10 @@ public sealed interface AgentRequest extends Request {
                     name, era, after, createAs, byAdmin, letters, byHost, said.equals(Declaration.NONE) ? null : said);
         }
 
+        public Ingest inEra(long number) {
+            return new Ingest(source, number, after, createAs, byAdmin, letters, byHost, declared);
+        }
+
         public Ingest by(Identity caller) {
             boolean host = caller.role() == Identity.Role.HOST;
             return new Ingest(source, era, after, createAs, caller.may(Identity.Role.ADMIN), letters, host, declared);

@@ -20,6 +20,10 @@ record SourceOptions(Declaration declaration, boolean declaresRestarts, String c
         return new SourceOptions(declaration.counting(first), declaresRestarts, createAs);
     }
 
+    SourceOptions deliveredOnlyAfterJump() {
+        return new SourceOptions(declaration.deliveredOnlyAfterJump(), declaresRestarts, createAs);
+    }
+
     SourceOptions creating(String type) {
         return new SourceOptions(declaration, declaresRestarts, type);
     }

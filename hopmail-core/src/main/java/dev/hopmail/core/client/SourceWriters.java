@@ -178,6 +178,11 @@ public final class SourceWriters {
             return new Handle(name, era, options.counting(first), patience);
         }
 
+        /** For word of a possible gap, which means nothing to an agent that has had no record of the source. */
+        public Handle deliveredOnlyAfterJump() {
+            return new Handle(name, era, options.deliveredOnlyAfterJump(), patience);
+        }
+
         @Override
         public Handle creating(String type) {
             return new Handle(name, era, options.creating(Limits.checkText("a type's", type)), patience);

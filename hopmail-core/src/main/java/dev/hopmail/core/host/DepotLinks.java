@@ -79,6 +79,7 @@ final class DepotLinks {
     private final Map<Integer, District.Former> formerDistricts = new TreeMap<>();
     private final List<Line> lines = new ArrayList<>();
     private Consumer<District> onDistrict = _ -> {};
+    private LongSupplier eventsLost = () -> 0;
     private @Nullable District district;
     private @Nullable Link seed;
     private @Nullable Link uplink;
@@ -127,6 +128,10 @@ final class DepotLinks {
         this.boot = boot;
         nextSeed = env.random().nextInt(seeds.size());
         askSeed();
+    }
+
+    void reportLosses(LongSupplier lost) {
+        eventsLost = lost;
     }
 
     void meter() {
@@ -406,7 +411,8 @@ final class DepotLinks {
                 codePending ? (env.nanos() - codeWantedNanos) / 1_000_000_000 : 0,
                 seen.of(era(), line.depot),
                 line.restBeats > 0 && !line.led,
-                line.quiet ? Math.max(0, line.restBeats) : 0);
+                line.quiet ? Math.max(0, line.restBeats) : 0,
+                line.link != null && Feature.EVENT_SPOOL.existsAt(line.link.level()) ? eventsLost.getAsLong() : 0);
     }
 
     /** Null also until the clock is checked, since every member must hear of that. */

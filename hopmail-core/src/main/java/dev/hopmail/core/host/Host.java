@@ -15,6 +15,7 @@ import dev.hopmail.core.node.Invariant;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
 import dev.hopmail.core.node.Tuning;
+import dev.hopmail.core.spool.SpoolDisk;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.core.uplink.Input;
@@ -28,7 +29,7 @@ import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the agents that its depot seats on it. It keeps nothing that only it has, so it may die at any moment. */
+/** Runs the agents that its depot seats on it. It may die at any moment: only its spool and its record of commands are its alone, and those are on its disk. */
 public final class Host implements Node {
     // On a slow uplink, timers add nothing to a queue that mail would have to wait in.
     private static final long BACKLOG_BYTES = 256 << 10;
@@ -102,6 +103,7 @@ public final class Host implements Node {
             Confirmations confirmations,
             Seen seen,
             CommandStore commands,
+            SpoolDisk spool,
             BlackBox box,
             Tuning tuning) {
         this.env = env;
@@ -121,7 +123,8 @@ public final class Host implements Node {
         depotLinks.onDistrict(interlock::heard);
         this.performer =
                 new Performer(context, endedBoots, confirmations, commandLeases, interlock, readings, this::send);
-        this.inlets = new Inlets(env, name, connectors);
+        this.inlets = new Inlets(env, name, connectors, spool);
+        depotLinks.reportLosses(inlets::eventsLost);
         this.description = new Description(env, fleet, this::inSession);
     }
 
@@ -195,6 +198,7 @@ public final class Host implements Node {
     @Override
     public void start() {
         depotLinks.start(boot());
+        inlets.start();
         // One wake-up serves both. From a random phase, so that a fleet that starts together does not beat together.
         env.schedule(
                 env.random().nextLong(HostFrame.Beat.INTERVAL_NANOS),

@@ -1,6 +1,7 @@
 package dev.hopmail.core.host;
 
 import dev.hopmail.api.Connector;
+import dev.hopmail.api.Spool;
 import dev.hopmail.client.HopmailException;
 import dev.hopmail.client.Problem;
 import dev.hopmail.client.Receipt;
@@ -16,6 +17,8 @@ import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.source.DeviceNames;
+import dev.hopmail.core.spool.EventSpool;
+import dev.hopmail.core.spool.SpoolDisk;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Carries the events of a host's connectors over its uplink, as a client's sources are carried. The host keeps none that its device may forget. */
+/** Carries the events of a host's connectors over its uplink, as a client's sources are carried. Only the spool keeps any that its device may forget. */
 final class Inlets {
     private static final Logger LOG = LoggerFactory.getLogger(Inlets.class);
     private static final long MOST_WAITING_BYTES = 16 << 20;
@@ -55,7 +58,11 @@ final class Inlets {
 
     private final Set<String> warned = new HashSet<>();
     private final SourceWriters sources;
+    private final EventSpool spool;
     private @Nullable Link uplink;
+    /** That of its first session. A host that starts without the cluster may know none. */
+    private long era;
+
     private long calls;
     private long unlogged;
     private String lastUnlogged = "";
@@ -63,36 +70,62 @@ final class Inlets {
     private boolean ended;
     private volatile boolean stopping;
 
-    Inlets(Env env, String host, Map<String, Connector> connectors) {
+    Inlets(Env env, String host, Map<String, Connector> connectors, SpoolDisk disk) {
         this.env = env;
         this.host = host;
         this.connectors = new TreeMap<>(connectors);
         this.sources = new SourceWriters(env, this::carry, MOST_WAITING_BYTES, this::handOver, this::report);
+        this.spool = new EventSpool(env, disk, host + "/spool/", this::carrySpooled, this::handOver, this::warn);
+    }
+
+    /** Before any session, so that a host that is cut off listens to its devices. */
+    void start() {
+        started = true;
+        spool.start();
+        connectors.forEach((name, connector) -> connector.start(new Connector.Inlet() {
+            @Override
+            public String host() {
+                return host;
+            }
+
+            @Override
+            public Source source(String device) {
+                claim(device, name);
+                return sources.open(host + "/" + name + "/" + device, 0).retrying(Inlets.this::keepsTrying);
+            }
+
+            @Override
+            public Spool spool(String device) {
+                claim(device, name);
+                return spool.of(device);
+            }
+        }));
+    }
+
+    private void claim(String device, String connector) {
+        String other = connectorOf.putIfAbsent(device, connector);
+        if (other != null && !other.equals(connector)) {
+            throw new IllegalArgumentException("the connectors " + other + " and " + connector
+                    + " both report a device named " + device + "; give each device a name of its own");
+        }
     }
 
     void sessionBegan(@Nullable Link link) {
         uplink = link;
+        era = era == 0 ? env.eras().own().number() : era;
         List.copyOf(pending.keySet()).forEach(this::expire);
-        if (!started) {
-            started = true;
-            long era = env.eras().own().number();
-            connectors.forEach((name, connector) -> connector.start(new Connector.Inlet() {
-                @Override
-                public String host() {
-                    return host;
-                }
+    }
 
-                @Override
-                public Source source(String device) {
-                    String other = connectorOf.putIfAbsent(device, name);
-                    if (other != null && !other.equals(name)) {
-                        throw new IllegalArgumentException("the connectors " + other + " and " + name
-                                + " both report a device named " + device + "; give each device a name of its own");
-                    }
-                    return sources.open(host + "/" + name + "/" + device, era).retrying(Inlets.this::keepsTrying);
-                }
-            }));
-        }
+    /** As {@link EventSpool#lost}. */
+    long eventsLost() {
+        return spool.lost();
+    }
+
+    private CompletableFuture<Answer> carrySpooled(String agent, AgentRequest.Ingest ingest) {
+        return uplink == null || Feature.EVENT_SPOOL.existsAt(uplink.level())
+                ? carry(agent, ingest)
+                : CompletableFuture.failedFuture(
+                        new HopmailException(Problem.OVERLOADED, "the cluster's upgrade is not finalised"));
     }
 
     private synchronized boolean handOver(Runnable task) {
@@ -119,7 +152,7 @@ final class Inlets {
         pending.put(id, answer);
         env.schedule(
                 PATIENCE_NANOS + PATIENCE_NANOS_A_BYTE * (uplink.backlogBytes() + ingest.bytes()), () -> expire(id));
-        uplink.send(new CallFrame.Call(id, new AgentRequest.ToAgent(agent, 0, named(ingest, uplink)), null));
+        uplink.send(new CallFrame.Call(id, new AgentRequest.ToAgent(agent, 0, named(ingest.inEra(era), uplink)), null));
         return answer;
     }
 
@@ -206,6 +239,7 @@ final class Inlets {
         stopping = true;
         runHanded();
         sources.close();
+        spool.end();
         new TreeMap<>(dropped)
                 .forEach((source, count) -> LOG.warn(
                         "This host stops with {} events of {} that may not be saved. They are lost unless the device reports them again",

@@ -40,6 +40,9 @@ public enum Feature {
     /** Hosts fetch bundles in slices that suit their lines, and a metered host beats rarely. */
     THIN_LINES(8),
 
+    /** A host forwards the events in its spool, and says when that loses any. */
+    EVENT_SPOOL(8),
+
     /** A parcel carries the head of a mailbox, and the rest follows. */
     MAILBOX_TAILS(8);
 

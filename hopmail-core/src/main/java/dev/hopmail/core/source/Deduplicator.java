@@ -167,8 +167,8 @@ public final class Deduplicator {
         progress = progress.withoutOldestOfLog();
     }
 
-    /** For a letter that {@link #judge} has found new. */
-    public void saved(SourceLetter letter, long era) {
+    /** For a letter that {@link #judge} has found new. Gives whether it is to be delivered. */
+    public boolean saved(SourceLetter letter, long era) {
         Invariant.check(!epoch.precedes(progress.latest().epoch()), "a log's epoch only rises");
         long missed = declared.counts() ? missedBefore(letter.position()) : 0;
         if (missed > 0) {
@@ -177,6 +177,7 @@ public final class Deduplicator {
         }
         own = own.with(letter, era, missed > 0);
         changed = true;
+        return missed > 0 || !declared.onlyAfterJump();
     }
 
     /** An agent may join a counter anywhere, so its first record from the source is no jump. */

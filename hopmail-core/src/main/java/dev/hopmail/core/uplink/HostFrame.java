@@ -42,6 +42,7 @@ public sealed interface HostFrame extends Frame {
      * @param codeLateSeconds how long it has been fetching code that it should run, and otherwise 0
      * @param resting another member leads and answers, so this one's next beat comes only after {@link #RESTING_BEATS}
      * @param quietBeats how many beats a metered host leaves out after this one, and otherwise 0
+     * @param eventsLost how many its spool has lost, and has yet to tell their agents of
      */
     @Tag(70)
     record Beat(
@@ -56,7 +57,8 @@ public sealed interface HostFrame extends Frame {
             long codeLateSeconds,
             Landmark seen,
             boolean resting,
-            @Since(8) int quietBeats)
+            @Since(8) int quietBeats,
+            @Since(8) long eventsLost)
             implements HostFrame, Control, Testimony {
         public static final long INTERVAL_NANOS = 400_000_000;
         public static final int RESTING_BEATS = 9;

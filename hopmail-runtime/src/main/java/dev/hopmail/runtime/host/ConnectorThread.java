@@ -3,11 +3,13 @@ package dev.hopmail.runtime.host;
 import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Payload;
+import dev.hopmail.api.Spool;
 import dev.hopmail.client.Receipt;
 import dev.hopmail.client.SendException;
 import dev.hopmail.client.Source;
 import dev.hopmail.client.SourceRecord;
 import dev.hopmail.core.source.DeviceNames;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Map;
@@ -20,6 +22,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,8 +54,12 @@ final class ConnectorThread implements Connector, AutoCloseable {
         this.deadEvents = deadEvents;
         this.name = name;
         this.connector = connector;
-        this.thread = Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().daemon().name("connector-" + name).factory());
+        this.thread = Executors.newSingleThreadExecutor(work -> {
+            Thread own = Thread.ofPlatform().daemon().name("connector-" + name).unstarted(work);
+            // Its libraries find their providers and resources through that.
+            own.setContextClassLoader(connector.getClass().getClassLoader());
+            return own;
+        });
     }
 
     @Override
@@ -104,6 +111,11 @@ final class ConnectorThread implements Connector, AutoCloseable {
                                 (epoch, event, receipt) -> deadEvents.review(source, epoch, event, receipt),
                                 "");
                     }
+
+                    @Override
+                    public Spool spool(String device) {
+                        return new RelayedSpool(inlet.spool(device), receipts);
+                    }
                 }));
     }
 
@@ -117,6 +129,24 @@ final class ConnectorThread implements Connector, AutoCloseable {
             LOG.error("The connector {} failed to {}", name, what, failure.getCause());
             return null;
         });
+    }
+
+    /** As {@link Relayed}. */
+    private record RelayedSpool(Spool spool, Executor receipts) implements Spool {
+        @Override
+        public CompletableFuture<Void> append(String agent, @Nullable Instant time, Object event) {
+            return spool.append(agent, time, event).whenCompleteAsync((_, _) -> {}, receipts);
+        }
+
+        @Override
+        public CompletableFuture<Void> appendOnce(String agent, Instant time, Object event) {
+            return spool.appendOnce(agent, time, event).whenCompleteAsync((_, _) -> {}, receipts);
+        }
+
+        @Override
+        public Spool creating(String type) {
+            return new RelayedSpool(spool.creating(type), receipts);
+        }
     }
 
     private interface Review {

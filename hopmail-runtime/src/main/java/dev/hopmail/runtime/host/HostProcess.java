@@ -40,6 +40,7 @@ public final class HostProcess implements AutoCloseable {
     private final Tuning tuning;
     private final HostEra savedEra;
     private final CommandStore commands;
+    private final SpoolFolder spool;
     private final Map<String, ConnectorThread> connectorThreads = new HashMap<>();
     private final List<Long> endedBoots;
     private final @Nullable ConfirmationFile confirmed;
@@ -69,6 +70,7 @@ public final class HostProcess implements AutoCloseable {
             @Nullable String healthAddress,
             HostLock lock,
             BlackBox box,
+            long spoolBytes,
             Tuning tuning) {
         Identity identity = network.credentials().identity();
         if (identity.role() != Identity.Role.HOST) {
@@ -94,6 +96,7 @@ public final class HostProcess implements AutoCloseable {
         seen = folder == null ? Seen.in(new HashMap<>()) : SeenFile.open(folder);
         network.eras().heard(era);
         DeadEvents deadEvents = new DeadEvents(folder);
+        spool = new SpoolFolder(folder, spoolBytes, deadEvents);
         connectors.forEach(
                 (name, connector) -> connectorThreads.put(name, new ConnectorThread(name, connector, deadEvents)));
         life = newLife();
@@ -122,6 +125,7 @@ public final class HostProcess implements AutoCloseable {
                 confirmed == null ? Confirmations.NONE : confirmed.confirmations(),
                 seen,
                 commands,
+                spool,
                 box,
                 tuning);
         lock.note(host.boot());
@@ -166,7 +170,8 @@ public final class HostProcess implements AutoCloseable {
             Code code,
             Map<String, Connector> connectors,
             @Nullable String healthAddress) {
-        return start(network, seeds, code, connectors, healthAddress, HostLock.NONE, BlackBox.none(), Tuning.DEFAULT);
+        return start(
+                network, seeds, code, connectors, healthAddress, HostLock.NONE, BlackBox.none(), 0, Tuning.DEFAULT);
     }
 
     public static HostProcess start(
@@ -177,8 +182,9 @@ public final class HostProcess implements AutoCloseable {
             @Nullable String healthAddress,
             HostLock lock,
             BlackBox box,
+            long spoolBytes,
             Tuning tuning) {
-        return new HostProcess(network, seeds, code, connectors, healthAddress, lock, box, tuning);
+        return new HostProcess(network, seeds, code, connectors, healthAddress, lock, box, spoolBytes, tuning);
     }
 
     /** Completes once its depot has first accepted it. */

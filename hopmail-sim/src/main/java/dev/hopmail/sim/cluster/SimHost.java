@@ -13,6 +13,7 @@ import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
+import dev.hopmail.core.spool.SpoolDisk;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.world.Fiber;
 import dev.hopmail.sim.world.SimMachine;
@@ -38,6 +39,7 @@ public final class SimHost {
     private final Software software;
     private final SimMachine machine;
     private final CommandDisk commands;
+    private final SimSpoolDisk spool;
     private final List<Long> boots = new ArrayList<>();
 
     private final List<String> confirmed = new ArrayList<>();
@@ -60,6 +62,7 @@ public final class SimHost {
         this.cluster = cluster;
         this.software = software;
         commands = new CommandDisk(cluster.world());
+        spool = new SimSpoolDisk(cluster.world());
         machine = new SimMachine(cluster.world(), host.name(), host.region());
     }
 
@@ -76,6 +79,10 @@ public final class SimHost {
         return commands;
     }
 
+    public SimSpoolDisk spool() {
+        return spool;
+    }
+
     /** The highest that it has been in. */
     public Era era() {
         return era;
@@ -84,6 +91,7 @@ public final class SimHost {
     /** Only while it is down. */
     public void loseDisk() {
         commands.wipe();
+        spool.wipe();
         era = Era.NONE;
         boots.clear();
         confirmed.clear();
@@ -178,6 +186,7 @@ public final class SimHost {
         SimProcess process = machine.boot(cluster.network(), new Identity(Identity.Role.HOST, machine.name()), era);
         List<Long> ended = new ArrayList<>(boots);
         CommandStore store = commands.openIn(process);
+        SpoolDisk folder = spool.openIn(process);
         process.eras().onEntered(entered -> {
             boolean first = era.none();
             era = entered;
@@ -186,14 +195,14 @@ public final class SimHost {
                     long old = Objects.requireNonNull(host).boot();
                     // By then its connectors have ended every attempt.
                     process.background(ATTEMPT_NANOS, () -> ended.add(old));
-                    begin(process, ended, store);
+                    begin(process, ended, store, folder);
                 });
             }
         });
-        begin(process, ended, store);
+        begin(process, ended, store, folder);
     }
 
-    private void begin(SimProcess process, List<Long> ended, CommandStore store) {
+    private void begin(SimProcess process, List<Long> ended, CommandStore store, SpoolDisk folder) {
         SimNode node = process.newNode(Link.SUPERVISOR);
         box = ByteBuffer.allocate(BOX_BYTES);
         host = new Host(
@@ -207,6 +216,7 @@ public final class SimHost {
                 new Confirmations(Set.copyOf(confirmed), confirmed::add),
                 Seen.in(seen),
                 store,
+                folder,
                 new BlackBox(box, lastCrash),
                 cluster.shape().tuning());
         lastCrash = List.of();

@@ -34,6 +34,15 @@ final class Relay implements Connector {
             return;
         }
         int ownLife = ++life;
+        if (process.eras().own().none()) {
+            // Its reader stores the era with its progress, and a host that has never reached the cluster knows none.
+            process.background(10 * World.MILLI, () -> {
+                if (life == ownLife) {
+                    start(inlet);
+                }
+            });
+            return;
+        }
         boolean declares = !device.mayBeDoubted || process.levels().has(Feature.SOURCE_EPOCHS);
         Reader reader = new Reader(
                 world,

@@ -180,6 +180,7 @@ class MembershipScenariosTest {
                         0,
                         Landmark.NONE,
                         false,
+                        0,
                         0));
                 link.send(frame);
             }

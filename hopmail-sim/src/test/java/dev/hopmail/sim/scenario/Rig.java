@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hopmail.api.Agent;
 import dev.hopmail.api.Arrival;
 import dev.hopmail.api.Connector;
+import dev.hopmail.api.EventGap;
 import dev.hopmail.api.HopFailure;
 import dev.hopmail.api.Message;
 import dev.hopmail.api.StateKey;
@@ -324,7 +325,11 @@ final class Rig {
 
         @Override
         public void onMessage(Turn turn, Message message) {
-            write(turn, message.as(String.class));
+            write(
+                    turn,
+                    message.is(EventGap.class)
+                            ? "gap " + message.as(EventGap.class).missed()
+                            : message.as(String.class));
         }
 
         @Override

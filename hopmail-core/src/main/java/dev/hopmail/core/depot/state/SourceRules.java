@@ -70,8 +70,7 @@ public final class SourceRules {
                     break;
                 }
                 begun = true;
-                source.saved(letter, ingest.era());
-                fate = save(rules, agent, ingest, letter);
+                fate = source.saved(letter, ingest.era()) ? save(rules, agent, ingest, letter) : Fate.SAVED;
             }
             fates.add(fate);
         }

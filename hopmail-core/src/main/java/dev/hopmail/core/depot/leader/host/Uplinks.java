@@ -64,6 +64,7 @@ public final class Uplinks {
 
         public long timersHeldMicros;
         public long codeLateSeconds;
+        private long eventsLost;
 
         /** How many of its beats in a row have said that its clock is unchecked. */
         public long uncheckedBeats;
@@ -227,6 +228,7 @@ public final class Uplinks {
             uplink.timersHeldMicros = beat.timersHeldMicros();
             uplink.recount();
             uplink.codeLateSeconds = beat.codeLateSeconds();
+            uplink.eventsLost = beat.eventsLost();
             uplink.clockOffsetMicros = beat.micros() - context.env().micros();
             uplink.turnOffsetMicros = uplink.clockOffsetMicros + beat.correctionMicros();
             if (beat.check() == HostFrame.Beat.Check.PENDING) {
@@ -449,6 +451,13 @@ public final class Uplinks {
 
     public void addAlerts(List<DepotStatus.Alert> alerts) {
         for (Uplink uplink : byHost.values()) {
+            if (uplink.eventsLost > 0 && uplink.isHeard()) {
+                alerts.add(new DepotStatus.Alert(
+                        "spool-loses",
+                        uplink.host,
+                        "its spool is full or cannot be written, and has lost " + uplink.eventsLost
+                                + " events; see its log"));
+            }
             if (uplink.outlivedRival && uplink.isHeard()) {
                 alerts.add(new DepotStatus.Alert(
                         "duplicate-host",

@@ -1,0 +1,76 @@
+package dev.hopmail.connectors;
+
+import java.io.File;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Loads a user's connector from its own jars. It sees only what it must share with its host, so it can bring any library. */
+final class ConnectorLoader extends URLClassLoader {
+    private static final List<String> SHARED = List.of(
+            "dev.hopmail.api.",
+            "dev.hopmail.client.",
+            "tools.jackson.",
+            "com.fasterxml.jackson.annotation.",
+            "org.slf4j.");
+
+    static {
+        registerAsParallelCapable();
+    }
+
+    private final ClassLoader host;
+
+    private ConnectorLoader(List<URL> jars, ClassLoader host) {
+        super("connector", jars.toArray(URL[]::new), getPlatformClassLoader());
+        this.host = host;
+    }
+
+    /** {@code path} lists jars, and folders of jars. */
+    static ClassLoader of(String path, ClassLoader host, Settings settings) {
+        List<URL> jars = new ArrayList<>();
+        for (String entry : path.split(File.pathSeparator, -1)) {
+            try {
+                for (Path jar : jarsAt(Path.of(entry.strip()))) {
+                    jars.add(jar.toUri().toURL());
+                }
+            } catch (IOException e) {
+                throw settings.wrong(
+                        "classpath",
+                        "names '" + entry + "', which is neither a jar nor a folder of jars that can be read");
+            }
+        }
+        return new ConnectorLoader(jars, host);
+    }
+
+    private static List<Path> jarsAt(Path place) throws IOException {
+        if (Files.isRegularFile(place) && Files.isReadable(place)) {
+            return List.of(place);
+        }
+        try (Stream<Path> files = Files.list(place)) {
+            List<Path> jars = files.filter(file -> file.toString().endsWith(".jar"))
+                    .sorted()
+                    .toList();
+            if (jars.isEmpty() || place.toString().isEmpty()) {
+                throw new IOException("no jar");
+            }
+            return jars;
+        }
+    }
+
+    @Override
+    protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+        if (SHARED.stream().anyMatch(name::startsWith)) {
+            try {
+                return host.loadClass(name);
+            } catch (ClassNotFoundException _) {
+                // One of Jackson's modules, say, which the host does not have.
+            }
+        }
+        return super.loadClass(name, resolve);
+    }
+}

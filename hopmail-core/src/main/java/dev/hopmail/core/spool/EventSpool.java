@@ -1,0 +1,226 @@
+package dev.hopmail.core.spool;
+
+import dev.hopmail.api.Limits;
+import dev.hopmail.api.Payload;
+import dev.hopmail.api.Spool;
+import dev.hopmail.core.client.SourceWriters;
+import dev.hopmail.core.node.Env;
+import dev.hopmail.core.spool.SpoolQueue.Offer;
+import dev.hopmail.core.spool.SpooledEvent.Kind;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
+
+/** A host's spool: it stores its devices' events, and forwards them whenever the cluster can be reached. See journal/spool.md. */
+public final class EventSpool {
+    /** Follows the device's name in its source's, so that the spool's numbers never meet the device's own. */
+    static final String SUFFIX = "/spool";
+
+    private static final int MOST_EVENT_BYTES = 64 << 10;
+    private static final int MOST_QUEUES = 4_096;
+    private static final long MOST_UNSYNCED_BYTES = 16 << 20;
+    private static final int OFFER_BYTES = 256;
+    private static final Instant LATEST = Instant.parse("9999-12-31T00:00:00Z");
+
+    private final SpoolContext context;
+    private final Predicate<Runnable> handOver;
+    private final SourceWriters sources;
+    private final Map<String, SpoolQueue> queues = new TreeMap<>();
+    private final Map<Long, Offer> unsynced = new LinkedHashMap<>();
+    /** Offers wait here while the folder is first listed. */
+    private @Nullable List<Offer> early = new ArrayList<>();
+
+    private @Nullable String unreadable;
+    private long unsyncedBytes;
+    private long offers;
+    private boolean ended;
+
+    /**
+     * Makes a spool, which does nothing until it is started.
+     *
+     * @param sourcePrefix what the carrier expects before a device's name
+     * @param handOver runs a task on the host's thread, or says that the host has ended
+     * @param warnings takes a subject and a text, and bounds their rate
+     */
+    public EventSpool(
+            Env env,
+            SpoolDisk disk,
+            String sourcePrefix,
+            SourceWriters.Carrier carrier,
+            Predicate<Runnable> handOver,
+            BiConsumer<String, String> warnings) {
+        this.handOver = handOver;
+        // The forwarders bound what they hand in.
+        sources = new SourceWriters(env, new PacedCarrier(env, carrier), Long.MAX_VALUE, handOver, (_, _, _) -> {});
+        context = new SpoolContext(
+                env,
+                task -> {
+                    var _ = handOver.test(() -> {
+                        if (!ended) {
+                            task.run();
+                        }
+                    });
+                },
+                disk,
+                new SpoolContext.Usage(),
+                device -> sources.open(sourcePrefix + device + SUFFIX, 0),
+                warnings);
+    }
+
+    public void start() {
+        var _ = context.disk().list().whenCompleteAsync(this::listed, context.thread());
+    }
+
+    private void listed(@Nullable Map<String, Long> sizes, @Nullable Throwable failure) {
+        if (sizes == null) {
+            unreadable = "its host's spool could not be opened: " + failure;
+            context.env().schedule(SpoolContext.RETRY_NANOS, this::start);
+        } else {
+            unreadable = null;
+            Map<String, Map<String, Long>> byQueue = new TreeMap<>();
+            sizes.forEach((file, bytes) -> {
+                Matcher parts = QueueFiles.FILE.matcher(file);
+                if (parts.matches()) {
+                    byQueue.computeIfAbsent(parts.group(1), _ -> new TreeMap<>())
+                            .put(file, bytes);
+                }
+            });
+            byQueue.keySet().forEach(id -> queues.computeIfAbsent(id, _ -> new SpoolQueue(id, context)));
+            queues.forEach((id, queue) -> queue.load(byQueue.getOrDefault(id, Map.of())));
+        }
+        List<Offer> waited = early;
+        early = null;
+        if (waited != null) {
+            waited.forEach(this::route);
+        }
+    }
+
+    /** From any thread. */
+    public Spool of(String device) {
+        // Refuses a name that no source could have.
+        var _ = context.sources().apply(Limits.checkName("a device's", device));
+        return new Handle(device, "");
+    }
+
+    /** How many events were lost, of which their agents have no word in the spool yet. */
+    public long lost() {
+        return context.usage().lost;
+    }
+
+    private void offer(Offer offer) {
+        if (ended) {
+            offer.synced().completeExceptionally(stopped());
+            return;
+        }
+        int bytes = OFFER_BYTES + offer.event().payload().bytes().length;
+        long number = offers++;
+        unsynced.put(number, offer);
+        unsyncedBytes += bytes;
+        var _ = offer.synced()
+                .whenCompleteAsync(
+                        (_, _) -> {
+                            unsynced.remove(number);
+                            unsyncedBytes -= bytes;
+                        },
+                        context.thread());
+        if (early == null) {
+            route(offer);
+        } else {
+            early.add(offer);
+        }
+    }
+
+    private void route(Offer offer) {
+        String id = offer.event().name().id();
+        SpoolQueue queue = queues.get(id);
+        if (queue == null && queues.size() >= MOST_QUEUES) {
+            String text = "a spool serves at most " + MOST_QUEUES + " pairs of a device and an agent";
+            context.warn("queues", "Events are being lost, because " + text);
+            context.usage().lost++;
+            offer.synced().completeExceptionally(new IOException(text));
+            return;
+        } else if (queue == null) {
+            queue = new SpoolQueue(id, context);
+            queues.put(id, queue);
+            if (unreadable == null) {
+                queue.load(Map.of());
+            }
+        }
+        if (unreadable != null) {
+            queue.lose(offer, unreadable);
+        } else if (unsyncedBytes > MOST_UNSYNCED_BYTES) {
+            queue.lose(offer, "its host's disk was too slow");
+        } else {
+            queue.add(offer);
+        }
+    }
+
+    private static IllegalStateException stopped() {
+        return new IllegalStateException("its host stopped before the event was synced");
+    }
+
+    /** On the host's thread, or once that has ended. */
+    public void end() {
+        ended = true;
+        sources.close();
+        List.copyOf(unsynced.values()).forEach(offer -> offer.synced().completeExceptionally(stopped()));
+    }
+
+    private final class Handle implements Spool {
+        private final String device;
+        private final String createAs;
+
+        Handle(String device, String createAs) {
+            this.device = device;
+            this.createAs = createAs;
+        }
+
+        @Override
+        public CompletableFuture<Void> append(String agent, @Nullable Instant time, Object event) {
+            return hand(Kind.EVENT, agent, time, event);
+        }
+
+        @Override
+        public CompletableFuture<Void> appendOnce(String agent, Instant time, Object event) {
+            return hand(Kind.UNIQUE_EVENT, agent, time, event);
+        }
+
+        @Override
+        public Spool creating(String type) {
+            return new Handle(device, Limits.checkText("a type's", type));
+        }
+
+        private CompletableFuture<Void> hand(Kind kind, String agent, @Nullable Instant time, Object event) {
+            Payload given = Payload.of(event);
+            if (given.bytes().length > MOST_EVENT_BYTES) {
+                throw new IllegalArgumentException(
+                        "a spooled event may have " + MOST_EVENT_BYTES + " bytes, not " + given.bytes().length);
+            } else if (time != null && (time.isBefore(Instant.EPOCH) || time.isAfter(LATEST))) {
+                throw new IllegalArgumentException("an event's time must be from 1970 to 9999, not " + time);
+            }
+            long micros = time == null
+                    ? Math.max(0, context.env().micros())
+                    : TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, time));
+            QueueName name = new QueueName(device, Limits.checkName("an agent's", agent));
+            // The connector may use its array for the next event.
+            Payload own =
+                    Limits.checkSize(new Payload(given.kind(), given.bytes().clone()));
+            Offer offer =
+                    new Offer(new SpooledEvent(kind, 0, 0, micros, name, createAs, own), new CompletableFuture<>());
+            return handOver.test(() -> offer(offer))
+                    ? offer.synced().copy()
+                    : CompletableFuture.failedFuture(stopped());
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package dev.hopmail.core.spool;
+
+import dev.hopmail.client.Receipt;
+import dev.hopmail.client.SourceRecord;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The folder of a host's spool. Calls are carried out in order, and complete on any thread once their changes are synced. */
+public interface SpoolDisk {
+    /** Ends the name of a file which says that its queue has lost nothing. A folder that is a copy must not list those. */
+    String WHOLE = ".whole";
+
+    /** The most that the spool's events may take. */
+    long limitBytes();
+
+    /** Each file's size, by its name. */
+    CompletableFuture<Map<String, Long>> list();
+
+    /** All from that offset on, which is synced first. It is empty if there is no such file. */
+    CompletableFuture<byte[]> read(String file, long offset);
+
+    /** After a failure the file may have any part of those bytes. */
+    CompletableFuture<?> append(String file, byte[] bytes);
+
+    /** At one stroke. */
+    CompletableFuture<?> replace(String file, byte[] bytes);
+
+    CompletableFuture<?> delete(String file);
+
+    /** Keeps an event that can never be delivered, for an operator. */
+    CompletableFuture<?> keepDeadLetter(String source, String epoch, SourceRecord event, Receipt receipt);
+}

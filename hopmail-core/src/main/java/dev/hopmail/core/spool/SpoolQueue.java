@@ -1,0 +1,261 @@
+package dev.hopmail.core.spool;
+
+import dev.hopmail.api.EventGap;
+import dev.hopmail.api.Payload;
+import dev.hopmail.core.spool.QueueFiles.Segment;
+import dev.hopmail.core.spool.SpooledEvent.Kind;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers and stores one device's events for one agent. Each has a queue of its own, so that an agent which takes no mail
+ * holds up no other. Whatever is lost is made known by a notice, before the next event that is kept.
+ */
+final class SpoolQueue {
+    private static final int SEGMENT_BYTES = 32 << 10;
+    private static final String FULL = "its host's spool was full";
+
+    /** An event that has no number yet, and who waits for it. */
+    record Offer(SpooledEvent event, CompletableFuture<Void> synced) {}
+
+    /** One write. {@code lost} and {@code doubt} are what its notices tell. */
+    private static final class Batch {
+        final Segment segment;
+        final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        final List<SpooledEvent> records = new ArrayList<>();
+        final List<Offer> offers = new ArrayList<>();
+        final Set<Long> digests = new HashSet<>();
+        long lost;
+
+        @Nullable
+        String doubt;
+
+        Batch(Segment segment) {
+            this.segment = segment;
+        }
+    }
+
+    private final SpoolContext context;
+    private final QueueFiles files;
+    private final SpoolForwarder forwarder;
+    private final Queue<Offer> offers = new ArrayDeque<>();
+    /** The segment to which this process appends. It never goes on with an earlier one's, whose end may be torn. */
+    private @Nullable Segment open;
+
+    private long boot;
+    private long position;
+    private long bytes;
+    private long lost;
+    private String lossCause = FULL;
+    /** Why events may be missing, until a notice says so. */
+    private @Nullable String doubt = "its host's spool is new, so any events in an earlier one are lost";
+
+    private boolean loaded;
+    private boolean writing;
+    private boolean retrying;
+
+    SpoolQueue(String id, SpoolContext context) {
+        this.context = context;
+        files = new QueueFiles(id, context.disk(), context.thread());
+        forwarder = new SpoolForwarder(context, files, this);
+        boot = context.env().random().nextLong();
+    }
+
+    /** Takes the files that earlier processes left, of which there may be none. */
+    void load(Map<String, Long> sizes) {
+        if (sizes.isEmpty()) {
+            loaded = true;
+            flush();
+            return;
+        }
+        var _ = files.load(sizes).thenRun(() -> {
+            doubt = files.whole() ? null : "its host's spool had lost events when the host stopped, or is a copy";
+            files.segments.forEach(segment -> grow(segment.bytes));
+            loaded = true;
+            forwarder.proceed();
+            flush();
+        });
+    }
+
+    void add(Offer offer) {
+        files.name(offer.event().name());
+        offers.add(offer);
+        if (offers.size() == 1) {
+            // Later, so that events which came together share a sync.
+            context.thread().execute(this::flush);
+        }
+    }
+
+    /** That event cannot be kept. Its connector hears so only once a restart would not forget it. */
+    void lose(Offer offer, String cause) {
+        QueueName name = offer.event().name();
+        files.name(name);
+        owe(1);
+        lossCause = cause;
+        context.warn("lost " + name.device(), "Events of " + name.device() + " are being lost, because " + cause);
+        var _ = files.markIncomplete()
+                .thenRun(() ->
+                        offer.synced().completeExceptionally(new IOException("the event is lost, because " + cause)));
+        retryLater();
+    }
+
+    void damaged() {
+        doubt = "a file of its host's spool was damaged, as by a power cut";
+        context.warn("damage", "A file of the spool is damaged, so events may be missing: " + files.name());
+        var _ = files.markIncomplete();
+        flush();
+    }
+
+    boolean isOpen(Segment segment) {
+        return segment == open;
+    }
+
+    /** Lets an idle segment be deleted, so that a restart need not send it again. */
+    void closeIfIdle(Segment segment) {
+        if (segment == open && !writing) {
+            open = null;
+        }
+    }
+
+    void grow(long more) {
+        bytes += more;
+        context.usage().bytes += more;
+    }
+
+    private void owe(long more) {
+        lost += more;
+        context.usage().lost += more;
+    }
+
+    /** So one queue takes at most half of the spool, and leaves room for the others. */
+    private boolean hasRoom(long more) {
+        return bytes + more <= context.disk().limitBytes() - context.usage().bytes - more;
+    }
+
+    private void retryLater() {
+        if (!retrying) {
+            retrying = true;
+            context.env().schedule(SpoolContext.RETRY_NANOS, () -> {
+                retrying = false;
+                flush();
+            });
+        }
+    }
+
+    private void flush() {
+        QueueName name = files.name();
+        if (!loaded || writing || name == null) {
+            return;
+        }
+        Batch batch = new Batch(open == null || open.bytes >= SEGMENT_BYTES ? files.nextSegment() : open);
+        if (doubt != null) {
+            batch.doubt = doubt;
+            doubt = null;
+            notice(batch, name, Kind.DOUBT, 0, batch.doubt);
+        }
+        while (!offers.isEmpty() && batch.bytes.size() < SEGMENT_BYTES) {
+            take(batch, offers.remove());
+        }
+        if (lost > 0 && hasRoom(batch.bytes.size() + SEGMENT_BYTES / 8)) {
+            noticeLoss(batch, name);
+        } else if (lost > 0) {
+            retryLater();
+        }
+        if (batch.records.isEmpty()) {
+            batch.offers.forEach(repeat -> repeat.synced().complete(null));
+            return;
+        }
+        writing = true;
+        open = batch.segment;
+        var _ = files.append(batch.segment, batch.bytes.toByteArray())
+                .whenCompleteAsync((_, failure) -> written(batch, failure), context.thread());
+    }
+
+    private void take(Batch batch, Offer offer) {
+        SpooledEvent event = offer.event();
+        boolean unique = event.kind() == Kind.UNIQUE_EVENT;
+        long digest = unique ? event.digest() : 0;
+        if (unique && (files.hasLately(digest) || batch.digests.contains(digest))) {
+            batch.offers.add(offer);
+        } else if (hasRoom(batch.bytes.size() + event.payload().bytes().length)) {
+            noticeLoss(batch, event.name());
+            put(batch, event);
+            batch.offers.add(offer);
+            batch.digests.add(digest);
+        } else {
+            lose(offer, FULL);
+        }
+    }
+
+    private void noticeLoss(Batch batch, QueueName name) {
+        if (lost > 0) {
+            notice(batch, name, Kind.GAP, lost, lossCause);
+            batch.lost += lost;
+            owe(-lost);
+        }
+    }
+
+    /** The counter jumps before it, which is how operators hear of it. */
+    private void notice(Batch batch, QueueName name, Kind kind, long missed, String cause) {
+        position += Math.max(1, missed);
+        Payload gap = Payload.of(new EventGap(name.device(), missed, cause));
+        put(batch, new SpooledEvent(kind, 0, 0, Math.max(0, context.env().micros()), name, "", gap));
+    }
+
+    private void put(Batch batch, SpooledEvent event) {
+        batch.records.add(event);
+        batch.bytes.writeBytes(event.numbered(boot, position++).encode(batch.segment.file));
+    }
+
+    private void written(Batch batch, @Nullable Throwable failure) {
+        if (failure != null) {
+            failed(
+                    batch,
+                    failure instanceof CompletionException ? Objects.requireNonNull(failure.getCause()) : failure);
+            return;
+        }
+        batch.segment.bytes += batch.bytes.size();
+        grow(batch.bytes.size());
+        files.synced(batch.records);
+        CompletableFuture<?> marked =
+                lost == 0 && doubt == null ? files.markWhole() : CompletableFuture.completedFuture(true);
+        var _ = marked.thenRunAsync(
+                () -> {
+                    writing = false;
+                    batch.offers.forEach(offer -> offer.synced().complete(null));
+                    forwarder.proceed();
+                    flush();
+                },
+                context.thread());
+    }
+
+    private void failed(Batch batch, Throwable failure) {
+        // Any of its records may be on the disk, and be forwarded after a restart. So their numbers are not used again.
+        boot = context.env().random().nextLong();
+        position = 0;
+        open = null;
+        writing = false;
+        if (batch.segment.bytes == 0) {
+            files.discardNewest();
+        }
+        owe(batch.lost);
+        doubt = doubt == null ? batch.doubt : doubt;
+        batch.offers.forEach(offer -> lose(offer, "its host's spool could not be written: " + failure.getMessage()));
+        forwarder.proceed();
+        retryLater();
+        if (!offers.isEmpty()) {
+            context.thread().execute(this::flush);
+        }
+    }
+}

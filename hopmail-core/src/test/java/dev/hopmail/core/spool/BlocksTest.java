@@ -1,0 +1,50 @@
+package dev.hopmail.core.spool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hopmail.api.Payload;
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class BlocksTest {
+    private static final String FILE = "queue.0.events";
+
+    private final List<SpooledEvent> events = IntStream.range(0, 20)
+            .mapToObj(i -> new SpooledEvent(
+                    SpooledEvent.Kind.EVENT, 7, i, 1_000 + i, new QueueName("rtü", "a"), "", Payload.of("e" + i)))
+            .toList();
+
+    private byte[] file() {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        events.forEach(event -> bytes.writeBytes(event.encode(FILE)));
+        return bytes.toByteArray();
+    }
+
+    @Test
+    void aFileIsReadBackUnderItsOwnNameOnly() {
+        assertThat(Blocks.scan(FILE, file(), SpooledEvent::decode)).isEqualTo(new Blocks.Scan<>(events, false));
+        assertThat(Blocks.scan("queue.1.events", file(), SpooledEvent::decode).items())
+                .isEmpty();
+    }
+
+    @Test
+    void damageIsNoticedAndCostsOnlyItsOwnBlock() {
+        Random random = new Random(1);
+        for (int i = 0; i < 5_000; i++) {
+            byte[] bytes = file();
+            bytes[random.nextInt(bytes.length)] ^= (byte) random.nextInt(1, 256);
+            Blocks.Scan<SpooledEvent> scan = Blocks.scan(FILE, bytes, SpooledEvent::decode);
+            assertThat(scan.damaged()).isTrue();
+            assertThat(scan.items()).hasSize(events.size() - 1).isSubsetOf(events);
+
+            byte[] torn = Arrays.copyOf(Arrays.copyOf(file(), random.nextInt(bytes.length)), bytes.length);
+            List<SpooledEvent> kept =
+                    Blocks.scan(FILE, torn, SpooledEvent::decode).items();
+            assertThat(kept).isEqualTo(events.subList(0, kept.size()));
+        }
+    }
+}

@@ -1,0 +1,292 @@
+package dev.hopmail.sim.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.hopmail.api.Effect;
+import dev.hopmail.api.Spool;
+import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.cluster.CreationGrant;
+import dev.hopmail.core.node.Tuning;
+import dev.hopmail.core.roster.protocol.RosterRequest;
+import dev.hopmail.sim.cluster.SimSpoolDisk;
+import dev.hopmail.sim.world.World;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A device at host-1 reports numbered events to an agent on host-2. {@code -Dspool.seeds=N} runs more seeds. */
+final class SpoolTest {
+    private static final String HOST = "host-1";
+
+    private final Rig rig = new Rig(2, 2, Tuning.DEFAULT);
+    private final SimSpoolDisk disk = rig.cluster.host(HOST).spool();
+    /** Those that the device may forget. */
+    private final List<String> synced = new ArrayList<>();
+
+    private final List<String> refused = new ArrayList<>();
+    private int events;
+
+    SpoolTest() {
+        rig.create("a", "host-2");
+        new RosterDesk(rig).ask(new RosterRequest.AssignDevices(HOST, List.of("rtu"), false));
+    }
+
+    private Spool spool() {
+        return Objects.requireNonNull(rig.inlets.get(HOST)).spool("rtu");
+    }
+
+    private static String event(int number) {
+        return "e%06d".formatted(number);
+    }
+
+    private static List<String> events(int from, int to) {
+        return IntStream.range(from, to).mapToObj(SpoolTest::event).toList();
+    }
+
+    private void offer(int number) {
+        var _ = spool().appendOnce("a", Instant.ofEpochSecond(number), event(number))
+                .whenComplete((_, failure) -> (failure == null ? synced : refused).add(event(number)));
+    }
+
+    private void report(int count) {
+        IntStream.range(0, count).forEach(_ -> offer(events++));
+    }
+
+    private void reportAndSync(int count) {
+        int due = synced.size() + refused.size() + count;
+        report(count);
+        rig.until(() -> synced.size() + refused.size() == due);
+    }
+
+    private void restart(Runnable meanwhile) {
+        rig.machine(HOST).cutPower();
+        meanwhile.run();
+        rig.inlets.remove(HOST);
+        rig.cluster.restart(rig.machine(HOST));
+        rig.until(() -> rig.inlets.containsKey(HOST));
+    }
+
+    private List<String> delivered() {
+        rig.runSeconds(5);
+        rig.until(() -> disk.segments().isEmpty());
+        return rig.diary("a");
+    }
+
+    private Runnable cut() {
+        return rig.isolate(rig.machine(HOST));
+    }
+
+    @Test
+    void eventsOutlastACutAndRestartsWithoutTheCluster() {
+        reportAndSync(10);
+        Runnable mend = cut();
+        reportAndSync(1_000);
+        restart(() -> {});
+        reportAndSync(1_000);
+        rig.runSeconds(300);
+        restart(() -> {});
+        mend.run();
+
+        assertThat(delivered()).isEqualTo(events(0, 2_010));
+        assertThat(SourceTest.alertsOfLeaders(rig)).isEmpty();
+    }
+
+    @Test
+    void aDevicesRepeatsAreLeftOutThoughTheirSegmentHasGone() {
+        reportAndSync(300);
+        assertThat(delivered()).hasSize(300);
+        restart(() -> {});
+        IntStream.range(100, 301).forEach(this::offer);
+
+        assertThat(delivered()).isEqualTo(events(0, 301));
+    }
+
+    @Test
+    void aFullSpoolTellsTheAgentHowManyItMissed() {
+        disk.limit(40_000);
+        Runnable mend = cut();
+        reportAndSync(2_000);
+        int kept = synced.size();
+        mend.run();
+        // The notice waits for room.
+        delivered();
+
+        assertThat(kept).isBetween(200, 400);
+        assertThat(delivered())
+                .startsWith(events(0, kept).toArray(String[]::new))
+                .endsWith("gap " + (2_000 - kept))
+                .hasSize(kept + 1);
+        assertThat(SourceTest.alertsOfLeaders(rig)).contains("source-gap a");
+    }
+
+    @Test
+    void aFullDiskRaisesAnAlertAndARestartDoesNotHideItsLoss() {
+        reportAndSync(1);
+        disk.full(true);
+        var _ = spool().append("a", null, "x".repeat(10_000));
+        rig.runSeconds(12);
+        assertThat(rig.alerts()).containsExactly("spool-loses host-1");
+        restart(() -> disk.full(false));
+
+        assertThat(delivered()).containsExactly(event(0), "gap 0");
+        assertThat(SourceTest.alertsOfLeaders(rig)).contains("source-gap a");
+    }
+
+    @Test
+    void aLostSpoolIsToldOfBeforeTheNextEvent() {
+        reportAndSync(1);
+        delivered();
+        Runnable mend = cut();
+        reportAndSync(1);
+        restart(rig.cluster.host(HOST)::loseDisk);
+        reportAndSync(1);
+        mend.run();
+
+        assertThat(delivered()).containsExactly(event(0), "gap 0", event(2));
+        assertThat(SourceTest.alertsOfLeaders(rig)).contains("source-gap a");
+    }
+
+    @Test
+    void anOldCopyRepeatsNothingAndUsesNoNumberAgain() {
+        reportAndSync(2);
+        Runnable putBack = disk.copy();
+        reportAndSync(2);
+        delivered();
+        restart(putBack);
+        reportAndSync(1);
+
+        assertThat(delivered()).containsExactly(event(0), event(1), event(2), event(3), "gap 0", event(4));
+    }
+
+    @Test
+    void anAgentThatDoesNotExistHoldsUpNoOtherAndMayBeCreated() {
+        new RosterDesk(rig).ask(new RosterRequest.Allow(new CreationGrant(HOST, Rig.TYPE, "new"), true));
+        IntStream.range(0, 2_000)
+                .mapToObj(i -> spool().append("absent", null, event(i)))
+                .toList()
+                .forEach(rig::await);
+        rig.await(spool().creating(Rig.TYPE).append("new", null, "first"));
+        reportAndSync(3);
+
+        assertThat(rig.awaitDiary("a", 3)).isEqualTo(events(0, 3));
+        assertThat(rig.diary("new")).containsExactly("first");
+        rig.create("absent", "host-2");
+        assertThat(rig.awaitDiary("absent", 2_000)).isEqualTo(events(0, 2_000));
+    }
+
+    @Test
+    void aRetiredAgentsEventsBecomeDeadLetters() {
+        rig.on("retire", (turn, _) -> turn.retire());
+        rig.send("a", "retire");
+        rig.runSeconds(1);
+        reportAndSync(2);
+        rig.until(() -> disk.segments().isEmpty());
+
+        assertThat(disk.deadLetters())
+                .extracting(dead -> dead.payload().as(String.class))
+                .isEqualTo(events(0, 2));
+    }
+
+    @Test
+    void aBacklogLeavesAThinLineToCommands() {
+        rig.breakerShared = false;
+        rig.on("trip", (turn, _) -> turn.effect(Effect.at(HOST, "breaker", "b", "open")));
+        rig.create("local", HOST);
+        rig.network.bandwidth(List.of(rig.machine(HOST)), 64_000);
+        reportAndSync(5_000);
+        rig.runSeconds(3);
+        rig.send("local", "trip");
+        rig.runSeconds(1.5);
+
+        assertThat(rig.breakerActions).hasSize(1);
+        assertThat(rig.handled("a")).isLessThan(5_000);
+        assertThat(delivered()).hasSize(5_000);
+        assertThat(rig.count(Counter.HOSTS_FAILED)).isZero();
+    }
+
+    @Test
+    void whatCouldNeverBeDeliveredIsRefusedAtOnce() {
+        reportAndSync(1);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> spool().append("a", null, new byte[70_000]))
+                .withMessageContaining("65536");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> spool().append("a", Instant.ofEpochSecond(-1), "e"))
+                .withMessageContaining("1970");
+        assertThatIllegalArgumentException().isThrownBy(() -> spool().append("", null, "e"));
+    }
+
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Long.getLong("spool.seeds", 8));
+    }
+
+    /** The device repeats whatever was neither synced nor refused. Odd seeds also lose, damage and put back the disk. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void underFaultsNoEventActsTwiceAndNoneGoesMissingUnannounced(long seed) {
+        Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+        boolean harmsDisk = seed % 2 == 1;
+        disk.syncWithin(20 * World.MILLI);
+        disk.limit(60_000);
+        reportAndSync(1);
+        delivered();
+        Runnable mend = () -> {};
+        Runnable putBack = disk.copy();
+        for (int step = 0; step < 40; step++) {
+            int from = events;
+            report(random.nextInt(100));
+            rig.runSeconds(random.nextDouble(0.04));
+            int fault = random.nextInt(harmsDisk ? 10 : 6);
+            switch (fault) {
+                case 0, 1 -> restart(() -> {});
+                case 2 -> {
+                    mend.run();
+                    mend = random.nextBoolean() ? cut() : () -> {};
+                }
+                case 3 -> disk.full(random.nextInt(3) == 0);
+                case 6 -> restart(disk::wipe);
+                case 7 -> restart(putBack);
+                case 8 -> putBack = disk.copy();
+                case 9 -> disk.damage();
+                default -> rig.runSeconds(random.nextDouble(12));
+            }
+            if (fault <= 1) {
+                IntStream.range(from, events)
+                        .filter(number -> !synced.contains(event(number)) && !refused.contains(event(number)))
+                        .forEach(this::offer);
+            }
+            rig.runSeconds(0.5);
+        }
+        mend.run();
+        disk.full(false);
+        delivered();
+        reportAndSync(1);
+
+        List<String> diary = delivered();
+        List<String> got = diary.stream().filter(line -> line.startsWith("e")).toList();
+        assertThat(got).doesNotHaveDuplicates().endsWith(event(events - 1));
+        if (!harmsDisk) {
+            assertThat(got).isSorted().containsAll(synced);
+            assertThat(disk.deadLetters()).isEmpty();
+        }
+        for (String missing : events(0, events)) {
+            if (!got.contains(missing) && (synced.contains(missing) || refused.contains(missing))) {
+                String before = got.stream()
+                        .filter(line -> line.compareTo(missing) < 0)
+                        .max(String::compareTo)
+                        .orElseThrow();
+                // An old copy can bring events late, after the notice of their loss.
+                List<String> later = harmsDisk ? diary : diary.subList(diary.indexOf(before), diary.size());
+                assertThat(later).as("word of %s", missing).anyMatch(line -> line.startsWith("gap"));
+            }
+        }
+    }
+}

@@ -1,0 +1,23 @@
+# The spool
+
+**The problem.** With a host restart during a cut, all 500 waiting events were lost, since they waited in memory. IEC 104 numbers no events and wants an acknowledgment within seconds, so the device cannot be the buffer.
+
+These choices were made by reasoning about the faults below, and checked by `SpoolTest`. No alternative was built.
+
+| Question | Option | Why not, or why |
+|---|---|---|
+| Numbering | One counter on disk | An old copy of the folder uses numbers again, and new events pass for old |
+| | A log's epoch, from the clock | A substation's clock may be wrong just when its disk is new. A lower epoch's events are dead letters |
+| | **A random boot for each process, and after each failed write** | Needs neither clock nor memory. The agent keeps 4,096 boots |
+| Layout | One log for the host | One sync serves all, but one absent agent pins every segment, and fills the spool for all |
+| | **A queue for each device and agent** | A sync for each queue. None holds up another |
+| When full | Drop the oldest | The first events of a disturbance explain the rest. Numbers that are under way would also have to be taken back |
+| | **Refuse the newest** | The notice then falls in its right place, with an exact count |
+| Remembering a loss | Write a record | Fails on a full disk, which is when it is needed |
+| | **Delete a marker** | Works on a full disk. A lost folder and a copy lack the marker too, so one rule covers all three |
+| A lost folder | Always tell the agent | Every agent's first message would be a gap |
+| | **A notice that the depot delivers only after a jump** | An agent that has never had the source may join anywhere, so it sees no jump. The rule is deterministic, and a replay is a duplicate |
+
+A crash between the sync and the acknowledgment makes the device repeat an event, which would get a new number. `appendOnce` compares time and content with the last 256. Those digests count only once their events are synced, or a repeat could be left out for an event that the crash had lost.
+
+A backlog goes 2 KiB at a time, for the reason in [thin lines](thin-lines.md). That bounds a host to about 20 small events for each round trip and commit.
