@@ -75,11 +75,12 @@ public record BenchReport(
     public record Verdict(String key, String scope, double limit, double measured, String unit, boolean holds) {}
 
     /** A distribution of times, in milliseconds. */
-    public record Latency(long count, double p50, double p99, double p999, double max) {
+    public record Latency(long count, double p50, double p90, double p99, double p999, double max) {
         public static Latency of(Histogram micros) {
             return new Latency(
                     micros.getTotalCount(),
                     millis(micros, 50),
+                    millis(micros, 90),
                     millis(micros, 99),
                     millis(micros, 99.9),
                     millis(micros, 100));
