@@ -4,8 +4,9 @@ import dev.hopmail.core.node.Tuning;
 
 /**
  * How far apart a leader's links keep their packets of mail, so that frames share them. Up to a rate of packets that costs
- * little, nothing waits. Past it, the gaps grow so as to hold that rate, until they use up the operator's budget. See
- * journal/cadence.md.
+ * little, nothing waits. Past it, the gaps grow so as to hold that rate, until they use up the operator's budget. A
+ * leader with many links whose thread is full stretches them further, since mail would otherwise wait for seconds. See
+ * journal/cadence.md and journal/stretched-gaps.md.
  */
 public final class Gathering {
     // Of the budget. A host's answer takes its timers' turns along, so their own gap is half as long again, and seldom
@@ -22,12 +23,22 @@ public final class Gathering {
     /** A busy leader's bursts are about this far apart anyway. */
     private static final long LEAST_GAP_NANOS = 2_000_000;
 
+    /** Of its thread's time. Past this, a leader's hosts soon hold their timers back. */
+    private static final double FULL = 0.85;
+
+    private static final double MOST_STRETCH = 3;
+
+    // At each review. The whole stretch comes in a second, and goes in eleven.
+    private static final double LENGTHENING = 1.25;
+    private static final double SHORTENING = 0.98;
+
     /** Links of one kind. */
     private final class Links {
         private final long mostNanos;
         private long frames;
         private double framesPerSecond;
         private long gapNanos;
+        private double stretched = 1;
 
         Links(double share) {
             mostNanos = (long) (share * tuning.gatherMillis() * 1e6);
@@ -37,8 +48,11 @@ public final class Gathering {
         void review(int links, long elapsedNanos) {
             framesPerSecond += (frames * 1e9 / elapsedNanos - framesPerSecond) / 2;
             frames = 0;
-            double wanted = links * (1e9 / tuning.gatherPackets() - 1e9 / Math.max(1, framesPerSecond));
-            long gap = Math.min((long) wanted, mostNanos);
+            double nanosForEachPacket = 1e9 / tuning.gatherPackets();
+            // A few busy links already have full packets, so longer gaps would save them nothing.
+            stretched = links * nanosForEachPacket > mostNanos ? stretch : 1;
+            double wanted = links * (stretched * nanosForEachPacket - 1e9 / Math.max(1, framesPerSecond));
+            long gap = (long) Math.min(wanted, stretched * mostNanos);
             gapNanos = gap < LEAST_GAP_NANOS ? 0 : gap;
         }
     }
@@ -47,6 +61,8 @@ public final class Gathering {
     private final Links uplinks;
     private final Links trunks;
     private long reviewedAt;
+    private long busyNanosThen;
+    private double stretch = 1;
 
     public Gathering(Tuning tuning, long now) {
         this.tuning = tuning;
@@ -79,14 +95,19 @@ public final class Gathering {
 
     /** The least time between batches that is small beside those gaps. */
     long batchNanos() {
-        return Math.min(uplinks.gapNanos / BATCHES_IN_A_GAP, MOST_BATCH_NANOS);
+        return Math.min(uplinks.gapNanos / BATCHES_IN_A_GAP, (long) (uplinks.stretched * MOST_BATCH_NANOS));
     }
 
     boolean reviewDue(long now) {
         return now - reviewedAt >= REVIEW_NANOS;
     }
 
-    void review(long now, int hosts, int groups) {
+    /** {@code busyNanos} is as {@code Env.busyNanos}, and {@code behind} as {@link Service#behind}. */
+    void review(long now, long busyNanos, boolean behind, int hosts, int groups) {
+        boolean full = behind || busyNanos - busyNanosThen > FULL * (now - reviewedAt);
+        busyNanosThen = busyNanos;
+        double most = Math.clamp((double) Tuning.MOST_GATHER_MILLIS / tuning.gatherMillis(), 1, MOST_STRETCH);
+        stretch = Math.clamp(stretch * (full ? LENGTHENING : SHORTENING), 1, most);
         uplinks.review(hosts, now - reviewedAt);
         trunks.review(groups, now - reviewedAt);
         reviewedAt = now;

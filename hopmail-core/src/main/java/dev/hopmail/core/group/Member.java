@@ -212,6 +212,8 @@ public final class Member<R> implements Node, GroupContext<R> {
         if (gathering.reviewDue(env.nanos()) && env.levels().has(Feature.CADENCE)) {
             gathering.review(
                     env.nanos(),
+                    env.busyNanos(),
+                    leading && service.behind(),
                     topology.district(group).size(),
                     leaders.groups().size());
         }

@@ -34,6 +34,10 @@ final class Processor {
         spentNanos += capacity.nanosFor(frameBytes) + others * capacity.nanosFor(0);
     }
 
+    void chargePacket() {
+        spentNanos += capacity.packetNanos();
+    }
+
     /** In this burst so far. */
     long spentNanos() {
         return spentNanos;
@@ -62,6 +66,7 @@ final class Processor {
             for (long until = spentNanos + READ_NANOS_PER_LINK; spentNanos < until && !arrivals.isEmpty(); ) {
                 Arrival next = arrivals.remove();
                 unreadBytes -= next.bytes;
+                chargePacket();
                 next.read.run();
             }
         }

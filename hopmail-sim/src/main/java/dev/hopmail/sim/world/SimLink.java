@@ -139,7 +139,7 @@ final class SimLink extends StreamLink {
         }
         windowUsed += packet.size();
         long onLine = narrow ? network.occupy(local(), remote, packet.size()) : 0;
-        network.countPacket();
+        owner.sentPacket();
         launch(packet.toBytes(), onLine, false);
         if (narrow) {
             awaitsLine = true;

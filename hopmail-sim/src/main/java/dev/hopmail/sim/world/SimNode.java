@@ -166,6 +166,11 @@ public final class SimNode implements LinkOwner {
         }
     }
 
+    void sentPacket() {
+        network.countPacket();
+        processor.chargePacket();
+    }
+
     /** The network taps and forges decoded frames, and encodes them again for a node that asks. */
     @Override
     public boolean readsInPlace(int tag) {

@@ -1,0 +1,29 @@
+# A full leader stretches its gaps
+
+## The problem
+
+On [noisy machines](where-time-goes.md) the grid's slowest messages waited 20 s for their senders' timers, at leaders whose threads were never idle. A leader's only answer to overload was to hold timers back.
+But with [a cadence](cadence.md), its packets cost the same however few messages they carry, and they are most of its work. So a leader that was a little too slow had to shed a large part of its messages.
+
+## The options
+
+The simulator had no cost for a packet, so it could not show this. It now has one. A quarter of one of the grid's districts ran with the grid's costs, and its members were then slowed.
+The figures are the longest wait in ms, from the fifth second on. Each is one deterministic run.
+
+| Gaps stretch up to threefold | 1.6 times slower | 2 times | 2.5 times | 3 times |
+|---|---|---|---|---|
+| Never | 418 | 3,934 | 7,895 | 10,571 |
+| Once hosts have held timers for a second | 418 | 828 | 9,050 | 9,502 |
+| While the thread is over 90% busy | 155 | 196 | 6,682 | 10,093 |
+| While it is over 80% busy | 148 | 196 | 6,682 | 10,093 |
+
+Gaps that were always threefold took a fit leader from 0.83 busy to 0.60, and its median from 23 ms to 52.
+
+The product stretches at 85%, and also while hosts hold timers, as after a handover. In `WeakLeaderTest` the longest wait falls from 3,976 ms to 433.
+So a leader bears a machine about a third slower than before. Past that the messages themselves are too much, and the leader must move.
+
+## Limits
+
+- Gaps over 40 ms bring back TCP's bare acknowledgments, which the simulator lacks. So a threefold gap saves about half of a host's segments, and fewer of a trunk's.
+- A leader with few links does not stretch. Its packets are full already.
+- The stretch passes the operator's budget. The alternative is a timer that waits for seconds.
