@@ -79,3 +79,9 @@ Below the cliff the old way was quicker. The cause was not traced. A queue that 
 | The same, after it and other changes | 20% | 97% | The longest wait fell from 23 s to 16 |
 
 So nothing collapses, but **70% is missed** while the handshakes last, which take most of the cores for several seconds. Fewer handshakes for each host would shorten that. The full size has not been run.
+
+## The last few failures held the grid's rescue back
+
+In [the grid's blackout](where-time-goes.md), the 4,000 hosts were declared down after 2 s. But for 5 s more, only about 4% of the waiting agents were rescued each second, and then most of the rest within 4 s.
+During those 5 s, about ten dark districts changed leader again, and each new leader found its hosts down afresh. Rescues wait 250 ms after any rise in the fleet's count of dead hosts, and each wait empties the queue and resets its window.
+That explanation fits the logs' times, and was not confirmed by a run. A rise now prolongs the wait only once it is a 32nd of the hosts that are left.
