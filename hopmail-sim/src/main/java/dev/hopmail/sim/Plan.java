@@ -63,7 +63,10 @@ public record Plan(
                 200,
                 1,
                 dice.oneOf(20, 80),
-                dice.oneOf(5, 3_000, 3_000));
+                dice.oneOf(5, 3_000, 3_000),
+                districtSize == 1 ? 2 : 0,
+                0,
+                64);
         return new Shape(
                 groupSize + dice.between(0, 1),
                 groupSize,

@@ -27,6 +27,7 @@ public enum Counter {
     POINTERS_EXPIRED("Forwarding pointers removed"),
     HOME_WRITES("Locations written by homes"),
     HOME_LOOKUPS("Envelopes routed by homes"),
+    ADDRESS_PAGES("Lists of residents fetched from other depots"),
     LANES_FORGOTTEN("Lanes swept away"),
     HOSTS_FAILED("Hosts declared down"),
     LINKS_ENDED("Links to hosts and servers that ended or could not be made"),

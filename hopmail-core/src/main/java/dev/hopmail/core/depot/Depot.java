@@ -156,7 +156,11 @@ public final class Depot implements Service<DepotRecord> {
         } else if (fromServer && frame instanceof ClaimFrame claim) {
             context.headroom().claims().receive(link.peer().name(), link.peerGroup(), claim, link::send);
         } else if (fromServer && frame instanceof RouteFrame.Bulletin bulletin) {
-            Bulletins.read(link.peerGroup(), bulletin, hints);
+            Bulletins.read(link.peerGroup(), bulletin, hints, key -> {
+                if (leader != null) {
+                    leader.addresses().correct(key, link.peerGroup());
+                }
+            });
         } else if (fromServer && !mapCheck.takes(link, frame) && leader != null) {
             // Acknowledgments come with most bursts, and have no order to keep.
             if (!(frame instanceof RouteFrame.Saved)) {

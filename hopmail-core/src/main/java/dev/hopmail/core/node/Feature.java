@@ -34,6 +34,12 @@ public enum Feature {
     /** A busy leader tells hosts and other groups how far apart to keep their packets of mail. */
     CADENCE(8),
 
+    /** A depot asks the others who lives there. */
+    ADDRESS_BOOKS(8),
+
+    /** Busy leaders' frames pass through other servers, on fewer and fuller links. */
+    RELAYS(8),
+
     /** A group grants credit to the groups that send to it. */
     RECEIVER_CREDIT(8),
 

@@ -14,6 +14,9 @@ package dev.hopmail.core.node;
  * @param returnAgents how many such agents a depot has before it sends any back
  * @param gatherMillis the most that a message waits, on all its links together, to share packets
  * @param gatherPackets how many packets of mail a leader sends each second, to its hosts and again to other groups, before any waits
+ * @param addressDepots from how many depots on they ask each other who lives there, or 0 for never
+ * @param relayMillis the gap between packets on links to relays, or 0 to use no relays
+ * @param relayServers from how many servers on relays are used
  */
 public record Tuning(
         long pointerTtlMillis,
@@ -27,9 +30,12 @@ public record Tuning(
         int returnMillis,
         int returnAgents,
         int gatherMillis,
-        int gatherPackets) {
+        int gatherPackets,
+        int addressDepots,
+        int relayMillis,
+        int relayServers) {
     public static final Tuning DEFAULT =
-            new Tuning(120_000, 20_000, 1_000, 2, 1_500, 30_000, 128 << 10, 1_000, 10_000, 32, 80, 3_000);
+            new Tuning(120_000, 20_000, 1_000, 2, 1_500, 30_000, 128 << 10, 1_000, 10_000, 32, 80, 3_000, 16, 0, 64);
 
     /** With more, a channel's window would take the gaps for a queue. */
     public static final int MOST_GATHER_MILLIS = 250;
@@ -47,7 +53,29 @@ public record Tuning(
                 returnMillis,
                 returnAgents,
                 millis,
-                packets);
+                packets,
+                addressDepots,
+                relayMillis,
+                relayServers);
+    }
+
+    public Tuning withRouting(int leastDepotsForAddresses, int relayGapMillis, int leastServersForRelays) {
+        return new Tuning(
+                pointerTtlMillis,
+                laneIdleMillis,
+                restMillis,
+                chainLimit,
+                hostSilenceMillis,
+                handlerMillis,
+                pieceBytes,
+                batchMicros,
+                returnMillis,
+                returnAgents,
+                gatherMillis,
+                gatherPackets,
+                leastDepotsForAddresses,
+                relayGapMillis,
+                leastServersForRelays);
     }
 
     /** Whether a host reads the component of that name. Servers read them all. */

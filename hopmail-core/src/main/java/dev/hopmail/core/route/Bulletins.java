@@ -3,6 +3,7 @@ package dev.hopmail.core.route;
 import dev.hopmail.core.group.GroupContext;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -58,9 +59,12 @@ public final class Bulletins {
         context.send(depot, new RouteFrame.Bulletin(news.array()));
     }
 
-    public static void read(int depot, RouteFrame.Bulletin bulletin, Hints hints) {
+    /** Also gives {@code landed} each agent's key. */
+    public static void read(int depot, RouteFrame.Bulletin bulletin, Hints hints, LongConsumer landed) {
         for (ByteBuffer news = ByteBuffer.wrap(bulletin.arrivals()); news.remaining() >= ARRIVAL_BYTES; ) {
-            hints.learn(news.getLong(), depot, news.getLong());
+            long key = news.getLong();
+            hints.learn(key, depot, news.getLong());
+            landed.accept(key);
         }
     }
 }

@@ -13,8 +13,10 @@ import java.util.List;
 /** What leaders say to each other to find agents. */
 public sealed interface RouteFrame extends Frame
         permits Envelope,
+                RouteFrame.AskAddresses,
                 RouteFrame.AskHost,
                 RouteFrame.Bulletin,
+                RouteFrame.Addresses,
                 RouteFrame.HostAnswer,
                 RouteFrame.Relay,
                 RouteFrame.Report,
@@ -63,6 +65,31 @@ public sealed interface RouteFrame extends Frame
     /** The agents that have just landed at the sending depot, for {@link Bulletins#read}. */
     @Tag(66)
     record Bulletin(byte[] arrivals) implements RouteFrame {
+        @Override
+        public boolean leisurely() {
+            return true;
+        }
+    }
+
+    /** Asks a depot for some of its residents. {@code from} is 0, or the last page's {@code next}. */
+    @Tag(138)
+    @Since(8)
+    record AskAddresses(int from) implements RouteFrame {
+        @Override
+        public boolean leisurely() {
+            return true;
+        }
+    }
+
+    /**
+     * Some of the sending depot's residents.
+     *
+     * @param keys the lower 32 bits of each one's {@link Hints#key}
+     * @param next 0 on the last page
+     */
+    @Tag(139)
+    @Since(8)
+    record Addresses(byte[] keys, int next) implements RouteFrame {
         @Override
         public boolean leisurely() {
             return true;

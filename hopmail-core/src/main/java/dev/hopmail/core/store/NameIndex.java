@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Finds items by their names, with linear probing. Unlike a {@code HashMap}, a miss reads one cache line and no item. */
@@ -143,6 +144,21 @@ public final class NameIndex<T> extends AbstractCollection<T> {
         hashes[hole] = FREE;
         items[hole] = null;
         slotted--;
+    }
+
+    /**
+     * Visits at most so many items, from a slot on. Gives the slot to go on from, or 0 at the end. A pass may miss a few
+     * items, or repeat them.
+     */
+    public int page(int from, int most, Consumer<T> visitor) {
+        int slot = Math.max(0, from);
+        for (int left = most; left > 0 && slot < hashes.length; slot++) {
+            if (hashes[slot] != FREE) {
+                visitor.accept(Objects.requireNonNull(item(slot)));
+                left--;
+            }
+        }
+        return slot < hashes.length ? slot : 0;
     }
 
     /** In no fixed order, and without reading the items. */

@@ -67,7 +67,10 @@ final class KeptCluster implements AutoCloseable {
                 usual.returnMillis(),
                 usual.returnAgents(),
                 usual.gatherMillis(),
-                usual.gatherPackets());
+                usual.gatherPackets(),
+                usual.addressDepots(),
+                usual.relayMillis(),
+                usual.relayServers());
     }
 
     private Network network(String name) {

@@ -122,7 +122,10 @@ final class Rig {
 
     /** Lanes and pointers go quickly, and a handler may run for two seconds. */
     static Rig brisk() {
-        return new Rig(6, 2, new Tuning(1_000, 200, 1_000, 2, 1_500, 2_000, 128 << 10, 1_000, 10_000, 32, 80, 3_000));
+        return new Rig(
+                6,
+                2,
+                new Tuning(1_000, 200, 1_000, 2, 1_500, 2_000, 128 << 10, 1_000, 10_000, 32, 80, 3_000, 16, 0, 64));
     }
 
     /** For long queues, which the usual pace of snapshots would have the simulator copy again and again. */

@@ -47,6 +47,7 @@ import dev.hopmail.core.depot.leader.host.PooledEnvelope;
 import dev.hopmail.core.depot.leader.host.Rests;
 import dev.hopmail.core.depot.leader.host.Uplinks;
 import dev.hopmail.core.depot.leader.host.WorkReports;
+import dev.hopmail.core.depot.leader.mail.AddressBook;
 import dev.hopmail.core.depot.leader.mail.Mailroom;
 import dev.hopmail.core.depot.leader.mail.OutboxSender;
 import dev.hopmail.core.depot.leader.mail.Recalls;
@@ -330,6 +331,10 @@ public final class DepotLeader implements DepotEvents {
         return intake;
     }
 
+    public AddressBook addresses() {
+        return router.addresses();
+    }
+
     public void fromGroup(int group, Frame frame) {
         switch (frame) {
             case RouteFrame.Relay relay -> desk.relay(relay);
@@ -345,6 +350,8 @@ public final class DepotLeader implements DepotEvents {
             case ParcelFrame.Piece piece -> takePiece(group, piece);
             case RouteFrame.Saved saved -> outboxes.lone().saved(saved);
             case RouteFrame.Forwarded forwarded -> forwarded.legs().forEach(outboxes::forwarded);
+            case RouteFrame.AskAddresses ask -> addresses().answer(group, ask);
+            case RouteFrame.Addresses page -> addresses().read(group, page);
             case RouteFrame.Room room -> outboxes.room(room);
             case RouteFrame.AskHost ask -> openAttempts.passOn(ask);
             case RouteFrame.HostAnswer(String host, HostFrame.AttemptsEnded answer) ->

@@ -126,6 +126,11 @@ public final class DepotState {
         return agents;
     }
 
+    /** As {@link NameIndex#page}. */
+    public int page(int from, int most, Consumer<Resident> visitor) {
+        return agents.page(from, most, visitor);
+    }
+
     /** For a pass over very many agents, in which none leaves. */
     public void forEach(Iterable<Resident> many, Consumer<Resident> action) {
         AgentPass.forEach(this, many.iterator(), action);

@@ -78,6 +78,9 @@ public final class LoneLetters {
         }
         long hintKey = Hints.key(receiver);
         Place place = router.bestPlace(receiver, hintKey, Place.UNKNOWN);
+        if (place.incarnation() == 0) {
+            place = router.addresses().placeOf(hintKey);
+        }
         int group = place.incarnation() == 0 ? context.topology().homeOf(receiver.toString()) : place.depot();
         Channel channel = channels.to(group, false);
         if (group == context.group() || !channel.hasCredit() || channel.waiting.size() > 0) {

@@ -35,6 +35,7 @@ public final class Router {
     private final BiConsumer<Resident, Envelope> deliver;
     private final Hints hints;
     private final Bulletins bulletins;
+    private final AddressBook addresses;
     private final Holding awaitingParcels = new Holding();
     private final Forwarding forwarding;
     private final EnvelopeWriter writer;
@@ -56,6 +57,7 @@ public final class Router {
         this.forwarding = new Forwarding(context, this::forOwnSender);
         this.hints = hints;
         this.bulletins = new Bulletins(context);
+        this.addresses = new AddressBook(context, state);
         this.writer = new EnvelopeWriter(context.group());
     }
 
@@ -72,12 +74,18 @@ public final class Router {
     }
 
     public void learn(String agent, Place place) {
-        hints.learn(agent, place.depot(), place.incarnation());
+        long key = Hints.key(Name.of(agent));
+        hints.learn(key, place.depot(), place.incarnation());
+        addresses.correct(key, place.depot());
     }
 
     /** Notes where mail or an answer came from. */
     void learn(EnvelopeBytes envelope) {
         hints.learn(Hints.key(envelope.peer()), envelope.depot(), envelope.incarnation());
+    }
+
+    public AddressBook addresses() {
+        return addresses;
     }
 
     Hints hints() {
@@ -315,6 +323,7 @@ public final class Router {
         bulletins.tick();
         forwarding.tick();
         long now = context.env().nanos();
+        addresses.tick(now);
         for (Envelope envelope : awaitingParcels.expire(now)) {
             // The agent may have retired here. If the home itself sent it, the parcel is slow, and the sender must
             // wait.

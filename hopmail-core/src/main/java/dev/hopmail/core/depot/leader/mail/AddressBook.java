@@ -1,0 +1,136 @@
+package dev.hopmail.core.depot.leader.mail;
+
+import dev.hopmail.core.call.Counter;
+import dev.hopmail.core.depot.state.DepotState;
+import dev.hopmail.core.group.GroupContext;
+import dev.hopmail.core.node.Feature;
+import dev.hopmail.core.route.AddressTable;
+import dev.hopmail.core.route.Hints;
+import dev.hopmail.core.route.Place;
+import dev.hopmail.core.route.RouteFrame;
+import dev.hopmail.core.store.Name;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Learns who lives at the other depots. No bulletin tells of an agent that stays put, and among many depots each writes to
+ * it too seldom to keep a hint. So each letter that needed a detour fetches a page of its receiver's neighbours. See
+ * journal/address-books.md.
+ */
+public final class AddressBook {
+    /** Small enough to wait for another frame's packet. */
+    private static final int PAGE_AGENTS = 900;
+
+    private static final int ASKS_A_TICK = 1;
+    private static final int ANSWERS_A_TICK = 3;
+    private static final long ANSWER_NANOS = 1_000_000_000;
+    /** Between two readings of a whole depot. */
+    private static final long REST_NANOS = 60_000_000_000L;
+    /** A full table may be full of agents that have retired. */
+    private static final long FULL_TABLE_NANOS = 600_000_000_000L;
+
+    /** How far one depot's residents have been read. */
+    private static final class Reading {
+        int next;
+        long askAt;
+
+        Reading(long now) {
+            askAt = now;
+        }
+    }
+
+    private final GroupContext<?> context;
+    private final DepotState state;
+    private final Int2ObjectHashMap<Reading> readings = new Int2ObjectHashMap<>();
+    private final Name name = new Name();
+    private @Nullable AddressTable table;
+    private long begunAt;
+    private int asks;
+    private int answers;
+
+    AddressBook(GroupContext<?> context, DepotState state) {
+        this.context = context;
+        this.state = state;
+    }
+
+    /** It names the first incarnation, so that any other word of that agent outranks it. */
+    Place placeOf(long hintKey) {
+        int depot = table == null ? AddressTable.NOWHERE : table.depotOf((int) hintKey);
+        return depot == AddressTable.NOWHERE || depot == context.group() || !context.connected(depot)
+                ? Place.UNKNOWN
+                : new Place(depot, 1);
+    }
+
+    public void correct(long hintKey, int depot) {
+        if (table != null && depot != AddressTable.NOWHERE) {
+            table.put((int) hintKey, depot);
+        }
+    }
+
+    /** A letter from here has been passed on to that depot. */
+    void detoured(int depot) {
+        if (asks >= ASKS_A_TICK || !pays() || depot == context.group() || !context.connected(depot)) {
+            return;
+        }
+        long now = context.env().nanos();
+        Reading reading = readings.computeIfAbsent(depot, (int _) -> new Reading(now));
+        if (now - reading.askAt >= 0) {
+            asks++;
+            reading.askAt = now + ANSWER_NANOS;
+            context.send(depot, new RouteFrame.AskAddresses(reading.next));
+        }
+    }
+
+    private boolean pays() {
+        int least = context.tuning().addressDepots();
+        return least > 0
+                && context.topology().depots().size() >= least
+                && (table == null || !table.full())
+                && context.env().levels().has(Feature.ADDRESS_BOOKS);
+    }
+
+    /** A question that finds it busy is dropped, and a later detour repeats it. */
+    public void answer(int depot, RouteFrame.AskAddresses ask) {
+        if (answers++ >= ANSWERS_A_TICK || context.overloaded() || !context.hasRoom(depot)) {
+            return;
+        }
+        ByteBuffer keys = ByteBuffer.allocate(PAGE_AGENTS * Integer.BYTES);
+        int next = state.page(ask.from(), PAGE_AGENTS, agent -> keys.putInt((int) Hints.key(agent.name(name))));
+        context.send(depot, new RouteFrame.Addresses(Arrays.copyOf(keys.array(), keys.position()), next));
+    }
+
+    public void read(int depot, RouteFrame.Addresses page) {
+        Reading reading = readings.get(depot);
+        if (reading == null) {
+            return;
+        }
+        long now = context.env().nanos();
+        if (table == null) {
+            table = new AddressTable(mostBytes());
+            begunAt = now;
+        }
+        for (ByteBuffer keys = ByteBuffer.wrap(page.keys()); keys.remaining() >= Integer.BYTES; ) {
+            table.put(keys.getInt(), depot);
+        }
+        context.count(Counter.ADDRESS_PAGES);
+        reading.next = page.next();
+        reading.askAt = page.next() == 0 ? now + REST_NANOS : now;
+    }
+
+    /** Beside the budget, as hints are: a 32nd as much for one leader, and an eighth if a server led all its depots. */
+    private long mostBytes() {
+        int depots = context.topology().depotsOn(context.server()).size();
+        return context.headroom().budget() / Math.max(32, 8L * depots);
+    }
+
+    void tick(long now) {
+        asks = 0;
+        answers = 0;
+        if (table != null && table.full() && now - begunAt > FULL_TABLE_NANOS) {
+            table = null;
+            readings.clear();
+        }
+    }
+}
