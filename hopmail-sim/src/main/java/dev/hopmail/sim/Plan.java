@@ -65,8 +65,8 @@ public record Plan(
                 dice.oneOf(20, 80),
                 dice.oneOf(5, 3_000, 3_000),
                 districtSize == 1 ? 2 : 0,
-                0,
-                64);
+                4,
+                0);
         return new Shape(
                 groupSize + dice.between(0, 1),
                 groupSize,

@@ -114,6 +114,7 @@ final class Leaders {
             return;
         }
         listedBy = context.topology();
+        context.env().relays().post(RelayLayout.plan(listedBy, context.server(), context.tuning()));
         List<ClusterMap.Group> groups = listedBy.map().groups();
         // Homes have nothing to say to each other.
         boolean home = groups.stream()

@@ -37,6 +37,7 @@ import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.MemoryBudget;
 import dev.hopmail.core.node.Node;
 import dev.hopmail.core.node.Observer;
+import dev.hopmail.core.node.RelayBoard;
 import dev.hopmail.core.node.Right;
 import dev.hopmail.core.node.Tuning;
 import java.util.Iterator;
@@ -521,6 +522,12 @@ public final class Member<R> implements Node, GroupContext<R> {
     public Map<String, Long> counters() {
         counters[Counter.LOG_ENTRIES.ordinal()] = batches.proposedEntries();
         counters[Counter.LOG_BYTES.ordinal()] = batches.proposedBytes();
+        RelayBoard relays = env.relays();
+        counters[Counter.RELAY_FRAMES_SENT.ordinal()] += relays.sent.getAndSet(0);
+        counters[Counter.RELAY_FRAMES_PASSED.ordinal()] += relays.passed.getAndSet(0);
+        counters[Counter.RELAY_FRAMES_DROPPED.ordinal()] += relays.dropped.getAndSet(0);
+        counters[Counter.RELAY_FALLBACKS.ordinal()] += relays.fallbacks.getAndSet(0);
+        counters[Counter.RELAYS_SHUNNED.ordinal()] += relays.shunned.getAndSet(0);
         Map<String, Long> named = new LinkedHashMap<>();
         for (Counter counter : Counter.values()) {
             named.put(counter.name(), counters[counter.ordinal()]);

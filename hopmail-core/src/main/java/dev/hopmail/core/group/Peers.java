@@ -111,6 +111,12 @@ public final class Peers {
         return peer.link != null ? peer.link : dial(peer);
     }
 
+    /** The one that the next frame will take, if that is open already. */
+    public @Nullable Link openLink(String server, int group) {
+        Peer peer = peers.get(new Key(server, group));
+        return peer == null || peer.link == null || peer.link.opening() ? null : peer.link;
+    }
+
     /** Since it was last heard, or dialled. */
     long silentNanos(Peer peer) {
         return now - peer.heardAt;

@@ -18,7 +18,7 @@ final class Circuit extends StreamLink {
     private static final int CREDIT_STEP = 4;
 
     // What found no company here may yet find some among the other circuits to that server.
-    private static final long PATIENT_GAP_NANOS = 10_000_000;
+    static final long PATIENT_GAP_NANOS = 10_000_000;
     private static final byte[] NO_BYTES = {};
 
     final Key key;

@@ -2,6 +2,7 @@ package dev.hopmail.core.link;
 
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Node;
+import dev.hopmail.core.node.RelayBoard;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ public final class Exchange {
     private final String server;
     private final Map<Integer, Circuits> members = new ConcurrentHashMap<>();
     private final Map<String, String> addresses = new ConcurrentHashMap<>();
+    private final RelayBoard relays = new RelayBoard();
     private volatile @Nullable Trunks trunks;
 
     public Exchange(String server) {
@@ -26,9 +28,18 @@ public final class Exchange {
 
     /** Returns the node to run on that thread, which must accept the links that want {@link #GROUP}. */
     public Node open(Env thread) {
-        Trunks made = new Trunks(this, thread, server, addresses::get);
+        Trunks made = new Trunks(this, thread, server, this::addressOf);
         trunks = made;
         return made;
+    }
+
+    private @Nullable String addressOf(String other) {
+        String planned = relays.plan().addresses().get(other);
+        return planned != null ? planned : addresses.get(other);
+    }
+
+    public RelayBoard relays() {
+        return relays;
     }
 
     public boolean isOpen() {

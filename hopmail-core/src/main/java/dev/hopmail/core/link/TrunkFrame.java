@@ -5,7 +5,7 @@ import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.node.Frame;
 
 /** What two servers say on the link that their members share. */
-public sealed interface TrunkFrame extends Frame {
+public sealed interface TrunkFrame extends Frame permits RelayFrame, TrunkFrame.Alive, TrunkFrame.OfCircuit {
     /**
      * The two halves of a circuit. Each half has a new number, so that nothing of an ended circuit joins a later one.
      *

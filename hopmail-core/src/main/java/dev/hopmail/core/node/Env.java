@@ -76,6 +76,11 @@ public interface Env extends Executor {
         return newest;
     }
 
+    /** This server's relays, which all its nodes share. */
+    default RelayBoard relays() {
+        return new RelayBoard();
+    }
+
     /** Where this node's state may put what it does not keep in the heap. */
     default SpillDisk spill() {
         return SpillDisk.NONE;

@@ -18,6 +18,7 @@ import dev.hopmail.core.feed.FeedCursor;
 import dev.hopmail.core.feed.KeptRecord;
 import dev.hopmail.core.home.HomeItem;
 import dev.hopmail.core.home.HomeRecord;
+import dev.hopmail.core.link.RelayFrame;
 import dev.hopmail.core.log.ClockNotes;
 import dev.hopmail.core.log.MembershipEntry;
 import dev.hopmail.core.log.Snapshot;
@@ -86,6 +87,7 @@ class FrozenFormatsTest {
                             Catalog.Id.class,
                             MapFile.Saved.class,
                             MapUpdate.class,
+                            RelayFrame.Contents.class,
                             Class.forName(Kit.class.getModule(), "dev.hopmail.runtime.host.CommandFile$Block")))
             .toList();
 

@@ -73,6 +73,7 @@ public final class Network {
     private final List<Hold> holds = new ArrayList<>();
     private final Map<String, SimMachine> servers = new HashMap<>();
     private final Map<SimMachine, AccessLine> lines = new HashMap<>();
+    private final Map<SimMachine, Long> trunkPackets = new HashMap<>();
     private BiFunction<SimMachine, Frame, Frame> forger = (_, frame) -> frame;
     private Receipts receipts = (_, _, _) -> {};
     private int fragmentBytes = Frame.FRAGMENT_BYTES;
@@ -265,8 +266,17 @@ public final class Network {
         return base + dice.between(0, base / 2) + late + detour;
     }
 
-    void countPacket() {
+    void countPacket(SimMachine from, SimMachine to, boolean onTrunk) {
         packets++;
+        if (onTrunk) {
+            trunkPackets.merge(from, 1L, Long::sum);
+            trunkPackets.merge(to, 1L, Long::sum);
+        }
+    }
+
+    /** Those that this server has sent or been sent on trunks. */
+    public long trunkPackets(SimMachine server) {
+        return trunkPackets.getOrDefault(server, 0L);
     }
 
     /** All that any link has sent so far. */

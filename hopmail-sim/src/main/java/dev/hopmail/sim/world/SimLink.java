@@ -1,6 +1,7 @@
 package dev.hopmail.sim.world;
 
 import dev.hopmail.core.codec.Out;
+import dev.hopmail.core.link.Exchange;
 import dev.hopmail.core.link.StreamLink;
 import dev.hopmail.core.node.Era;
 import dev.hopmail.core.node.Eras;
@@ -140,6 +141,7 @@ final class SimLink extends StreamLink {
         windowUsed += packet.size();
         long onLine = narrow ? network.occupy(local(), remote, packet.size()) : 0;
         owner.sentPacket();
+        network.countPacket(local(), remote, peerGroup == Exchange.GROUP);
         launch(packet.toBytes(), onLine, false);
         if (narrow) {
             awaitsLine = true;

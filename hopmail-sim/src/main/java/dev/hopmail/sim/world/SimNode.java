@@ -10,6 +10,7 @@ import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Levels;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Node;
+import dev.hopmail.core.node.RelayBoard;
 import dev.hopmail.core.node.SpillDisk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -167,7 +168,6 @@ public final class SimNode implements LinkOwner {
     }
 
     void sentPacket() {
-        network.countPacket();
         processor.chargePacket();
     }
 
@@ -249,6 +249,11 @@ public final class SimNode implements LinkOwner {
     /** Its thread takes no step for that long, while the rest of its process runs. */
     public void stall(long nanos) {
         busyUntil = Math.max(busyUntil, world.now() + nanos);
+    }
+
+    @Override
+    public RelayBoard relays() {
+        return process.exchange().relays();
     }
 
     @Override
