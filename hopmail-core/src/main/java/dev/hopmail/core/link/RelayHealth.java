@@ -21,13 +21,20 @@ final class RelayHealth {
     }
 
     private final Map<String, Standing> standings = new HashMap<>();
+    private long lastHeardAt;
+
+    RelayHealth(long now) {
+        lastHeardAt = now;
+    }
 
     void heard(String relay, long now) {
         standing(relay, now).heardAt = now;
+        lastHeardAt = now;
     }
 
-    long silentNanos(String relay, long now) {
-        return now - standing(relay, now).heardAt;
+    /** Whether it has been silent for that long while another was heard. If all are silent, this server's own line is to blame. */
+    boolean fellSilent(String relay, long nanos, long now) {
+        return lastHeardAt - standing(relay, now).heardAt > nanos;
     }
 
     boolean fit(String relay, long now) {

@@ -74,7 +74,7 @@ final class Relaying {
     private final String self;
     private final RelayBoard board;
     private final Lines lines;
-    private final RelayHealth health = new RelayHealth();
+    private final RelayHealth health;
     private final Map<String, Pair> pairs = new LinkedHashMap<>();
     private final Out scratch = new Out(256);
     private long tickedAt;
@@ -87,6 +87,7 @@ final class Relaying {
         this.lines = lines;
         tickedAt = env.nanos();
         reviewAt = tickedAt;
+        health = new RelayHealth(tickedAt);
     }
 
     /** False if the frame must go on the direct trunk, where it may wait that long. */
@@ -316,7 +317,7 @@ final class Relaying {
         long patienceNanos = 2 * pair.roundTripNanos + 4 * board.plan().gapNanos() + Trunks.TICK_NANOS + LATE_NANOS;
         if (out.waitNanos(now) > patienceNanos) {
             giveUp(pair, out, now);
-            if (health.silentNanos(out.relay, now) > patienceNanos / 2) {
+            if (health.fellSilent(out.relay, patienceNanos / 2, now)) {
                 shun(out.relay, now);
             }
         }

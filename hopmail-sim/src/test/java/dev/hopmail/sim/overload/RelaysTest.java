@@ -137,6 +137,19 @@ final class RelaysTest {
     }
 
     @Test
+    void aLeaderThatHearsNobodyBlamesNoRelay() {
+        Run run = new Run(SERVERS);
+        Runnable mend = run.fleet.cluster.network().partition(run.fleet.cluster.machines(), run.leaders().subList(0, 1), false);
+        run.fleet.world.runFor(200 * World.MILLI);
+        long shunned = run.fleet.count(Counter.RELAYS_SHUNNED);
+        mend.run();
+
+        run.checks.drainsBy(8).nothingFails();
+        assertThat(run.fleet.count(Counter.RELAY_FALLBACKS)).isPositive();
+        assertThat(shunned).isZero();
+    }
+
+    @Test
     void changesOfPathUnderJitterEndNoCircuit() {
         Run run = new Run(SERVERS);
         run.fleet.cluster.network().weather(new Network.Weather(0, 0, 0.02, 150 * World.MILLI));
