@@ -331,6 +331,9 @@ final class Leaders {
     void tick(List<String> hostsDown, Grant grant, Credits.Load load) {
         long now = context.env().nanos();
         ticks++;
+        if (!context.topology().district(context.group()).isEmpty()) {
+            context.env().relays().noteLeading(now);
+        }
         credits.review(now, load);
         boolean changed = now - changeAt >= 0 && (!hostsDown.equals(ownHostsDown) || !grant.equals(ownGrant));
         if (changed) {

@@ -32,6 +32,15 @@ public sealed interface RelayFrame extends TrunkFrame, Frame.Control {
     @Since(8)
     record Passed(String from, Sealed sealed) implements RelayFrame {}
 
+    /** Measures a server that might relay. */
+    @Tag(128)
+    @Since(8)
+    record Probe() implements RelayFrame {}
+
+    @Tag(129)
+    @Since(8)
+    record Echo(boolean willing) implements RelayFrame {}
+
     /**
      * One step of a stream, or only an acknowledgment.
      *

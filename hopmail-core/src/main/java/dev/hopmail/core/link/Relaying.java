@@ -42,6 +42,7 @@ final class Relaying {
     /** Beyond what the gaps, the lines and the wait for an acknowledgment explain. */
     private static final long LATE_NANOS = 30_000_000;
 
+    private static final long REVIEW_NANOS = 250_000_000;
     private static final long OFFER_NANOS = 500_000_000;
     private static final long UNWANTED_NANOS = 2_000_000_000L;
     private static final long LEAST_REST_NANOS = 100_000_000;
@@ -79,6 +80,8 @@ final class Relaying {
     private final Out scratch = new Out(256);
     private long tickedAt;
     private long reviewAt;
+    /** When a frame last would have waited long on its direct trunk. */
+    private long wantedAt;
 
     Relaying(Env env, String self, RelayBoard board, Lines lines) {
         this.env = env;
@@ -87,6 +90,7 @@ final class Relaying {
         this.lines = lines;
         tickedAt = env.nanos();
         reviewAt = tickedAt;
+        wantedAt = tickedAt - UNWANTED_NANOS;
         health = new RelayHealth(tickedAt);
     }
 
@@ -102,6 +106,7 @@ final class Relaying {
             return false;
         }
         long now = env.nanos();
+        wantedAt = pays ? now : wantedAt;
         OutboundStream out = pair.out;
         if (out == null) {
             if (pays && now - pair.offerAt >= 0) {
@@ -137,21 +142,17 @@ final class Relaying {
 
     private @Nullable String relayFor(String server, long now) {
         for (String relay : board.plan().relays().getOrDefault(server, List.of())) {
-            if (health.fit(relay, now)) {
-                return relay.equals(self) || relay.equals(server) ? null : relay;
+            if (!relay.equals(server) && health.fit(relay, now)) {
+                return relay;
             }
         }
         return null;
     }
 
     private void offer(Pair pair, long now) {
-        pair.offerAt = now + OFFER_NANOS;
+        pair.offerAt = now + REVIEW_NANOS;
         String relay = relayFor(pair.server, now);
-        if (relay == null || !env.levels().has(Feature.RELAYS) || lines.open(pair.server) == null) {
-            return;
-        }
-        if (lines.open(relay) == null) {
-            lines.dial(relay);
+        if (relay == null || lines.open(relay) == null || lines.open(pair.server) == null) {
             return;
         }
         byte[] key = Seal.keyFrom(env.secret());
@@ -203,6 +204,8 @@ final class Relaying {
         switch (frame) {
             case RelayFrame.Offer offer -> offered(pair(from), offer);
             case RelayFrame.Accept(long stream) -> accepted(pair(from), stream);
+            case RelayFrame.Probe _ -> lines.send(from, new RelayFrame.Echo(!board.leadsDepot(env.nanos())), 0);
+            case RelayFrame.Echo(boolean willing) -> health.answered(from, willing, env.nanos());
             case Sealed sealed -> arrived(from, sealed);
             case RelayFrame.Onward onward -> pass(from, onward);
             case RelayFrame.Passed(String origin, Sealed sealed) -> {
@@ -292,7 +295,10 @@ final class Relaying {
         boolean punctual = now - tickedAt < Trunks.TICK_NANOS + LATE_NANOS;
         boolean reviews = now - reviewAt >= 0;
         tickedAt = now;
-        reviewAt = reviews ? now + OFFER_NANOS : reviewAt;
+        if (reviews) {
+            reviewAt = now + REVIEW_NANOS;
+            probe(now);
+        }
         for (Pair pair : pairs.values()) {
             acknowledge(pair);
             if (pair.out != null && punctual) {
@@ -300,6 +306,19 @@ final class Relaying {
             }
             if (pair.out != null && reviews) {
                 review(pair, pair.out, now);
+            }
+        }
+    }
+
+    private void probe(long now) {
+        boolean wanted = now - wantedAt < UNWANTED_NANOS && env.levels().has(Feature.RELAYS);
+        List<String> candidates = wanted ? board.plan().candidates() : List.of();
+        health.compare(candidates);
+        for (String relay : candidates) {
+            if (lines.open(relay) == null) {
+                lines.dial(relay);
+            } else if (health.probe(relay, now)) {
+                lines.send(relay, new RelayFrame.Probe(), 0);
             }
         }
     }

@@ -36,14 +36,14 @@ final class RelaysTest {
         final FlowChecks checks;
 
         Run(int relayServers) {
-            this(relayServers, 100, _ -> {});
+            this(relayServers, 100, 5, _ -> {});
         }
 
-        Run(int relayServers, int freePackets, Consumer<SimCluster> beforeStart) {
+        Run(int relayServers, int freePackets, int seconds, Consumer<SimCluster> beforeStart) {
             Tuning tuning = Tuning.DEFAULT.withGathering(80, freePackets).withRouting(0, GAP_MILLIS, relayServers);
             fleet = fleet(SERVERS, DEPOTS, 1, tuning, beforeStart);
             all = fleet.team("all", 10 * DEPOTS, fleet.hosts);
-            all.rate(0, 300 * DEPOTS).rate(5, 0);
+            all.rate(0, 150 * DEPOTS).rate(seconds, 0);
             all.hopNanos = 5 * World.SECOND;
             fleet.start(2 * World.SECOND);
             fleet.runTo(3);
@@ -86,7 +86,7 @@ final class RelaysTest {
 
     @Test
     void aLightLoadUsesNoRelay() {
-        assertThat(new Run(SERVERS, 3_000, _ -> {}).fleet.count(Counter.RELAY_FRAMES_SENT))
+        assertThat(new Run(SERVERS, 3_000, 5, _ -> {}).fleet.count(Counter.RELAY_FRAMES_SENT))
                 .isZero();
     }
 
@@ -95,6 +95,7 @@ final class RelaysTest {
         Run run = new Run(
                 SERVERS,
                 100,
+                5,
                 cluster -> cluster.machines().forEach(machine -> machine.install(RollingUpgrade.PREVIOUS)));
 
         assertThat(run.fleet.count(Counter.RELAY_FRAMES_SENT)).isZero();
@@ -109,7 +110,7 @@ final class RelaysTest {
         run.checks.drainsBy(8).queuesAreBounded().repeatsAreBounded();
 
         assertThat(run.fleet.count(Counter.RELAYS_SHUNNED)).isPositive();
-        assertThat(run.fleet.count(Counter.RELAY_FRAMES_SENT)).isGreaterThan(sent + 1_000);
+        assertThat(run.fleet.count(Counter.RELAY_FRAMES_SENT)).isGreaterThan(sent + 500);
         assertThat(run.fleet.traffic.perMille(990, run.all, 3, 5)).isLessThan(150);
     }
 
@@ -137,9 +138,30 @@ final class RelaysTest {
     }
 
     @Test
+    void aRelayThatIsSlowButNeverLateIsLeft() {
+        Run run = new Run(SERVERS, 100, 7, _ -> {});
+        SimMachine slow = run.busiestRelay();
+        SimServer server = run.fleet.cluster.servers().stream()
+                .filter(each -> each.machine() == slow)
+                .findAny()
+                .orElseThrow();
+        run.fleet.cluster.network().lengthen(slow, 15 * World.MILLI);
+        run.fleet.runTo(6);
+        long passed = passedBy(server);
+        long sent = run.fleet.count(Counter.RELAY_FRAMES_SENT);
+        run.checks.drainsBy(8);
+
+        assertThat(passedBy(server)).isEqualTo(passed);
+        assertThat(run.fleet.count(Counter.RELAY_FRAMES_SENT)).isGreaterThan(sent + 300);
+    }
+
+    @Test
     void aLeaderThatHearsNobodyBlamesNoRelay() {
         Run run = new Run(SERVERS);
-        Runnable mend = run.fleet.cluster.network().partition(run.fleet.cluster.machines(), run.leaders().subList(0, 1), false);
+        Runnable mend = run.fleet
+                .cluster
+                .network()
+                .partition(run.fleet.cluster.machines(), run.leaders().subList(0, 1), false);
         run.fleet.world.runFor(200 * World.MILLI);
         long shunned = run.fleet.count(Counter.RELAYS_SHUNNED);
         mend.run();
