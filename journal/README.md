@@ -93,6 +93,8 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Credit from the receiver](receiver-credit.md) |
 | | [A cadence on busy links](cadence.md) |
 | | [The grid on 0.7.0](grid-0.7.0.md) |
+| | [Address books](address-books.md) |
+| | [Relays between leaders](relays.md) |
 | | [Where the grid's time goes](where-time-goes.md) |
 | | [A full leader stretches its gaps](stretched-gaps.md) |
 | | [Sharing an overload](sharing-overload.md) |
