@@ -113,6 +113,11 @@ public final class EffectsOnce extends Checker implements Observer {
         this.deadlines = deadlines;
     }
 
+    /** The ids of the committed commands that have no outcome yet. */
+    public List<String> unfinished() {
+        return List.copyOf(unfinished);
+    }
+
     public Deadlines deadlines() {
         return deadlines;
     }

@@ -7,6 +7,8 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.sim.world.World;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,7 +20,7 @@ import java.util.stream.Stream;
 /**
  * No attempt starts under a hold that is in force, from when an operator is told so for its host until somebody asks for
  * the release. Each attempt that is sent later all the same was listed in an answer that called the hold in force. Nothing
- * is sent after a restore until its stop has been released.
+ * is sent after a restore until its stop has been released. Nor does a release fire a command that was waiting under its hold.
  */
 public final class HoldsStop extends Checker {
     /** What an answer in that era has said. */
@@ -27,6 +29,9 @@ public final class HoldsStop extends Checker {
     private final World world;
     private final Map<String, List<Word>> words = new LinkedHashMap<>();
     private final Set<String> releasing = new HashSet<>();
+    /** By command: the answers about holds that were in force while it waited, and have been released. */
+    private final Map<String, List<Word>> outwaited = new HashMap<>();
+
     private final Set<Long> stoppedEras = new HashSet<>();
 
     public HoldsStop(World world) {
@@ -49,10 +54,14 @@ public final class HoldsStop extends Checker {
         words.computeIfAbsent(hold.id(), _ -> new ArrayList<>()).add(new Word(era, status, hosts));
     }
 
-    /** An operator is about to ask for that. */
-    public void releasing(String id) {
+    /** An operator is about to ask for that, while those commands are unfinished. */
+    public void releasing(String id, Collection<String> unfinished) {
         releasing.add(id);
-        words.remove(id);
+        List<Word> said = words.remove(id);
+        if (said != null) {
+            unfinished.forEach(command ->
+                    outwaited.computeIfAbsent(command, _ -> new ArrayList<>()).addAll(said));
+        }
     }
 
     /** A restore is about to begin that era, at a level that has holds. */
@@ -72,6 +81,10 @@ public final class HoldsStop extends Checker {
                 .findFirst()
                 .ifPresent(word -> broken(command.id() + " was tried at " + command.host() + " under "
                         + word.status().hold().label() + ", which is in force there"));
+        covering(outwaited.getOrDefault(command.id(), List.of()).stream(), command)
+                .findFirst()
+                .ifPresent(word -> broken(command.id() + " was tried at " + command.host() + " after the release of "
+                        + word.status().hold().label() + ", under which it had waited"));
     }
 
     /** A connector has sent that command, which has yet to act, perhaps long after it was handed it. */
@@ -87,10 +100,12 @@ public final class HoldsStop extends Checker {
     }
 
     private Stream<Word> covering(Connector.Command command) {
-        return words.values().stream()
-                .flatMap(List::stream)
-                .filter(word -> word.era() == command.era()
-                        && word.hosts().contains(command.host())
-                        && word.status().hold().scope().coversDevice(command.device()));
+        return covering(words.values().stream().flatMap(List::stream), command);
+    }
+
+    private static Stream<Word> covering(Stream<Word> said, Connector.Command command) {
+        return said.filter(word -> word.era() == command.era()
+                && word.hosts().contains(command.host())
+                && word.status().hold().scope().coversDevice(command.device()));
     }
 }

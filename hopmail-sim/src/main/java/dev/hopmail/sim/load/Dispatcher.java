@@ -88,7 +88,7 @@ public final class Dispatcher {
         stage.holds.told(era, status, cluster.founding());
         long due = releaseAt.computeIfAbsent(id, _ -> stage.world.now() + dice.anyScale(World.MILLI, 6 * World.SECOND));
         if (stage.world.now() >= due && !id.equals(Hold.RESTORE) && machine.up()) {
-            stage.holds.releasing(id);
+            stage.holds.releasing(id, stage.ledger.effectsOnce().unfinished());
             var _ = asked.releaseHold(id);
         }
     }
