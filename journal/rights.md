@@ -16,6 +16,19 @@ There were three roles. Resolving an unknown outcome needed `admin`, which could
 | Is the audit feed one of the homes' feeds? | No. Each group numbers its own entries, and a cursor has a count for each | Mail to a home, as history is: the roster has no outbox, and an entry would then wait for a second group |
 | What does a request's default right do? | There is none: each family has a switch without a default | The earlier default of `read` for `ServerRequest` opened each new request to every reader |
 
+### Sign-on
+
+The command line speaks the binary protocol over mutual TLS, and a token is no certificate. There were four ways.
+
+| Way | Verdict |
+|---|---|
+| Give servers the authority's key, and issue short certificates | No. That key makes servers and admins, and today no running process has it |
+| Send the token in each link's greeting | No. Every server port would take handshakes from anyone, and wait for a provider's keys on a network thread |
+| Move the command line to HTTP | No. Every command would need a second client |
+| Let a server sign a person's certificate with its own key | Chosen. A server may act for any client already. Links, expiry and revocation work as before, and so do the Java and Python clients |
+
+The console gets its token by way of the gateway, so its page still connects to no other origin. Hopmail keeps no session and no refresh token, so any server takes any token, and there is nothing to replicate.
+
 ## Cost
 
 A caller whose role has the right costs one comparison, as before, and builds no `Need`. Its ticket has a null in place of the caller, which is one byte in the log for each message from a client. Mail between agents meets no check. A cluster with no limited type pays one test of an empty list for each command.

@@ -110,8 +110,17 @@ export async function redeemLink(): Promise<void> {
   if (code) {
     history.replaceState(null, "", "/");
     const { token } = await call<{ token: string }>("POST", "/sign-in", { code });
-    localStorage.setItem(TOKEN, token);
+    keepToken(token);
   }
+}
+
+/** An empty one signs out. */
+export function keepToken(token: string): void {
+  localStorage.setItem(TOKEN, token);
+}
+
+export function hasToken(): boolean {
+  return Boolean(localStorage.getItem(TOKEN));
 }
 
 export function describe(error: unknown): string {

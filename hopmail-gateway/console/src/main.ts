@@ -1,4 +1,4 @@
-import { describe, poll, redeemLink } from "./api";
+import { ApiError, describe, hasToken, poll, redeemLink } from "./api";
 import { badge, el, fill } from "./dom";
 import { type Cause, Feed } from "./feed";
 import { href } from "./links";
@@ -14,6 +14,7 @@ import { hostsPage } from "./pages/hosts";
 import { locksPage } from "./pages/locks";
 import { overviewPage } from "./pages/overview";
 import { rightsPage } from "./pages/rights";
+import { finishSignOn, signOnButton, signOutButton } from "./sign-on";
 
 const PAGES = new Map<string, Page>([
   ["overview", overviewPage],
@@ -63,16 +64,39 @@ function health(status: Status, { trouble, cause }: Feed): HTMLElement {
   return status.alerts.length ? badge("degraded", "Needs attention") : badge("healthy", "Healthy");
 }
 
+/** Only a server's console has sign-on. That of "hopmail console" is plain HTTP on loopback. */
+const atServer = location.protocol === "https:";
+const bearsToken = () => atServer && hasToken();
+
+async function offerSignOn(place: HTMLElement): Promise<void> {
+  const said = place.textContent;
+  const offer = atServer
+    ? await signOnButton().catch((error) => (error instanceof ApiError && error.status === 503 ? error.message : ""))
+    : "";
+  if (offer && place.textContent === said) {
+    place.append(" ", offer);
+  }
+}
+
 function start(caller: Caller): void {
   const tabs = el("nav");
   const cluster = el("div", "cluster");
   const banner = el("div", { className: "banner", role: "alert" });
   const main = el("main");
-  const who = el("div", "caller", caller.name, badge("role", caller.role));
+  const who = el(
+    "div",
+    "caller",
+    caller.name,
+    caller.role !== "granted" && badge("role", caller.role),
+    bearsToken() && signOutButton(),
+  );
   fill(document.body, el("header", "", brand(), cluster, tabs, searchBox(), stopButton(caller), who), banner, main);
 
   const feed: Feed = new Feed((trouble) => {
     banner.textContent = trouble && `${CAUSES[feed.cause].banner}, so what you see is out of date. ${trouble}`;
+    if (trouble && feed.cause === "sign-in") {
+      void offerSignOn(banner);
+    }
     document.body.classList.toggle("stale", trouble !== "");
   });
   feed.watch((status) => {
@@ -107,12 +131,22 @@ function start(caller: Caller): void {
 /** A browser that is still signed in needs no link, so a spent one stops only the others. */
 function signIn(): Promise<Caller> {
   const whoami = () => poll<Caller>("/v1/whoami");
-  return redeemLink().then(whoami, (refusal) => whoami().catch(() => Promise.reject(refusal)));
+  return finishSignOn()
+    .then(redeemLink)
+    .then(whoami, (refusal) => whoami().catch(() => Promise.reject(refusal)));
 }
 
 try {
   start(await signIn());
 } catch (error) {
-  fill(document.body, el("div", "locked", brand(), el("p", { role: "alert" }, describe(error))));
+  const locked = el(
+    "div",
+    "locked",
+    brand(),
+    el("p", { role: "alert" }, describe(error)),
+    bearsToken() && signOutButton(),
+  );
+  fill(document.body, locked);
+  void offerSignOn(locked);
   addEventListener("hashchange", () => location.reload());
 }

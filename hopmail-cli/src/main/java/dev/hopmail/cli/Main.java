@@ -22,6 +22,7 @@ import dev.hopmail.cli.backup.BackupCommand;
 import dev.hopmail.cli.bench.BenchCommand;
 import dev.hopmail.cli.bridge.BridgeCommand;
 import dev.hopmail.cli.cluster.AllowCommand;
+import dev.hopmail.cli.cluster.AuthCommand;
 import dev.hopmail.cli.cluster.CredentialsCommand;
 import dev.hopmail.cli.cluster.DevicesCommand;
 import dev.hopmail.cli.cluster.DrainCommand;
@@ -33,6 +34,7 @@ import dev.hopmail.cli.cluster.HostsCommand;
 import dev.hopmail.cli.cluster.InitCommand;
 import dev.hopmail.cli.cluster.JoinCommand;
 import dev.hopmail.cli.cluster.LocksCommand;
+import dev.hopmail.cli.cluster.LoginCommand;
 import dev.hopmail.cli.cluster.RestoreCommand;
 import dev.hopmail.cli.cluster.ServerCommand;
 import dev.hopmail.cli.cluster.ServersCommand;
@@ -110,6 +112,8 @@ public final class Main {
             DevicesCommand.class,
             UpgradeCommand.class,
             CredentialsCommand.class,
+            AuthCommand.class,
+            LoginCommand.class,
             GrantCommand.class,
             AllowCommand.class,
             TokenCommand.class,

@@ -11,6 +11,7 @@ import dev.hopmail.gateway.http.Json;
 import dev.hopmail.gateway.http.Site;
 import dev.hopmail.gateway.metrics.Metrics;
 import dev.hopmail.gateway.metrics.OwnMembers;
+import dev.hopmail.gateway.signon.SignOnDesk;
 import dev.hopmail.gateway.status.Fresh;
 import dev.hopmail.gateway.status.StatusFeed;
 import dev.hopmail.runtime.Hopmail;
@@ -45,8 +46,13 @@ public final class Gateway implements AutoCloseable {
             Network network, String address, List<String> seeds, Supplier<Watchdog.@Nullable Verdict> verdicts) {
         this.verdicts = verdicts;
         String server = network.credentials().identity().name();
+        SignOnDesk signOn = new SignOnDesk(network::policy, network.credentials());
         door = new CertificateDoor(
-                network::isRevoked, network::policy, caller -> Hopmail.client(network, seeds, CALL_TIMEOUT, caller));
+                network::isRevoked,
+                network::disowns,
+                signOn::bearerOf,
+                network::policy,
+                caller -> Hopmail.client(network, seeds, CALL_TIMEOUT, caller));
         watcher = Hopmail.client(network, seeds, WATCH_TIMEOUT, null);
         members = new Fresh<>(
                 MEMBERS_LIFE, System::nanoTime, () -> OwnMembers.ask(watcher, server, network.credentials()));
@@ -60,6 +66,7 @@ public final class Gateway implements AutoCloseable {
                 }
             });
             api.mount(config.routes);
+            signOn.mount(config.routes);
             mountMonitoring(config.routes);
             // Apart from the API, where each caller takes one of the door's few clients.
             Handlers.get(config.routes, "/v1/revoked-servers", context -> {

@@ -5,6 +5,7 @@ import dev.hopmail.core.store.Footprint;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who may do what, beyond the roles in certificates.
@@ -13,19 +14,29 @@ import java.util.stream.Stream;
  * @param grants sorted by holder
  * @param limitedTypes the types that command only where a grant says. A type stays here when its last grant goes, or taking a
  *     grant back would widen what it may do
+ * @param signOn null if only certificates are taken
  */
-public record Policy(long version, List<RightGrant> grants, List<String> limitedTypes) {
-    public static final Policy NONE = new Policy(0, List.of(), List.of());
+public record Policy(
+        long version,
+        List<RightGrant> grants,
+        List<String> limitedTypes,
+        @Nullable SignOn signOn) {
+    public static final Policy NONE = new Policy(0, List.of(), List.of(), null);
 
     public Policy withGrants(Collection<RightGrant> all, Collection<String> types) {
         return new Policy(
                 version,
                 all.stream().distinct().sorted(RightGrant.ORDER).toList(),
-                types.stream().distinct().sorted().toList());
+                types.stream().distinct().sorted().toList(),
+                signOn);
     }
 
     public Policy numbered(long mapVersion) {
-        return new Policy(mapVersion, grants, limitedTypes);
+        return new Policy(mapVersion, grants, limitedTypes, signOn);
+    }
+
+    public Policy withSignOn(@Nullable SignOn provider) {
+        return new Policy(version, grants, limitedTypes, provider);
     }
 
     /** Its own, and those of its groups. */

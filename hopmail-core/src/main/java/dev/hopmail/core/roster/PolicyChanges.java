@@ -5,10 +5,12 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Policy;
 import dev.hopmail.core.cluster.RightGrant;
+import dev.hopmail.core.cluster.SignOn;
 import dev.hopmail.core.roster.protocol.RosterRequest;
 import dev.hopmail.core.roster.state.RosterRecord;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Decides changes to who may do what. */
 final class PolicyChanges {
@@ -55,6 +57,23 @@ final class PolicyChanges {
             throw new HopmailException(Problem.CONFLICT, "the cluster has its limit of " + MOST_GRANTS + " grants");
         }
         adopt(policy.withGrants(grants, types));
+    }
+
+    void signOn(@Nullable SignOn provider) {
+        if (provider == null && policy.signOn() != null) {
+            decision.audit("sign-on off", policy.signOn().issuer(), "");
+        } else if (provider != null && !provider.checked().equals(policy.signOn())) {
+            decision.audit(
+                    "sign-on",
+                    provider.issuer(),
+                    "client %s, audience %s, claims %s and %s"
+                            .formatted(
+                                    provider.clientId(),
+                                    provider.audience(),
+                                    provider.nameClaim(),
+                                    provider.groupsClaim()));
+        }
+        adopt(policy.withSignOn(provider));
     }
 
     /** A limit on a misspelt type would bind nobody. */

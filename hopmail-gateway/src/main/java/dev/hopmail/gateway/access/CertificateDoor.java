@@ -7,15 +7,18 @@ import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Right;
 import dev.hopmail.gateway.http.HttpProblem;
 import dev.hopmail.runtime.tls.Credentials;
+import dev.hopmail.runtime.tls.Delegation;
 import io.javalin.http.Context;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Admits the holders of the cluster's client certificates. TLS has already checked who signed them. */
+/** Admits the holders of the cluster's client certificates, whose signers TLS has checked, and people who bear a token. */
 public final class CertificateDoor implements Door, AutoCloseable {
     /** Each caller's client has a thread and links of its own. */
     private static final int MOST_CALLERS = 256;
@@ -25,13 +28,22 @@ public final class CertificateDoor implements Door, AutoCloseable {
     private record Used(ClientNode client, long nanos) {}
 
     private final Predicate<Identity> revoked;
+    private final Predicate<List<X509Certificate>> disowned;
+    private final Function<Context, @Nullable Identity> bearers;
     private final Supplier<Policy> policy;
     private final Function<Identity, ClientNode> connect;
     /** Least recently used first. */
     private final LinkedHashMap<Identity, Used> clients = new LinkedHashMap<>();
 
+    /** {@code bearers} gives the person whose token a request has, or null. {@code disowned} judges a chain of certificates. */
     public CertificateDoor(
-            Predicate<Identity> revoked, Supplier<Policy> policy, Function<Identity, ClientNode> connect) {
+            Predicate<Identity> revoked,
+            Predicate<List<X509Certificate>> disowned,
+            Function<Context, @Nullable Identity> bearers,
+            Supplier<Policy> policy,
+            Function<Identity, ClientNode> connect) {
+        this.disowned = disowned;
+        this.bearers = bearers;
         this.policy = policy;
         this.revoked = revoked;
         this.connect = connect;
@@ -41,8 +53,9 @@ public final class CertificateDoor implements Door, AutoCloseable {
     public Identity identify(Context context) {
         if (!(context.req().getAttribute("jakarta.servlet.request.X509Certificate")
                 instanceof X509Certificate[] chain)) {
-            throw unauthenticated("This needs a client certificate of the cluster. Give curl --cert and --key, "
-                    + "or run 'hopmail console' for a link that a browser can open.");
+            return identifyBearer(context);
+        } else if (disowned.test(List.of(chain))) {
+            throw unauthenticated(Delegation.ENDED);
         }
         Identity caller = Credentials.identityOf(chain[0]);
         // Checked on each request, because a connection or a resumed session outlives its handshake.
@@ -54,6 +67,21 @@ public final class CertificateDoor implements Door, AutoCloseable {
             throw HttpProblem.of(Problem.DENIED, caller.name() + " is a server or a host; use a client's certificate");
         }
         return caller;
+    }
+
+    private Identity identifyBearer(Context context) {
+        Identity person = bearers.apply(context);
+        if (person == null) {
+            throw unauthenticated(
+                    policy().signOn() == null
+                            ? "This needs a client certificate of the cluster. Give curl --cert and --key, "
+                                    + "or run 'hopmail console' for a link that a browser can open."
+                            : "Sign on, or show a client certificate of the cluster.");
+        } else if (revoked.test(person)) {
+            throw unauthenticated(
+                    person.name() + " has been revoked, or since a restore waits for: hopmail credentials admit");
+        }
+        return person;
     }
 
     @Override
@@ -81,7 +109,12 @@ public final class CertificateDoor implements Door, AutoCloseable {
         while (!clients.isEmpty() && now - clients.firstEntry().getValue().nanos() > IDLE_NANOS) {
             clients.pollFirstEntry().getValue().client().close();
         }
-        if (known == null && clients.size() >= MOST_CALLERS) {
+        // People are counted apart, so that no number of them keeps a certificate out.
+        if (known == null
+                && clients.keySet().stream()
+                                .filter(other -> other.isPerson() == caller.isPerson())
+                                .count()
+                        >= MOST_CALLERS) {
             throw HttpProblem.of(
                     Problem.OVERLOADED, "this gateway already acts for " + MOST_CALLERS + " identities; use another");
         }

@@ -19,7 +19,7 @@ class CertificateDoorTest {
     @Test
     void aFullGatewayRefusesNewCallersAndKeepsThoseThatItHas() {
         List<Identity> connected = new ArrayList<>();
-        CertificateDoor door = new CertificateDoor(_ -> false, () -> Policy.NONE, caller -> {
+        CertificateDoor door = new CertificateDoor(_ -> false, _ -> false, _ -> null, () -> Policy.NONE, caller -> {
             connected.add(caller);
             return null;
         });

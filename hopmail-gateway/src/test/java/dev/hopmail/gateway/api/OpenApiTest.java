@@ -40,6 +40,12 @@ class OpenApiTest {
                 List.of(),
                 "GET /metrics",
                 List.of(),
+                "GET /v1/sign-on",
+                List.of(),
+                "POST /v1/sign-on/token",
+                List.of(),
+                "POST /v1/sign-on/certificate",
+                List.of(),
                 "GET /v1/revoked-servers",
                 List.of()));
         Api.routes(new StatusFeed(() -> null), "")

@@ -34,6 +34,9 @@ import java.util.stream.Stream;
  */
 public final class ClusterFolder {
     public static final String ADMIN = "admin";
+    /** The credentials that {@code hopmail login} writes. */
+    public static final String SIGNED_ON = "signed-on";
+
     static final String CLUSTER_FILE = "cluster.toml";
     static final String CREDENTIALS = "credentials";
 
@@ -163,7 +166,8 @@ public final class ClusterFolder {
     public Optional<PublicKey> issuer() throws IOException {
         return credentialNames().stream()
                 .findFirst()
-                .map(name -> Credentials.chainIn(credentials(name)).get(1).getPublicKey());
+                .map(name -> Credentials.authorityIn(Credentials.chainIn(credentials(name)))
+                        .getPublicKey());
     }
 
     /** The server or host of that name, or else the client that this folder has credentials for. */

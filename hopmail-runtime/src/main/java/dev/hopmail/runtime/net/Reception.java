@@ -8,6 +8,7 @@ import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.node.Release;
 import dev.hopmail.runtime.tls.Credentials;
+import dev.hopmail.runtime.tls.Delegation;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -74,6 +75,8 @@ final class Reception implements TlsConnection.Owner {
         long generation = Credentials.generationOf(connection.peerCertificate());
         if (network.isRevoked(peer)) {
             bar(hello, network.refusalOf(peer));
+        } else if (network.disowns(connection.peerChain())) {
+            refuse(Delegation.ENDED, false);
         } else if (network.isSuperseded(peer, generation)) {
             bar(
                     hello,

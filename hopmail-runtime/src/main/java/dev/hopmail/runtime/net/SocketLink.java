@@ -332,6 +332,7 @@ final class SocketLink extends StreamLink implements Conduit.Receiver, TlsConnec
 
     boolean peerIsRevoked() {
         return network.isRevoked(peer)
+                || (peer.isPerson() && network.disowns(connection.peerChain()))
                 || (certificate != null && network.isSuperseded(peer, Credentials.generationOf(certificate)));
     }
 

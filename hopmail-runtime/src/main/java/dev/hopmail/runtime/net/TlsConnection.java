@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -94,8 +95,14 @@ public final class TlsConnection extends ChannelInboundHandlerAdapter {
 
     /** Of the peer that has completed the handshake. */
     X509Certificate peerCertificate() {
+        return peerChain().getFirst();
+    }
+
+    List<X509Certificate> peerChain() {
         try {
-            return (X509Certificate) engine.getSession().getPeerCertificates()[0];
+            return Stream.of(engine.getSession().getPeerCertificates())
+                    .map(X509Certificate.class::cast)
+                    .toList();
         } catch (SSLPeerUnverifiedException e) {
             throw new IllegalArgumentException("the peer showed no certificate", e);
         }

@@ -231,14 +231,14 @@ public final class Authority {
                 .toArray(GeneralName[]::new));
     }
 
-    private static X500Name subject(String cluster, List<String> units, String name) {
+    static X500Name subject(String cluster, List<String> units, String name) {
         // Typed values, since the builder would read a string that starts with # as hex.
         X500NameBuilder subject = new X500NameBuilder().addRDN(BCStyle.O, new DERUTF8String(cluster));
         units.forEach(unit -> subject.addRDN(BCStyle.OU, new DERUTF8String(unit)));
         return subject.addRDN(BCStyle.CN, new DERUTF8String(name)).build();
     }
 
-    private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, PublicKey key, Duration lifetime)
+    static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, PublicKey key, Duration lifetime)
             throws IOException, GeneralSecurityException {
         Instant now = Instant.now();
         return new JcaX509v3CertificateBuilder(
@@ -254,7 +254,7 @@ public final class Authority {
                         new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
     }
 
-    private static X509Certificate seal(X509v3CertificateBuilder draft, PrivateKey signer)
+    static X509Certificate seal(X509v3CertificateBuilder draft, PrivateKey signer)
             throws GeneralSecurityException, OperatorCreationException {
         return new JcaX509CertificateConverter()
                 .getCertificate(

@@ -28,6 +28,7 @@ import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509ExtendedTrustManager;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,7 +65,7 @@ public final class Credentials {
     private Credentials(Path folder) {
         this.folder = folder;
         proof = readProof();
-        authority = proof.chain().get(1);
+        authority = authorityIn(proof.chain());
         identity = identityOf(proof.certificate());
     }
 
@@ -88,7 +89,7 @@ public final class Credentials {
                         Stream.concat(Stream.of(certificate), issuers.stream()).toList()));
     }
 
-    /** A folder's own certificate and then its issuers, even if they have expired. The second is the cluster's authority. */
+    /** A folder's own certificate and then its issuers, even if they have expired. */
     public static List<X509Certificate> chainIn(Path folder) {
         List<X509Certificate> trusted = Pem.readCertificates(folder.resolve(CA_FILE));
         Path file = folder.resolve(CERTIFICATE_FILE);
@@ -102,6 +103,11 @@ public final class Credentials {
                     + chain.getLast().getIssuerX500Principal());
         }
         return chain;
+    }
+
+    /** The cluster's authority, among what {@link #chainIn} gives. */
+    public static X509Certificate authorityIn(List<X509Certificate> chain) {
+        return chain.get(Math.min(Delegation.signerIn(chain) == null ? 1 : 2, chain.size() - 1));
     }
 
     /** A folder's own certificate, whatever else is wrong with it. */
@@ -139,7 +145,13 @@ public final class Credentials {
             throw new IllegalArgumentException("the certificate's name " + names.getFirst()
                     + " has a slash, which marks another identity's senders: have it issued under a name without one");
         }
-        return new Identity(roles.getFirst(), names.getFirst());
+        List<String> groups = units.stream()
+                .filter(unit -> unit.startsWith(Delegation.GROUP))
+                .map(unit -> unit.substring(Delegation.GROUP.length()))
+                .sorted()
+                .toList();
+        boolean granted = roles.getFirst() == Identity.Role.GRANTED;
+        return new Identity(roles.getFirst(), names.getFirst(), granted ? groups : List.of());
     }
 
     /** The {@linkplain dev.hopmail.core.cluster.Fence generation} of a server's certificate, or 0 if it names none. */
@@ -160,7 +172,7 @@ public final class Credentials {
         return subjectParts(authority, "O").stream().findFirst().orElse("hopmail");
     }
 
-    private static List<String> subjectParts(X509Certificate certificate, String type) {
+    static List<String> subjectParts(X509Certificate certificate, String type) {
         String subject = certificate.getSubjectX500Principal().getName();
         try {
             return new LdapName(subject)
@@ -183,7 +195,10 @@ public final class Credentials {
         boolean longLived =
                 certificate.getNotBefore().toInstant().plus(EXPIRY_WARNING).isBefore(expiry);
         if (expiry.isBefore(Instant.now())) {
-            throw new IllegalArgumentException(file + " expired at " + expiry + ": have it issued again");
+            throw new IllegalArgumentException(file + " expired at " + expiry + ": "
+                    + (Delegation.signerIn(chain) == null
+                            ? "have it issued again"
+                            : "sign on again with: hopmail login"));
         } else if (longLived && expiry.isBefore(Instant.now().plus(EXPIRY_WARNING))) {
             LOG.warn("{} expires at {}: have it issued again", file, expiry);
         }
@@ -204,7 +219,7 @@ public final class Credentials {
         if (!identityOf(renewed.certificate()).equals(identity)) {
             throw new IllegalArgumentException("the new certificate is not for " + identity.name());
         }
-        if (!renewed.chain().get(1).getPublicKey().equals(authority.getPublicKey())) {
+        if (!authorityIn(renewed.chain()).getPublicKey().equals(authority.getPublicKey())) {
             throw new IllegalArgumentException("the new certificate is not from this cluster's authority");
         }
         if (!Chains.isKeyOf(renewed.certificate(), renewed.key())) {
@@ -294,7 +309,7 @@ public final class Credentials {
         return new OwnKey(this);
     }
 
-    /** Trusts what the cluster's authority has signed, and nothing else. */
+    /** As {@link ClusterTrust}. */
     public TrustManager trustManager() {
         try {
             KeyStore anchors = KeyStore.getInstance("JKS");
@@ -302,7 +317,7 @@ public final class Credentials {
             anchors.setCertificateEntry("cluster", authority);
             TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
             factory.init(anchors);
-            return factory.getTrustManagers()[0];
+            return new ClusterTrust((X509ExtendedTrustManager) factory.getTrustManagers()[0]);
         } catch (GeneralSecurityException | IOException e) {
             throw new IllegalStateException("cannot trust " + folder.resolve(CA_FILE), e);
         }

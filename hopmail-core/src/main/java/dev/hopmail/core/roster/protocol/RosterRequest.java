@@ -9,12 +9,14 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.CreationGrant;
 import dev.hopmail.core.cluster.MapStamp;
 import dev.hopmail.core.cluster.RightGrant;
+import dev.hopmail.core.cluster.SignOn;
 import dev.hopmail.core.codec.Since;
 import dev.hopmail.core.codec.Tag;
 import dev.hopmail.core.lock.Target;
 import dev.hopmail.core.node.Right;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What an operator asks of the roster's leader. Each is answered with {@code Done} unless it says otherwise. */
 public sealed interface RosterRequest extends Request {
@@ -46,6 +48,7 @@ public sealed interface RosterRequest extends Request {
                     UnassignDevices _,
                     Allow _,
                     GrantRights _,
+                    SetSignOn _,
                     Revoke _,
                     PutToken _,
                     Finalize _,
@@ -189,6 +192,11 @@ public sealed interface RosterRequest extends Request {
     @Tag(161)
     @Since(8)
     record GrantRights(List<RightGrant> grants, boolean given, boolean undeployed) implements Change {}
+
+    /** Takes that provider's word on people from now on, or with null nobody's. */
+    @Tag(162)
+    @Since(8)
+    record SetSignOn(@Nullable SignOn provider) implements Change {}
 
     /**
      * Replaces a bridge's note, but only if it is the expected one. An empty text stands for no note, so two empty ones only
