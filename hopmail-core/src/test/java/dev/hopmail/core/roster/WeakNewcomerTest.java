@@ -52,6 +52,42 @@ class WeakNewcomerTest {
                 .noneMatch(group -> group.runsOn("added"));
     }
 
+    /** Any server here stays behind as a follower once it leads two depots. */
+    @Test
+    void aWeakServersDepotDoesNotBringDownOneNeighbourAfterAnother() {
+        LoneLeader leader = clusterOf(
+                IntStream.range(0, 15)
+                        .mapToObj(
+                                i -> new Machine("m" + i, "m" + i, "region-" + i % 3, i < 12 ? 0 : 40, i < 12 ? 1 : 0))
+                        .toList(),
+                new Layout(10, 3, 0, 0, 0));
+
+        for (int second = 0; second < 120; second++) {
+            ClusterMap map = leader.map();
+            for (Group group : map.groups()) {
+                group.members().stream()
+                        .skip(1)
+                        .filter(member -> member.equals("server-1") || depotsLedBy(member, map) > 1)
+                        .forEach(member -> leader.lags(member, group.id()));
+            }
+            leader.beat("server-0", map.groups().stream().map(Group::id).toList(), map.version());
+            leader.pass(1);
+        }
+
+        ClusterMap map = leader.map();
+        assertThat(map.groups()).noneMatch(group -> group.runsOn("server-1"));
+        assertThat(map.servers().stream().map(server -> depotsLedBy(server.name(), map)))
+                .filteredOn(depots -> depots != 1)
+                .containsExactlyInAnyOrder(0L, 2L);
+    }
+
+    private static long depotsLedBy(String server, ClusterMap map) {
+        return map.groups().stream()
+                .filter(group -> group.kind() == ClusterMap.Kind.DEPOT
+                        && group.members().getFirst().equals(server))
+                .count();
+    }
+
     /** The depots have a member on a machine with hosts, so they may not share a server with the home. */
     @Test
     void oneUnsafeMoveDoesNotKeepOtherGroupsFromASpare() {

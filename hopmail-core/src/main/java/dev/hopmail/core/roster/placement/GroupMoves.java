@@ -157,7 +157,7 @@ final class GroupMoves {
                         group,
                         member,
                         place,
-                        _ -> true,
+                        server -> place > 0 || mayTakeOver(server, group),
                         WEAK_MEMBER,
                         standings.server(member).weakness());
             } else if (place > 0
@@ -167,6 +167,21 @@ final class GroupMoves {
             }
         }
         return Optional.empty();
+    }
+
+    /** A server that is given a second depot may seem weak in turn, so a region gives up only a fifth of its servers that way. */
+    private boolean mayTakeOver(String server, Group group) {
+        String weak = group.members().getFirst();
+        List<String> neighbours = survey.servers().keySet().stream()
+                .filter(name -> !name.equals(weak) && region(name).equals(region(weak)))
+                .toList();
+        long lost = neighbours.stream()
+                .filter(name -> standings.server(name).shunned())
+                .count();
+        return group.kind() != Kind.DEPOT
+                || standings.server(weak).behindIn().contains(group.id())
+                || (!standings.feeble(server)
+                        && (standings.loadBeside(server, group) < Standings.NO_DEPOT || 5 * lost <= neighbours.size()));
     }
 
     /** Gives a lead back to the server that was relieved of it. Or moves a depot that is crowded, or led from afar, to an idle one. */
