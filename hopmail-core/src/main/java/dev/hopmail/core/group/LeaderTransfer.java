@@ -2,7 +2,9 @@ package dev.hopmail.core.group;
 
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Layout;
+import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.log.ReplicatedLog;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -112,10 +114,7 @@ final class LeaderTransfer {
     void review() {
         Slowness own = judged();
         List<String> relief = tenure.relief(
-                members().stream().filter(member -> !health.onProbation(member)).toList(),
-                own,
-                service.hostsHeard(),
-                context.env().nanos());
+                successors(own), own, service.hostsHeard(), context.env().nanos());
         outclassed = !relief.isEmpty();
         tenure.countFit(
                 members().getFirst(),
@@ -139,6 +138,24 @@ final class LeaderTransfer {
             standBy(leader);
             reportLag();
         }
+    }
+
+    /** Two depots overload a server of a large cluster, so one that has its own is a last resort there. */
+    private List<String> successors(Slowness own) {
+        return members().stream()
+                .filter(member -> !health.onProbation(member) && (own.crippled() || !leadsAnotherDepot(member)))
+                .sorted(Comparator.comparing(this::leadsAnotherDepot))
+                .toList();
+    }
+
+    private boolean leadsAnotherDepot(String member) {
+        Topology topology = context.topology();
+        return large()
+                && !topology.district(context.group()).isEmpty()
+                && topology.depotsOn(member).stream()
+                        .anyMatch(depot -> depot != context.group()
+                                && topology.members(depot).getFirst().equals(member)
+                                && !topology.district(depot).isEmpty());
     }
 
     /** At once, since a handover's briefing may be what its line drops. */

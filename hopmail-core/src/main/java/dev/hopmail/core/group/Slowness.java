@@ -26,6 +26,11 @@ public record Slowness(long lineNanos, long stallNanos, long diskNanos, long hos
                 || (lineDiscount == 1 && stallNanos > 4 * other.stallNanos + GROSS_NANOS / 2 + detourNanos);
     }
 
+    /** Whether even a server that is busy with a depot of its own would do better. */
+    boolean crippled() {
+        return stallNanos > 2 * GROSS_NANOS || lineNanos + diskNanos > 15 * GROSS_NANOS;
+    }
+
     boolean stallsBeside(Slowness other) {
         return stallNanos > 2 * other.stallNanos + WEAK_MARGIN_NANOS;
     }

@@ -31,6 +31,11 @@ public interface Env extends Executor {
         return 0;
     }
 
+    /** How much of its machine's processor time a hypervisor has withheld since this node last asked. */
+    default int stolenPercent() {
+        return 0;
+    }
+
     /** The time between bursts while its thread runs by a clock, and otherwise 0. */
     default long tickNanos() {
         return 0;

@@ -45,13 +45,13 @@ final class VitalsReports {
             readings.keySet().retainAll(groups);
             // A cold server is slow until its code has been compiled, and only among many does a worse one stand out.
             if ((large || !env.warmingUp()) && env.levels().has(Feature.PLANNED_LEADERS)) {
-                toRoster.accept(vitals(lineNanos, abroadNanos, large ? env.probeProcessorNanos() : 0));
+                toRoster.accept(vitals(lineNanos, abroadNanos, large));
             }
             lateness = new LongSummaryStatistics();
         }
     }
 
-    private RosterFrame.Vitals vitals(long lineNanos, long abroadNanos, long probeNanos) {
+    private RosterFrame.Vitals vitals(long lineNanos, long abroadNanos, boolean large) {
         long hosts = readings.values().stream()
                 .mapToLong(reading -> reading.slowness().hostsNanos())
                 .min()
@@ -67,6 +67,13 @@ final class VitalsReports {
                 .map(Map.Entry::getKey)
                 .toList();
         return new RosterFrame.Vitals(
-                (long) lateness.getAverage(), line, abroadNanos, disk, probeNanos, env.warmingUp(), leads);
+                (long) lateness.getAverage(),
+                line,
+                abroadNanos,
+                disk,
+                large ? env.probeProcessorNanos() : 0,
+                large ? env.stolenPercent() : 0,
+                env.warmingUp(),
+                leads);
     }
 }

@@ -102,9 +102,30 @@ final class UnevenProcessorsTest {
 
         if (LONG) {
             restarted.machine().warmingUp(false);
-            fleet.runTo(150);
+            fleet.runTo(650);
             assertThat(leader()).isSameAs(restarted);
         }
+    }
+
+    /** The heir is as slow, so only a server with a depot of its own could take over. */
+    @Test
+    void aLeaderDoesNotLeaveALongLineForAServerThatLeadsAnotherDepot() {
+        fleet = new Fleet(SERVERS, 0, 2 * SERVERS, 0, Capacity.UNLIMITED);
+        fleet.team("all", 2 * SERVERS, fleet.hosts).rate(0, 20).rate(20, 0);
+        fleet.start();
+        fleet.runTo(3);
+        Set<SimServer> leaders = fleet.depotsLed().keySet();
+        List<String> members = fleet.cluster.topology().members(depot());
+        List<SimServer> slow = fleet.cluster.servers().stream()
+                .filter(server -> members.contains(server.machine().name()))
+                .filter(server -> server == leader() || !leaders.contains(server))
+                .toList();
+        assertThat(slow).hasSizeLessThan(members.size());
+
+        slow.forEach(server -> fleet.cluster.network().lengthen(server.machine(), 60 * World.MILLI));
+        fleet.runTo(10);
+
+        assertThat(fleet.depotsLed().values()).containsOnly(1L);
     }
 
     /** Each server stalls for 10 to 30 s at a time, a tenth of the time in all. */

@@ -74,9 +74,11 @@ final class GroupMoves {
     Optional<Step> relieve(Group group) {
         String first = group.members().getFirst();
         if (standings.slow(first)) {
-            boolean copy = standings.chronic(first)
-                    || (standings.gross(first) && !standings.server(first).cold());
-            return passLead(group, server -> worthTheDistance(group, server), copy, standings.figures(first));
+            return passLead(
+                    group,
+                    server -> worthTheDistance(group, server),
+                    standings.worthACopy(first),
+                    standings.figures(first));
         }
         return standings.feeble(first) && !topology.district(group.id()).isEmpty()
                 ? passLead(
@@ -85,6 +87,34 @@ final class GroupMoves {
                         true,
                         first + " has too slow a processor")
                 : Optional.empty();
+    }
+
+    /** Takes a depot off a server that leads another: one that has strayed there, or else one that suffers for it. */
+    Optional<Step> separate(Group group) {
+        String first = group.members().getFirst();
+        String leader = standings.leader(group);
+        if (!standings.large
+                || group.moving()
+                || !survey.knows(group.id())
+                || topology.district(group.id()).isEmpty()
+                || standings.hasRoom(leader, group, -Standings.SLACK)) {
+            return Optional.empty();
+        }
+        // A first member that is fit has its lead back by itself, unless it is resting.
+        boolean due = leader.equals(first)
+                ? survey.depot(group.id()).hot() || behind(group)
+                : !standings.canLead(first, group) || !standings.newlyLed(group.id());
+        return due
+                ? passLead(
+                        group,
+                        _ -> true,
+                        standings.measured(first) && !standings.server(first).cold(),
+                        crowding(leader, group))
+                : Optional.empty();
+    }
+
+    private String crowding(String server, Group group) {
+        return server + " leads " + standings.loadBeside(server, group) + "% of a depot's load besides";
     }
 
     /** To a member with room. Or else, if the trouble is worth a copy, to a new member on an idle server. */
@@ -149,7 +179,8 @@ final class GroupMoves {
 
     /** Replaces a member that stays behind, or a slow one without which the group cannot commit. */
     Optional<Step> strengthen(Group group) {
-        List<String> slow = group.members().stream().filter(standings::chronic).toList();
+        List<String> slow =
+                group.members().stream().filter(standings::worthACopy).toList();
         for (String member : group.members()) {
             int place = group.members().indexOf(member);
             if (standings.weak(member)) {
@@ -192,7 +223,7 @@ final class GroupMoves {
         if (standings.large && (survey.steadyNanos() < HostMoves.SETTLED_NANOS || behind(group))) {
             // Servers that have just come or gone may still change what the others lead.
             return Optional.empty();
-        } else if (displaced && !group.moving() && standings.canLead(former, group)) {
+        } else if (displaced && !group.moving() && standings.canLead(former, group) && returnPays(group, former)) {
             return Optional.of(
                     new Step(placing(group, former, 0), LEADER, first, former, standings.figures(former), ""));
         } else if (!standings.large || group.kind() != Kind.DEPOT) {
@@ -205,13 +236,16 @@ final class GroupMoves {
         }
         return displaced || !standings.sound(first) || standings.hasRoom(first, group, -Standings.SLACK)
                 ? Optional.empty()
-                : replace(
-                        group,
-                        first,
-                        0,
-                        near,
-                        MEMBER,
-                        first + " leads " + standings.loadBeside(first, group) + "% of a depot's load besides");
+                : replace(group, first, 0, near, MEMBER, crowding(first, group));
+    }
+
+    /** A handover under load holds mail up, so a large cluster leaves a lead for a while where it does no harm. */
+    private boolean returnPays(Group group, String former) {
+        String first = group.members().getFirst();
+        return !standings.large
+                || !standings.bears(first, group)
+                || standings.remote(first)
+                || standings.server(former).relievedAge() > LASTING_NANOS * 5 / 6;
     }
 
     /** Whether that group's lead is soon to go back to the server that was relieved of it. */
@@ -220,6 +254,7 @@ final class GroupMoves {
         return !owed.equals(group.members().getFirst())
                 && group.members().contains(owed)
                 && !standings.unfit(owed)
+                && !standings.middling(owed)
                 && (!standings.up(owed) || standings.server(owed).relievedAge() < LASTING_NANOS);
     }
 
@@ -323,6 +358,7 @@ final class GroupMoves {
                 .min(Comparator.<String, Boolean>comparing(name -> !region(name).equals(region(old)))
                         .thenComparing(name ->
                                 (place == 0 || displaced) && standings.loadBeside(name, group) >= Standings.NO_DEPOT)
+                        .thenComparingLong(name -> place == 0 ? Math.round(5 * standings.cost(name)) : 0)
                         .thenComparingInt(name -> topology.groupsOn(name) + standings.joined(name))
                         .thenComparingLong(name -> standings.server(name).lastingNanos()))
                 .map(name -> new Step(

@@ -62,10 +62,12 @@ public final class PlacementPlanner {
 
     private PlacementPlanner(Survey survey) {
         standings = new Standings(survey);
-        // Depots choose first, since mail stops with them and mostly does not with a home.
+        // Depots choose first, since mail stops with them and mostly does not with a home. Those on the slowest
+        // processors are first.
         groups = new ArrayList<>(survey.topology().map().groups().stream()
                 .filter(group -> Decision.canMove(group, survey.formed()))
-                .sorted(Comparator.comparing(group -> group.kind() != Kind.DEPOT))
+                .sorted(Comparator.<Group, Boolean>comparing(group -> group.kind() != Kind.DEPOT)
+                        .thenComparingDouble(group -> -standings.cost(standings.leader(group))))
                 .toList());
         budget = Math.max(LEAST_BUDGET, survey.servers().size() / SERVERS_FOR_A_POINT);
         copiesLeft = budget / COPY_COST - groups.stream().filter(Group::moving).count();
@@ -79,6 +81,7 @@ public final class PlacementPlanner {
         if (due) {
             planner.spend(groups::unburden);
             planner.spend(groups::relieve);
+            planner.spend(groups::separate);
             planner.spend(groups::keep);
             planner.spend(groups::strengthen);
         }

@@ -29,6 +29,9 @@ final class Standings {
     // Against the probe that three servers in four match. Most servers must lead, so only the last few can be spared.
     private static final double FEEBLE = 1.4;
     private static final double STRONG = 1.2;
+    // In percent of a machine's time, unless the median server loses half or two thirds as much.
+    private static final int MUCH_STOLEN = 25;
+    private static final int LITTLE_STOLEN = 17;
     /** One processor is clearly slower than another if work takes it this many times as long. */
     static final double SLOWER = 1.4;
     /** A lost region's agents add about this much to every other depot. */
@@ -50,6 +53,7 @@ final class Standings {
     private final long medianDiskNanos;
     private final long medianProbeNanos;
     private final long commonProbeNanos;
+    private final long medianStolen;
     /** Whether most servers have just started. */
     private final boolean cold;
     // Of the median depot. The second is as on the median processor.
@@ -70,6 +74,7 @@ final class Standings {
         medianLastingNanos = median(Survey.Server::lastingNanos);
         medianDiskNanos = median(Survey.Server::diskNanos);
         medianProbeNanos = median(Survey.Server::probeNanos);
+        medianStolen = median(Survey.Server::stolenPercent);
         commonProbeNanos = quantile(Survey.Server::probeNanos, 0.75);
         cold = 2
                         * survey.servers().values().stream()
@@ -131,9 +136,13 @@ final class Standings {
         return (double) depot.busy() / Math.max(1, depot.turns());
     }
 
-    /** How many times as long as the median server it takes for the same work, by its probe. */
+    /** How many times as long as the median server it takes for the same work, by its probe and the time withheld from it. */
     double cost(String name) {
-        return probe(name, medianProbeNanos);
+        return large && measured(name)
+                ? probe(name, medianProbeNanos)
+                        * (101 - medianStolen)
+                        / (101 - server(name).stolenPercent())
+                : 1;
     }
 
     private double probe(String name, long againstNanos) {
@@ -149,7 +158,11 @@ final class Standings {
 
     /** Whether its processor is too slow for a depot. */
     boolean feeble(String name) {
-        return large && measured(name) && (server(name).overloaded() || probe(name, commonProbeNanos) > FEEBLE);
+        return large
+                && measured(name)
+                && (server(name).overloaded()
+                        || probe(name, commonProbeNanos) > FEEBLE
+                        || server(name).stolenPercent() > Math.max(MUCH_STOLEN, 2 * medianStolen));
     }
 
     /** Whether it is too early to judge that depot by how busy its leader is. A small cluster's servers have all led before. */
@@ -212,6 +225,7 @@ final class Standings {
         return group.kind() != Kind.DEPOT
                 || (!feeble(name)
                         && probe(name, commonProbeNanos) <= STRONG
+                        && server(name).stolenPercent() <= Math.max(LITTLE_STOLEN, medianStolen * 3 / 2)
                         && (cost(name) <= STRONG || busy < HostMoves.HOT));
     }
 
@@ -246,14 +260,24 @@ final class Standings {
                                 || (twofold(server(name).lastingNanos(), medianLastingNanos) && !quick(server(name))));
     }
 
-    /** Twice what is slow. */
+    /** Whether it is slow by four times the median server's delay. */
     boolean gross(String name) {
-        return measured(name) && twofold(server(name).delayNanos() / 2, medianNanos);
+        return measured(name) && server(name).delayNanos() > Math.max(4 * medianNanos, medianNanos + SLOW_MARGIN_NANOS);
     }
 
     /** Whether it has been slow for minutes. Among many shared machines some are slow at any time, and that passes. */
     boolean chronic(String name) {
         return slow(name) && (!large || twofold(server(name).chronicNanos(), medianLastingNanos));
+    }
+
+    /** Whether it is so slow, or has been for so long, that a member is worth moving. */
+    boolean worthACopy(String name) {
+        return chronic(name) || (gross(name) && !server(name).cold());
+    }
+
+    /** Whether it has been less than sound for minutes. */
+    boolean middling(String name) {
+        return up(name) && !near(server(name).chronicNanos(), medianLastingNanos);
     }
 
     /** Whether it cannot be expected to lead a depot soon. */

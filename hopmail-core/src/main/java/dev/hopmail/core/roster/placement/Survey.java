@@ -41,6 +41,7 @@ public record Survey(
      * @param lastingNanos the median of the last minute
      * @param chronicNanos what three quarters of the last three minutes reached, or 0 in the first two
      * @param probeNanos what its processor has taken for a fixed piece of work in the last minute, or 0
+     * @param stolenPercent how much of its processor time has been withheld in the last half minute
      * @param cold whether it has just started
      * @param trialNanos the median of the first seconds after it was last given a lead, or 0
      * @param parts the latest delay's, for people
@@ -57,6 +58,7 @@ public record Survey(
             long lastingNanos,
             long chronicNanos,
             long probeNanos,
+            long stolenPercent,
             boolean cold,
             long trialNanos,
             String parts,

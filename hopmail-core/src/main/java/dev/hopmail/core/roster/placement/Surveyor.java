@@ -36,9 +36,10 @@ public final class Surveyor {
         final Samples lasting = new Samples(LASTING_REPORTS);
         final Samples chronic = new Samples(CHRONIC_REPORTS);
         final Samples abroad = new Samples(LASTING_REPORTS);
+        final Samples stolen = new Samples(LASTING_REPORTS / 2);
         final Samples probes = new Samples(LASTING_REPORTS);
         final Map<Integer, Long> laggedAt = new TreeMap<>();
-        RosterFrame.Vitals vitals = new RosterFrame.Vitals(0, 0, 0, 0, 0, false, List.of());
+        RosterFrame.Vitals vitals = new RosterFrame.Vitals(0, 0, 0, 0, 0, 0, false, List.of());
         int reports;
         int trialReports;
         long trialNanos;
@@ -101,13 +102,14 @@ public final class Surveyor {
         Server server = server(name);
         if (age(server.heardAt) > FRESH_NANOS) {
             server.reports = 0;
-            List.of(server.lasting, server.chronic, server.abroad, server.probes)
+            List.of(server.lasting, server.chronic, server.abroad, server.stolen, server.probes)
                     .forEach(Samples::clear);
         }
         long delay = vitals.stallNanos() + vitals.lineNanos();
         server.recent.add(delay);
         server.lasting.add(delay);
         server.chronic.add(delay);
+        server.stolen.add(vitals.stolenPercent());
         server.abroad.add(vitals.abroadNanos());
         if (vitals.probeNanos() > 0) {
             server.probes.add(vitals.probeNanos());
@@ -234,6 +236,7 @@ public final class Surveyor {
                 server.lasting.quantile(0.5),
                 3 * server.reports >= 2 * CHRONIC_REPORTS ? server.chronic.quantile(0.25) : 0,
                 server.probes.quantile(0.5),
+                server.stolen.quantile(0.5),
                 fresh && vitals.cold(),
                 server.trialNanos,
                 "processor " + Standings.millis(vitals.stallNanos()) + ", line " + Standings.millis(vitals.lineNanos()),

@@ -57,6 +57,7 @@ public sealed interface RosterFrame extends Frame {
      * @param lineNanos its round trip to the nearest server, or to its hosts
      * @param abroadNanos its round trip to the nearest server of another region, or 0
      * @param probeNanos what its processor took for a fixed piece of work, or 0 in a small cluster
+     * @param stolenPercent how much of its machine's processor time a hypervisor withheld, or 0 in a small cluster
      * @param cold its code may not be compiled yet. In a small cluster such a server sends nothing
      * @param leads the groups that it leads
      */
@@ -68,6 +69,7 @@ public sealed interface RosterFrame extends Frame {
             long abroadNanos,
             long diskNanos,
             long probeNanos,
+            int stolenPercent,
             boolean cold,
             List<Integer> leads)
             implements RosterFrame, Control {}

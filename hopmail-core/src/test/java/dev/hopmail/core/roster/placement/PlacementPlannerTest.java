@@ -51,6 +51,8 @@ final class PlacementPlannerTest {
     private final Map<String, Long> probes = new HashMap<>();
     private long abroadNanos = 20 * MILLI;
     private final Set<String> cold = new HashSet<>();
+    private final Map<String, Long> stolen = new HashMap<>();
+    private final Map<String, List<Integer>> strays = new HashMap<>();
     private boolean chronic = true;
     private Topology topology = GRID;
     private long steadyNanos = LONG_AGO;
@@ -93,12 +95,13 @@ final class PlacementPlannerTest {
                         nanos,
                         chronic ? nanos : 0,
                         probes.getOrDefault(name, MILLI),
+                        stolen.getOrDefault(name, 0L),
                         cold.contains(name),
                         0,
                         "",
                         0,
                         abroadNanos,
-                        List.of(),
+                        strays.getOrDefault(name, List.of()),
                         relievedAges.getOrDefault(name, Survey.NEVER),
                         0,
                         false,
@@ -239,6 +242,39 @@ final class PlacementPlannerTest {
         assertThat(depotLeaders()).doesNotHaveDuplicates().noneMatch(probes::containsKey);
         assertThat(topology.depots())
                 .noneMatch(depot -> probes.containsKey(topology.members(depot).get(1)));
+    }
+
+    @Test
+    void depotsLeaveMachinesWhoseTimeIsWithheldUnlessAllAre() {
+        delays.keySet().forEach(name -> stolen.put(name, 35L));
+        assertThat(plan().steps()).isEmpty();
+
+        IntStream.range(0, 200).forEach(i -> stolen.put("server-" + i, i % 9 == 0 ? 35L : i % 9 == 1 ? 22L : 10L));
+        List<String> before = depotLeaders();
+        settle();
+
+        assertThat(depotLeaders())
+                .doesNotHaveDuplicates()
+                .allMatch(name -> stolen.get(name) <= (before.contains(name) ? 22 : 10));
+    }
+
+    @Test
+    void aDepotThatStraysToAnotherDepotsServerIsMovedOnAtOnce() {
+        steadyNanos = 0;
+        int depot = GRID.depots().getFirst();
+        String crowded = GRID.members(depot).stream()
+                .skip(1)
+                .filter(depotLeaders()::contains)
+                .findAny()
+                .orElseThrow();
+        strays.put(crowded, List.of(depot));
+        delays.remove(first(depot));
+
+        assertThat(plan().steps())
+                .singleElement()
+                .matches(step -> step.next().id() == depot
+                        && !step.copies()
+                        && !depotLeaders().contains(step.to()));
     }
 
     @Test
