@@ -29,6 +29,7 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [Backlog goes to a file that is only a cache](spill-file.md)
 | | [Pressure falls where work enters](pressure-at-the-source.md)
 | | [Retired names on disk](retired-names.md)
+| | [Failing over between two sites](two-sites.md) |
 | | [Groups of four and six](even-groups.md)
 | | [Repairing a lost region](lost-regions.md)
 | | [Near quorums](near-quorums.md)

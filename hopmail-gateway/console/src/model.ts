@@ -99,7 +99,7 @@ export interface Group {
   agents: number | null;
   leader: string;
   waitingFor: string;
-  members: { server: string; state: "ok" | "down" | "unverified" | "behind" | "joining" | "leaving" }[];
+  members: { server: string; state: "ok" | "down" | "unverified" | "behind" | "fenced" | "joining" | "leaving" }[];
 }
 
 export interface Host {

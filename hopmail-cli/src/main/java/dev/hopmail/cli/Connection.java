@@ -1,7 +1,9 @@
 package dev.hopmail.cli;
 
 import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Names;
+import dev.hopmail.core.cluster.Sites;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.runtime.Hopmail;
 import dev.hopmail.runtime.cluster.ClusterFolder;
@@ -39,6 +41,20 @@ public final class Connection {
     /** A new client, for the caller to close. */
     public ClientNode open() {
         return Hopmail.connect(seeds(), credentials(), timeout);
+    }
+
+    /** The same, but it first asks only that one of two sites, since each silent server would cost seconds. */
+    public ClientNode openAt(String site) {
+        if (!seeds.isEmpty()) {
+            return open();
+        }
+        ClusterMap map = folder().map();
+        Sites sites = Sites.of(map);
+        List<String> near = map.servers().stream()
+                .filter(server -> sites.of(server.name()).equals(site))
+                .map(ClusterMap.Server::address)
+                .toList();
+        return near.isEmpty() ? open() : Hopmail.connect(near, credentials(), timeout);
     }
 
     public ClusterFolder folder() {

@@ -26,6 +26,7 @@ import dev.hopmail.cli.cluster.AuthCommand;
 import dev.hopmail.cli.cluster.CredentialsCommand;
 import dev.hopmail.cli.cluster.DevicesCommand;
 import dev.hopmail.cli.cluster.DrainCommand;
+import dev.hopmail.cli.cluster.FailoverCommand;
 import dev.hopmail.cli.cluster.FoundCommand;
 import dev.hopmail.cli.cluster.GrantCommand;
 import dev.hopmail.cli.cluster.HoldCommand;
@@ -35,6 +36,7 @@ import dev.hopmail.cli.cluster.InitCommand;
 import dev.hopmail.cli.cluster.JoinCommand;
 import dev.hopmail.cli.cluster.LocksCommand;
 import dev.hopmail.cli.cluster.LoginCommand;
+import dev.hopmail.cli.cluster.RejoinCommand;
 import dev.hopmail.cli.cluster.RestoreCommand;
 import dev.hopmail.cli.cluster.ServerCommand;
 import dev.hopmail.cli.cluster.ServersCommand;
@@ -105,6 +107,8 @@ public final class Main {
             InitCommand.class,
             StartCommand.class,
             FoundCommand.class,
+            FailoverCommand.class,
+            RejoinCommand.class,
             ServerCommand.class,
             HostCommand.class,
             ServersCommand.class,

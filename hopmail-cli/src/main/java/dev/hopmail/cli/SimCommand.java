@@ -6,6 +6,7 @@ import dev.hopmail.sim.Report;
 import dev.hopmail.sim.Seeds;
 import dev.hopmail.sim.Simulation;
 import dev.hopmail.sim.Tally;
+import dev.hopmail.sim.TwoSitesSimulation;
 import dev.hopmail.sim.source.SourceSimulation;
 import java.util.List;
 import java.util.Locale;
@@ -43,6 +44,9 @@ final class SimCommand implements Callable<Integer> {
 
     @Option(names = "--sources", description = "Instead, have bridges and a connector replay logs.")
     private boolean sources;
+
+    @Option(names = "--two-sites", description = "Instead, lose one of two sites, fail over and rejoin.")
+    private boolean twoSites;
 
     @Option(names = "--hosts", paramLabel = "N", description = "Instead, count frames and links in a fleet this large.")
     private @Nullable Integer hosts;
@@ -87,6 +91,10 @@ final class SimCommand implements Callable<Integer> {
         if (sources) {
             SourceSimulation replay = new SourceSimulation(seed);
             return (trace ? replay.tracing(output.out()::println) : replay).run();
+        }
+        if (twoSites) {
+            TwoSitesSimulation sites = new TwoSitesSimulation(seed);
+            return (trace ? sites.tracing(output.out()::println) : sites).run();
         }
         Simulation simulation = new Simulation(seed);
         return (trace ? simulation.tracing(output.out()::println) : simulation).run();

@@ -49,6 +49,7 @@ public final class StatusCommand extends OperatorCommand {
                 + status.servers().stream().filter(ClusterStatus.Server::up).count() + " of "
                 + status.servers().size() + " servers" + hostsAndAgents(status.hosts())
                 + (status.bundle() == 0 ? "." : ", code version " + status.bundle() + "."));
+        status.onlySite().ifPresent(site -> output.line("It has ONE SITE: only " + site + " has a copy of new mail."));
         Canary canary = status.canary();
         if (canary != null) {
             output.line("A canary runs version " + canary.version() + " on " + canary.share()

@@ -199,7 +199,9 @@ public final class BackupJob {
 
     /** A cluster that has been restored or emptied may lack the group. */
     private List<String> membersOf(ClusterMap.Group group) {
-        List<String> members = topology().members(group.id());
+        // The logs of a site that a failover has fenced stand still.
+        String alone = session.env.eras().failovers().history().alone();
+        List<String> members = topology().sites().at(alone, topology().members(group.id()));
         return members.isEmpty() ? group.members() : members;
     }
 

@@ -50,6 +50,8 @@ public record ClusterMap(
     public static final int DEFAULT_REPLACE_AFTER_SECONDS = 600;
     // An entry of the revoked that bars nobody, since a drill works at the level of whatever backup it is given.
     private static final String DRILL = "drill:";
+    // Another, since a new cluster's map is needed before the cluster has a level.
+    private static final String TWO_SITES = "layout:" + Sites.LAYOUT;
 
     /** A map of a cluster's first era. */
     public ClusterMap(
@@ -150,10 +152,23 @@ public record ClusterMap(
     }
 
     public ClusterMap asDrill(boolean drill) {
+        return marked(DRILL, drill);
+    }
+
+    /** Whether it was made with the layout of {@link Sites}. */
+    public boolean twoSites() {
+        return revoked.contains(TWO_SITES);
+    }
+
+    public ClusterMap asTwoSites(boolean twoSites) {
+        return marked(TWO_SITES, twoSites);
+    }
+
+    private ClusterMap marked(String mark, boolean present) {
         List<String> entries = new ArrayList<>(revoked);
-        entries.remove(DRILL);
-        if (drill) {
-            entries.add(DRILL);
+        entries.remove(mark);
+        if (present) {
+            entries.add(mark);
         }
         return copy(draft -> draft.revoked = List.copyOf(entries));
     }
@@ -338,7 +353,7 @@ public record ClusterMap(
 
     /** Where a newcomer can ask for the map. */
     public List<String> seeds() {
-        return servers.stream().map(Server::address).toList();
+        return Sites.of(this).alternating(servers).stream().map(Server::address).toList();
     }
 
     /**

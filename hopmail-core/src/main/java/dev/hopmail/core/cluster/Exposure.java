@@ -18,6 +18,15 @@ public final class Exposure {
         if (map.trial()) {
             return List.of();
         }
+        Sites sites = Sites.of(map);
+        if (sites.exist()) {
+            return List.of(
+                    "2 servers of one group down at once",
+                    "a restart of a server while its group's other server at that site is down",
+                    "a power cut after which one server does not return",
+                    "the loss of " + String.join(" or ", sites.names())
+                            + ", until you run \"hopmail failover\" (docs/operating/two-sites.md)");
+        }
         List<Integer> sizes = map.groups().stream()
                 .map(group -> group.members().size())
                 .sorted()

@@ -176,6 +176,14 @@ public final class Planner {
         return new Placement(plan).sitesNeeded(plan.groups());
     }
 
+    /** That plan for groups of four, held to the layout of {@link Sites}. */
+    public static ClusterMap twoSites(ClusterMap plan) {
+        Sites.check(plan.servers());
+        ClusterMap map = plan.asTwoSites(true);
+        Placement.check(map, map.groups());
+        return map;
+    }
+
     /** That plan, with a near quorum in every region that has the sites for one. */
     public static ClusterMap near(ClusterMap plan) {
         Set<String> all = plan.servers().stream().map(Server::name).collect(Collectors.toSet());
@@ -193,6 +201,9 @@ public final class Planner {
 
     /** Those regions, if the servers that are up can give each a near quorum. Given none, all that can have one. */
     public static List<String> nearRegions(ClusterMap map, List<String> asked, Set<String> up) {
+        if (Sites.of(map).exist()) {
+            throw Sites.of(map).refusal("near quorums");
+        }
         List<String> regions = new ArrayList<>(
                 asked.isEmpty()
                         ? map.hosts().stream().map(Host::region).distinct().toList()

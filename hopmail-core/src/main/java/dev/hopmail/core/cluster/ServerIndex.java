@@ -22,8 +22,10 @@ final class ServerIndex {
     final Admissions admissions;
     final long digest;
     final long footprint;
+    final Sites sites;
 
     ServerIndex(ClusterMap map) {
+        sites = Sites.of(map);
         map.servers().forEach(server -> servers.put(server.name(), server));
         map.groups().forEach(group -> groups.put(group.id(), group));
         map.groups().forEach(group -> group.members().forEach(server -> groupsByServer.merge(server, 1, Integer::sum)));

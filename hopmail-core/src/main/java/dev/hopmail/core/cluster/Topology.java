@@ -110,6 +110,10 @@ public final class Topology {
                 .toList();
     }
 
+    public Sites sites() {
+        return index.sites;
+    }
+
     public MapStamp stamp() {
         return stamp;
     }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a member's log as it is while a salvage reads it. The member hears nothing else meanwhile, just as in a
  * partition. That ends with the salvage's link, so a command that is killed or declined leaves nothing frozen.
- * A member is also frozen while its server is bound by a promise to a restore.
+ * A member is also frozen while its server is bound by a promise to a restore, and once both of two sites have failed over.
  */
 final class Freeze {
     /** For a salvage whose link has died unnoticed. One that is merely slow finds out that it has ended. */
@@ -67,7 +67,7 @@ final class Freeze {
     }
 
     boolean holds() {
-        return holder != null || env.eras().promised();
+        return holder != null || env.eras().promised() || env.eras().failovers().split();
     }
 
     /** Whether the member must not hear that frame. */

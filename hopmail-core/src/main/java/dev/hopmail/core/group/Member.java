@@ -11,6 +11,7 @@ import dev.hopmail.core.call.DepotStatus;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.call.SiteAnswer;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.codec.Codec;
@@ -21,7 +22,6 @@ import dev.hopmail.core.hold.HoldRequest;
 import dev.hopmail.core.log.Landmark;
 import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.log.LogStatus;
-import dev.hopmail.core.log.MembershipGoal;
 import dev.hopmail.core.log.ReplicatedLog;
 import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.log.StateMachine;
@@ -78,6 +78,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     private final ReplicatedLog log;
     private final EventLog events;
     private final Freeze freeze;
+    private final SiteFence fence;
     private final Seen seen;
     private final Witnesses witnesses;
     private final Strangers strangers;
@@ -126,6 +127,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         this.headroom = new Headroom(this, memory, this::footprint, batches::pendingFootprint);
         this.log = logs.create(env, new Fellows(), new Machine());
         this.freeze = new Freeze(env, log, this::closed);
+        this.fence = new SiteFence(this, log);
         this.backups = new BackupDesk(this, log, state, cut, freeze);
         this.witnesses = new Witnesses(this, service, log);
         this.greetings = new ClockGreetings(env, log::clockFor);
@@ -155,9 +157,7 @@ public final class Member<R> implements Node, GroupContext<R> {
         if (group != ClusterMap.ROSTER) {
             leaders.topologyChanged();
         }
-        boolean moving = Objects.requireNonNull(topology.group(group)).moving();
-        ClusterMap map = topology.map();
-        log.aimFor(new MembershipGoal(topology.members(group), map.version(), moving));
+        fence.aim();
         if (leading) {
             crossCheck.review();
             // An empty entry gives hosts a later landmark. They would not notice if every server forgot this map.
@@ -203,6 +203,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     private void tick() {
         longSteps.tick();
         freeze.tick();
+        fence.followNews();
         peers.tick(this::closed);
         if (greetings.renew()) {
             topology.members(group).stream()
@@ -310,7 +311,7 @@ public final class Member<R> implements Node, GroupContext<R> {
     private void fromMember(Peers.Peer peer, Link link, Frame frame) {
         switch (frame) {
             case LogFrame logFrame -> {
-                if (peer.group == group && !mayBeReplacedFounder(peer.server)) {
+                if (peer.group == group && !mayBeReplacedFounder(peer.server) && fence.admits(peer.server)) {
                     log.receive(peer.server, logFrame);
                     if (leading && log.halting()) {
                         serve(false);
@@ -503,6 +504,16 @@ public final class Member<R> implements Node, GroupContext<R> {
         return log.status();
     }
 
+    /** Only on this member's thread. */
+    public SiteAnswer.Member siteReport() {
+        return fence.report();
+    }
+
+    /** As {@link ReplicatedLog#secret}. Only on this member's thread. */
+    public String secret(String purpose) {
+        return log.secret(purpose);
+    }
+
     /** The heap that its log's entries take. Only on this member's thread. */
     public long cachedLogBytes() {
         return log.cachedBytes();
@@ -552,7 +563,8 @@ public final class Member<R> implements Node, GroupContext<R> {
                 service.rosterStatus(),
                 leaderTransfer.passedOver(),
                 leading ? crossCheck.overdue() : List.of(),
-                Stream.concat(sourceWaits.alerts().stream(), health.alerts().stream())
+                Stream.of(sourceWaits.alerts().stream(), health.alerts().stream(), fence.alerts())
+                        .flatMap(alerts -> alerts)
                         .toList());
     }
 

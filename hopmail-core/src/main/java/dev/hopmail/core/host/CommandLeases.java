@@ -61,6 +61,8 @@ final class CommandLeases {
             // In this order, so that a later session's lease cannot count for this one.
             if (!leased() || givenIn != session) {
                 callOff();
+            } else if (env.eras().failovers().split()) {
+                calledOff = " has seen both sites fail over";
             }
             return calledOff != null || stoppedBy != null;
         }

@@ -1,6 +1,7 @@
 package dev.hopmail.core.host;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Sites;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.uplink.DepotFrame;
 import dev.hopmail.core.uplink.HostFrame;
@@ -40,6 +41,10 @@ final class DepotClock {
     private final Runnable ask;
     private final Map<String, Lead> leads = new HashMap<>();
     private final Set<String> onThisMachine = new HashSet<>();
+    private List<ClusterMap.Server> listed = List.of();
+    /** After a failover, the site whose members alone are asked. */
+    private String site = "";
+
     private List<String> members = List.of();
 
     /** The members share one clock, so there may be no other to ask. */
@@ -153,7 +158,10 @@ final class DepotClock {
         return (oneMachine || !onThisMachine.contains(member)) && within(lead, own) == own;
     }
 
-    void setMembers(List<ClusterMap.Server> servers) {
+    void setMembers(List<ClusterMap.Server> all) {
+        listed = all;
+        site = env.eras().failovers().history().alone();
+        List<ClusterMap.Server> servers = Sites.serving(site, all);
         members = servers.stream().map(ClusterMap.Server::name).toList();
         oneMachine = servers.stream().map(ClusterMap.Server::machine).distinct().count() == 1;
         leads.keySet().retainAll(members);
@@ -181,6 +189,10 @@ final class DepotClock {
 
     /** Called at each beat. Says whether the members should be asked for the time. */
     boolean wantsTime(boolean metered) {
+        if (!site.equals(env.eras().failovers().history().alone())) {
+            carryOver();
+            setMembers(listed);
+        }
         long now = env.nanos();
         if (leads.values().removeIf(lead -> now - lead.nanos > STALE_NANOS) || carriedNanos != null) {
             review();

@@ -4,6 +4,9 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.codec.MalformedException;
+import dev.hopmail.core.node.FailoverHistory;
+import dev.hopmail.core.node.Failovers;
+import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.FrameBytes;
 import dev.hopmail.core.node.Identity;
@@ -22,6 +25,7 @@ public abstract class StreamLink implements Link {
     /** Far over a caller's, since commands and agents wait there too, and a host that is not read gets no lease. */
     private static final long MOST_UNREAD_HOST_BYTES = 32 << 20;
 
+    private static final long WATCH_NANOS = 30_000_000_000L;
     private static final long NEVER = Long.MIN_VALUE;
 
     private record Waiter(long bytes, Runnable task) {}
@@ -30,6 +34,7 @@ public abstract class StreamLink implements Link {
     protected final FrameReader reader;
     private final LinkOwner owner;
     private final Levels levels;
+    private final Failovers failovers;
     private final List<Waiter> waiters = new ArrayList<>(0);
     private long receiptAt;
     private long lastPacketAt;
@@ -37,16 +42,19 @@ public abstract class StreamLink implements Link {
     private long wakeAt = NEVER;
     private int levelTold;
     private int levelHeard;
+    private FailoverHistory failoversTold = FailoverHistory.NONE;
     // The two reasons to read nothing.
     private boolean awaitsPeer;
     private boolean heldByNode;
 
+    private boolean watchesForSplit;
     private boolean excusing;
     private boolean heard;
 
     protected StreamLink(LinkOwner owner) {
         this.owner = owner;
         levels = owner.levels();
+        failovers = owner.eras().failovers();
         reader = new FrameReader(
                 owner::readsInPlace,
                 () -> Math.min(
@@ -92,6 +100,7 @@ public abstract class StreamLink implements Link {
         if (known != levelTold && !tell(known)) {
             return;
         }
+        tellFailovers();
         long waitNanos = frame.patient() ? Frame.PATIENCE_NANOS : mayWaitNanos;
         int length = queue.add(frame, levelFor(frame, known));
         owner.sent(frame, length);
@@ -126,6 +135,43 @@ public abstract class StreamLink implements Link {
         return true;
     }
 
+    /** Queues what the peer has not been told, and says whether there was any. A server's level precedes it on the link. */
+    @SuppressWarnings("ReferenceEquality")
+    private boolean tellFailovers() {
+        FailoverHistory history = failovers.history();
+        if (history == failoversTold) {
+            return false;
+        }
+        int level = failovers.ofServer() ? Math.min(levelTold, peerRelease().newest()) : levelHeard;
+        if (!Feature.FAILOVER.existsAt(level)) {
+            return false;
+        }
+        failoversTold = history;
+        queue.add(new FailoverNews.Known(history), level);
+        return true;
+    }
+
+    private void take(FailoverHistory theirs) {
+        failovers.heard(peer().role(), theirs);
+        answerWithFailovers();
+        if (!failovers.ofServer() && !watchesForSplit) {
+            // A client may hear of the other site's failover while it has nothing more to ask here.
+            watchesForSplit = true;
+            cancelOnceEnded(failovers.onSplit(() -> owner.execute(this::answerWithFailovers)));
+        }
+    }
+
+    private void cancelOnceEnded(Runnable cancel) {
+        owner.schedule(WATCH_NANOS, ended() ? cancel : () -> cancelOnceEnded(cancel));
+    }
+
+    /** At once, since a client may never send another frame. */
+    private void answerWithFailovers() {
+        if (!ended() && tellFailovers()) {
+            release();
+        }
+    }
+
     /** Ends the link to a peer that is too old. */
     protected void leaveBehind(String cause) {
         refuse(cause);
@@ -158,6 +204,7 @@ public abstract class StreamLink implements Link {
             case LinkLevel.Reached(int level) -> {
                 levels.heard(level, owner.era());
                 levelHeard = level;
+                answerWithFailovers();
             }
         }
     }
@@ -229,6 +276,8 @@ public abstract class StreamLink implements Link {
         for (Frame frame = nextFrame(); frame != null; frame = nextFrame()) {
             if (frame instanceof LinkLevel said) {
                 take(said);
+            } else if (frame instanceof FailoverNews.Known(FailoverHistory theirs)) {
+                take(theirs);
             } else {
                 heard = true;
                 deliver(frame);

@@ -2,6 +2,7 @@ package dev.hopmail.core.log;
 
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Who is in a group, and how that changes: newcomers learn the log, and then all voters change in one step. So a group never
@@ -10,6 +11,11 @@ import java.util.function.Predicate;
 record Membership(List<String> voters, List<String> learners, List<String> former) {
     static Membership of(MembershipEntry roll) {
         return new Membership(roll.voters(), roll.learners(), roll.halfMoved() ? roll.voters() : roll.former());
+    }
+
+    /** All whose votes count. */
+    Stream<String> electors() {
+        return Stream.concat(former.stream(), voters.stream());
     }
 
     /** This membership once its change of voters has committed. */

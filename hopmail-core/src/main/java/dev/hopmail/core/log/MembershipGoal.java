@@ -8,4 +8,8 @@ import java.util.List;
  * @param moving whether some server waits to leave the group. The log then records the version even if its members are
  *     already these, or a leader with an older map could carry out a move that was cancelled.
  */
-public record MembershipGoal(List<String> members, long version, boolean moving) {}
+public record MembershipGoal(List<String> members, long version, boolean moving, SiteRule sites) {
+    public MembershipGoal(List<String> members, long version, boolean moving) {
+        this(members, version, moving, SiteRule.NONE);
+    }
+}

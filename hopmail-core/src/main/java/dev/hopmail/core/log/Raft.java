@@ -280,4 +280,24 @@ public final class Raft implements ReplicatedLog {
     public LogStatus status() {
         return replica().status();
     }
+
+    @Override
+    public SiteStanding siteStanding() {
+        LocalLog log = replica().log;
+        String fault = setup.storage().fault();
+        return new SiteStanding(
+                log.end(),
+                log.roll().voters(),
+                log.roll().former(),
+                log.roll().rejoined(),
+                replica().verified,
+                fault.isEmpty() ? replica().standing.knownLoss() : "its disk fails: " + fault,
+                elected() && log.commit() >= log.rollIndex());
+    }
+
+    @Override
+    public String secret(String purpose) {
+        String key = replica().log.roll().history().key();
+        return key.isEmpty() ? "" : new Seals(key).secret(purpose);
+    }
 }

@@ -136,4 +136,9 @@ public interface ReplicatedLog {
     String leader();
 
     LogStatus status();
+
+    SiteStanding siteStanding();
+
+    /** A secret for that purpose, which is the same at every member that has the group's first commit. Empty before that. */
+    String secret(String purpose);
 }

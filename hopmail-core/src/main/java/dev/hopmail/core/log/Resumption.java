@@ -124,6 +124,13 @@ final class Resumption {
     }
 
     private boolean heardEnoughOf(List<String> voters) {
+        // At one of two sites, its neighbour holds every roll that has verified it. After a failover nobody else does.
+        SiteRule sites = replica.aim.sites();
+        if (!witnesses.containsAll(sites.neighbours(replica.self, voters))) {
+            return false;
+        } else if (sites.isPaired(replica.self, voters)) {
+            return true;
+        }
         int own = voters.contains(replica.self) ? 1 : 0;
         long verified =
                 own + voters.stream().filter(verifiedWitnesses::contains).count();

@@ -3,6 +3,7 @@ package dev.hopmail.core.log;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
+import java.util.HexFormat;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -31,6 +32,11 @@ final class Seals {
         ByteBuffer bytes = ByteBuffer.allocate(fields.length * Long.BYTES);
         bytes.asLongBuffer().put(fields);
         return ByteBuffer.wrap(mac.doFinal(bytes.array())).getLong();
+    }
+
+    /** 128 bits that only a holder of the key can work out, and that give nothing else away. */
+    String secret(String purpose) {
+        return HexFormat.of().formatHex(mac.doFinal(purpose.getBytes(StandardCharsets.UTF_8)), 16, 32);
     }
 
     boolean genuine(Landmark landmark) {

@@ -29,6 +29,7 @@ public final class Eras {
     }
 
     private final boolean server;
+    private final Failovers failovers;
     private final List<Consumer<Era>> entered = new CopyOnWriteArrayList<>();
     private volatile Consumer<Era> outranked = _ -> {};
     private volatile Era own = Era.NONE;
@@ -43,6 +44,13 @@ public final class Eras {
 
     public Eras(Identity.Role role) {
         server = role == Identity.Role.SERVER;
+        failovers = new Failovers(server);
+        entered.add(failovers::entered);
+    }
+
+    /** Those of its own era. */
+    public Failovers failovers() {
+        return failovers;
     }
 
     public Era own() {

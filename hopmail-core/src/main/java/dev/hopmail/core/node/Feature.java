@@ -25,6 +25,10 @@ public enum Feature {
 
     /** The map has grants of rights, and the audit trail counts what it drops. */
     RIGHTS(8),
+
+    /** One of two sites goes on alone, on an operator's word. */
+    FAILOVER(8),
+
     /** Operators and unknown outcomes hold devices against every agent. */
     HOLDS(8),
 

@@ -5,11 +5,13 @@ import dev.hopmail.client.Problem;
 import dev.hopmail.core.backup.Backup;
 import dev.hopmail.core.backup.Manifest;
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Sites;
 import dev.hopmail.core.log.History.Relation;
 import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.Pedigree;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -147,9 +149,17 @@ final class LogChoice {
         Pedigree theirs = other.pedigree();
         boolean sound = own.halted() == theirs.halted()
                 && own.history().trustedTerm() == theirs.history().trustedTerm()
-                && !own.foundedApartFrom(theirs.last().founding());
+                && !own.foundedApartFrom(theirs.last().founding())
+                && !failedOverApart(copy, other);
         return rivals.are(copy, other)
                 || own.relationTo(sound ? theirs.committed() : theirs.last()).lacks();
+    }
+
+    /** Only a failover leaves a group with two voters. */
+    private static boolean failedOverApart(LogCopy one, LogCopy other) {
+        return one.voters().size() == Sites.MEMBERS_AT_EACH
+                && other.voters().size() == Sites.MEMBERS_AT_EACH
+                && Collections.disjoint(one.voters(), other.voters());
     }
 
     /** A copy that ends before the fork is on no side. */

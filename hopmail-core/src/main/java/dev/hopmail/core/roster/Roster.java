@@ -682,6 +682,10 @@ public final class Roster implements Service<RosterRecord> {
             return;
         }
         reviewedNanos = context.env().nanos();
+        if (!context.env().eras().failovers().history().alone().isEmpty()) {
+            // A fenced server may run, but can neither lead nor found anything, and no group has a vote to spare.
+            return;
+        }
         enqueue(new Task(
                 SELF,
                 decision -> {

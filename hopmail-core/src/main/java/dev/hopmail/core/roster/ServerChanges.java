@@ -49,6 +49,7 @@ public final class ServerChanges {
             throw new HopmailException(
                     Problem.NAME_TAKEN, "the cluster has had a server named " + server.name() + "; choose a new name");
         }
+        topology.sites().checkNewcomer(map, server);
         decision.edit(RosterRecord.Edited.ofServer(server));
         decision.audit("add server", server.name(), server.address() + " in " + server.region());
     }

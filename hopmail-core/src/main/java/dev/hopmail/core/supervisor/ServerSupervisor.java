@@ -6,6 +6,7 @@ import dev.hopmail.core.call.Answer;
 import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.call.SiteRequest;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.District;
 import dev.hopmail.core.cluster.MapHistory;
@@ -16,6 +17,7 @@ import dev.hopmail.core.log.Landmark;
 import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Env;
 import dev.hopmail.core.node.Era;
+import dev.hopmail.core.node.Failovers;
 import dev.hopmail.core.node.Frame;
 import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
@@ -56,6 +58,7 @@ public final class ServerSupervisor implements Node {
     private final Staging staging;
     private final Promises promises;
     private final StrayDialler strays;
+    private final SiteDesk sites;
     private final long boot;
     private final MapHistory maps;
     private Topology topology;
@@ -91,6 +94,7 @@ public final class ServerSupervisor implements Node {
         lines = new LineMonitor(env, server, members, roster::send);
         promises = new Promises(env, server, area);
         strays = new StrayDialler(env);
+        sites = new SiteDesk(env, server, members);
         staging = new Staging(env, server, area, promises);
         boot = env.random().nextLong();
     }
@@ -302,6 +306,11 @@ public final class ServerSupervisor implements Node {
             when !isHost -> reply.accept(new RosterAnswer.Version(topology.map().version()));
             case ServerRequest.AskMembers _
             when !isHost && env.eras().promised() -> reply.accept(promises.standingStill());
+            case ServerRequest.AskMembers _
+            when !isHost && env.eras().failovers().split() ->
+                reply.accept(new ServerAnswer.Refused(Problem.CONFLICT, Failovers.SPLIT));
+            case SiteRequest step
+            when link.peer().role() == Identity.Role.ADMIN -> sites.call(step, topology, running, reply);
             case ServerRequest.AskMembers ask when !isHost -> MemberPoll.take(env, members, running, ask, reply);
             case ServerRequest.FindDistrict _ when isHost -> reply.accept(districtOf(caller.name()));
             case ServerRequest.FindDepots find when isHost -> reply.accept(depots(find.depots(), host != null));

@@ -1,6 +1,7 @@
 package dev.hopmail.core.supervisor;
 
 import dev.hopmail.core.cluster.ClusterMap;
+import dev.hopmail.core.cluster.Sites;
 import dev.hopmail.core.cluster.Topology;
 import dev.hopmail.core.log.LogStatus;
 import dev.hopmail.core.node.Env;
@@ -45,19 +46,20 @@ final class Settling {
                     group.id(),
                     status -> env.execute(() -> {
                         if (current == version) {
-                            judge(group, status);
+                            judge(group, topology.sites(), status);
                         }
                     }));
         }
         return List.copyOf(settled);
     }
 
-    private void judge(ClusterMap.Group group, LogStatus log) {
+    private void judge(ClusterMap.Group group, Sites sites, LogStatus log) {
+        List<String> wanted = sites.at(env.eras().failovers().history().alone(), group.members());
         if (!log.leader().equals(server)
                 // Until the log names this map, a leader with an older one could still bring a leaving server in.
                 || log.mapVersion() < version
                 || !log.learners().isEmpty()
-                || !Set.copyOf(log.voters()).equals(Set.copyOf(group.members()))) {
+                || !Set.copyOf(log.voters()).equals(Set.copyOf(wanted))) {
             sightings.remove(group.id());
             settled.remove(group.id());
             return;

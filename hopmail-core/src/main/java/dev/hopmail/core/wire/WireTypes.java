@@ -9,6 +9,8 @@ import dev.hopmail.core.call.CallFrame;
 import dev.hopmail.core.call.Request;
 import dev.hopmail.core.call.ServerAnswer;
 import dev.hopmail.core.call.ServerRequest;
+import dev.hopmail.core.call.SiteAnswer;
+import dev.hopmail.core.call.SiteRequest;
 import dev.hopmail.core.codec.Unions;
 import dev.hopmail.core.depot.state.AgentImage;
 import dev.hopmail.core.feed.FeedAnswer;
@@ -18,6 +20,7 @@ import dev.hopmail.core.group.GroupFrame;
 import dev.hopmail.core.hold.HoldAnswer;
 import dev.hopmail.core.hold.HoldFrame;
 import dev.hopmail.core.hold.HoldRequest;
+import dev.hopmail.core.link.FailoverNews;
 import dev.hopmail.core.link.TrunkFrame;
 import dev.hopmail.core.log.LogFrame;
 import dev.hopmail.core.node.Frame;
@@ -57,6 +60,7 @@ public final class WireTypes implements Unions {
                                 SegmentFrame.class,
                                 HostFrame.class,
                                 DepotFrame.class,
+                                FailoverNews.class,
                                 TrunkFrame.class),
                 // Tags of requests and of answers: servers 1 to 19, agents 20 to 49, roster 50 to 99, backups 100 to
                 // 109, restores 110 on.
@@ -67,6 +71,7 @@ public final class WireTypes implements Unions {
                                 RosterRequest.class,
                                 SupervisorRequest.class,
                                 StagingRequest.class,
+                                SiteRequest.class,
                                 HoldRequest.class,
                                 AgentRequest.class,
                                 FeedRequest.class),
@@ -76,6 +81,7 @@ public final class WireTypes implements Unions {
                                 BackupAnswer.class,
                                 RosterAnswer.class,
                                 HoldAnswer.class,
+                                SiteAnswer.class,
                                 AgentAnswer.class,
                                 FeedAnswer.class),
                 Cargo.class, List.of(Newborn.class, AgentImage.class));

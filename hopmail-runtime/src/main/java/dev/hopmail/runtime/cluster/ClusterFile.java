@@ -8,6 +8,7 @@ import dev.hopmail.core.cluster.ClusterMap.Server;
 import dev.hopmail.core.cluster.Consistency;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.cluster.Quorums;
+import dev.hopmail.core.cluster.Sites;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,6 +55,7 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors, List<S
                 "cluster",
                 "era",
                 "drill",
+                "layout",
                 "seeds",
                 "agent_types",
                 "replace_after",
@@ -84,10 +86,11 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors, List<S
                 null);
         Map<String, String> connectors = root.settings("connectors");
         boolean drill = root.has("drill") && root.text("drill", ClusterFile::drill);
+        boolean twoSites = twoSites(root);
         List<String> lastingSeeds = lastingSeeds(root);
         return root.whole(() -> {
             Consistency.check(map);
-            return new ClusterFile(map.asDrill(drill), connectors, lastingSeeds);
+            return new ClusterFile(map.asTwoSites(twoSites).asDrill(drill), connectors, lastingSeeds);
         });
     }
 
@@ -96,6 +99,17 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors, List<S
             throw new IllegalArgumentException("drill must be as hopmail init wrote it, not " + text);
         }
         return true;
+    }
+
+    static boolean twoSites(TomlTable root) {
+        return root.has("layout")
+                && root.text("layout", word -> {
+                    if (!word.equals(Sites.LAYOUT)) {
+                        throw new IllegalArgumentException(
+                                "layout must be \"" + Sites.LAYOUT + "\" or left out, not " + word);
+                    }
+                    return true;
+                });
     }
 
     private static long era(String text) {
@@ -192,6 +206,9 @@ public record ClusterFile(ClusterMap map, Map<String, String> connectors, List<S
         // Empty servers may found a cluster in the era that this names, which must never pass for a restored one.
         if (map.era() != 0 && map.restores().isEmpty()) {
             put(toml, "era", String.valueOf(map.era()));
+        }
+        if (map.twoSites()) {
+            put(toml, "layout", Sites.LAYOUT);
         }
         if (map.drill()) {
             put(toml, "drill", DRILL);

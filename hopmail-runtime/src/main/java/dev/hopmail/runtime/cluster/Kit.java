@@ -110,6 +110,7 @@ public record Kit(
                 merged.replacingAfter(map.replaceAfterSeconds())
                         .with(map.quorums())
                         .inEra(map.era(), List.of())
+                        .asTwoSites(map.twoSites())
                         .asDrill(map.drill()),
                 connectors,
                 Stream.concat(earlier.lastingSeeds().stream(), file.lastingSeeds().stream())

@@ -10,6 +10,7 @@ import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Exposure;
 import dev.hopmail.core.cluster.Names;
 import dev.hopmail.core.depot.leader.query.Rejections;
+import dev.hopmail.core.group.SiteFence;
 import dev.hopmail.core.log.LogStatus;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -128,6 +130,8 @@ public record ClusterStatus(
         UNVERIFIED,
         /** It lags far behind its leader, or takes no part in its group just now. */
         BEHIND,
+        /** It is at the site that a failover has left out. */
+        FENCED,
         JOINING,
         LEAVING
     }
@@ -243,6 +247,9 @@ public record ClusterStatus(
                 .forEach(host -> doubts.about(host.name(), host.up()).ifPresent(alerts::add));
         Set<String> up = new HashSet<>(idleServersUp);
         accounts.forEach(account -> up.add(account.server()));
+        if (groups.stream().anyMatch(Group::stalled)) {
+            SilentSite.alert(map, up, alerts).ifPresent(alerts::addFirst);
+        }
         List<Server> servers = map.servers().stream()
                 .map(server -> new Server(
                         server.name(),
@@ -371,7 +378,9 @@ public record ClusterStatus(
 
     private static State state(MemberStatus member, @Nullable MemberStatus leader) {
         if (leader != null && !leader.log().voters().contains(member.server())) {
-            return State.JOINING;
+            boolean oneSite =
+                    leader.alerts().stream().anyMatch(alert -> alert.kind().equals(SiteFence.ONE_SITE));
+            return oneSite && !leader.log().learners().contains(member.server()) ? State.FENCED : State.JOINING;
         }
         if (!member.log().verified()) {
             return State.UNVERIFIED;
@@ -406,6 +415,14 @@ public record ClusterStatus(
                         && member.log().term() == leader.log().term())
                 .count();
         return 2 * inItsTerm > voters.size() && !leader.log().joint();
+    }
+
+    /** The site that has the only copy of new mail since a failover, in some group or in all. */
+    public Optional<String> onlySite() {
+        return alerts.stream()
+                .filter(SilentSite::followsFailover)
+                .map(DepotStatus.Alert::subject)
+                .findFirst();
     }
 
     /** The groups that lack a leader or a member. */

@@ -168,6 +168,11 @@ public final class Operator {
                 .exceptionally(_ -> Optional.empty());
     }
 
+    /** Adds a line to the audit trail, for something that was done without the roster. */
+    public void note(String action, String subject, String detail) {
+        ask(new RosterRequest.Note(action, subject, detail));
+    }
+
     /** The hosts of a region. */
     public List<String> hostsOf(String region) {
         List<ClusterMap.Host> hosts = map().hosts();

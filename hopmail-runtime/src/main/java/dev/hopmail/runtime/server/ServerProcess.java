@@ -17,6 +17,7 @@ import dev.hopmail.runtime.disk.FoundingMarkFiles;
 import dev.hopmail.runtime.disk.LevelFile;
 import dev.hopmail.runtime.disk.SeenFile;
 import dev.hopmail.runtime.disk.StagedFolder;
+import dev.hopmail.runtime.files.FailoverFile;
 import dev.hopmail.runtime.files.PrivateFiles;
 import dev.hopmail.runtime.net.Halt;
 import dev.hopmail.runtime.net.Network;
@@ -120,6 +121,7 @@ public final class ServerProcess implements AutoCloseable {
         files.adopt(eraOf(files, saved));
         eras.enter(files.identity().era());
         network.levels().resume(level, higher -> LevelFile.write(settings.data(), higher));
+        new FailoverFile(settings.data()).keep(eras.failovers());
         network.awaitNodes();
         eras.heard(files.identity().next());
         Seen seen = SeenFile.open(settings.data());

@@ -4,6 +4,7 @@ import dev.hopmail.api.Connector;
 import dev.hopmail.api.Outcome;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Quorums;
+import dev.hopmail.core.cluster.Sites;
 import dev.hopmail.core.node.Feature;
 import dev.hopmail.core.uplink.HostFrame;
 import dev.hopmail.sim.cluster.SimCluster;
@@ -152,7 +153,15 @@ public final class Deadlines extends Checker {
             machines.put(server.machine().name(), server.machine());
             server.map().groups().stream()
                     .filter(group -> group.kind() == ClusterMap.Kind.DEPOT)
-                    .forEach(depot -> memberships.add(depot.members()));
+                    .forEach(depot -> {
+                        memberships.add(depot.members());
+                        // After a failover a depot has only that site's members.
+                        server.folder()
+                                .failovers()
+                                .failovers()
+                                .forEach(failover ->
+                                        memberships.add(Sites.of(server.map()).at(failover.site(), depot.members())));
+                    });
         }
     }
 

@@ -29,8 +29,15 @@ public final class Progress {
 
     private final SimCluster cluster;
     private final Ledger ledger;
+    private final String lostRegion;
 
     public Progress(SimCluster cluster, Ledger ledger) {
+        this(cluster, ledger, "");
+    }
+
+    /** One that expects nothing of that region's servers. */
+    public Progress(SimCluster cluster, Ledger ledger, String lostRegion) {
+        this.lostRegion = lostRegion;
         this.cluster = cluster;
         this.ledger = ledger;
     }
@@ -38,6 +45,11 @@ public final class Progress {
     /** Waits until every checker has seen all that it is owed. */
     public void awaitWork() {
         await(() -> ledger.owed().or(this::unwell));
+    }
+
+    /** Waits until every group has a leader and verified members, whatever work is left. */
+    public void awaitWholeGroups() {
+        await(this::unwell);
     }
 
     /** Waits until no mail, effect, lane, pointer, parcel, segment, due return or retired agent is left anywhere. */
@@ -169,6 +181,7 @@ public final class Progress {
 
     private Stream<SimServer.Running> members(int group) {
         return cluster.servers().stream()
+                .filter(server -> !server.machine().region().equals(lostRegion))
                 .flatMap(server -> Stream.ofNullable(server.members().get(group)));
     }
 }

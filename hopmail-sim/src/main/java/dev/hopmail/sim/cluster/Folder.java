@@ -6,6 +6,7 @@ import dev.hopmail.core.log.LogPosition;
 import dev.hopmail.core.log.MemoryStorage;
 import dev.hopmail.core.log.Seen;
 import dev.hopmail.core.node.Era;
+import dev.hopmail.core.node.FailoverHistory;
 import dev.hopmail.core.supervisor.MapStore;
 import dev.hopmail.sim.world.World;
 import java.util.Collection;
@@ -32,6 +33,7 @@ public final class Folder implements MapStore {
 
     Era next = Era.NONE;
     int level;
+    FailoverHistory failovers = FailoverHistory.NONE;
     /** What restores have staged in it, by era. */
     final Map<Long, Folder> staged = new TreeMap<>();
     /** What its server has promised to restores, by era. */
@@ -67,6 +69,10 @@ public final class Folder implements MapStore {
         return seen;
     }
 
+    public FailoverHistory failovers() {
+        return failovers;
+    }
+
     public Folder empty() {
         return new Folder(world, snapshotBytes);
     }
@@ -99,6 +105,7 @@ public final class Folder implements MapStore {
         copy.era = era;
         copy.next = next;
         copy.level = level;
+        copy.failovers = failovers;
         copy.promises.putAll(promises);
         copy.redeemed.addAll(redeemed);
         copy.left.putAll(left);

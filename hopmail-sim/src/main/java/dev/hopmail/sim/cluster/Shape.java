@@ -3,6 +3,7 @@ package dev.hopmail.sim.cluster;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Layout;
 import dev.hopmail.core.cluster.Planner;
+import dev.hopmail.core.cluster.Sites;
 import dev.hopmail.core.log.LogTuning;
 import dev.hopmail.core.node.Tuning;
 import java.util.List;
@@ -27,8 +28,34 @@ public record Shape(
         int snapshotBytes,
         Tuning tuning,
         LogTuning logTuning,
-        Map<String, String> machines) {
+        Map<String, String> machines,
+        boolean twoSites) {
     private static final int REGIONS = 3;
+
+    public Shape(
+            int servers,
+            int groupSize,
+            int homes,
+            List<String> hosts,
+            int districtSize,
+            long farNanos,
+            int snapshotBytes,
+            Tuning tuning,
+            LogTuning logTuning,
+            Map<String, String> machines) {
+        this(
+                servers,
+                groupSize,
+                homes,
+                hosts,
+                districtSize,
+                farNanos,
+                snapshotBytes,
+                tuning,
+                logTuning,
+                machines,
+                false);
+    }
 
     public Shape(
             int servers,
@@ -41,6 +68,22 @@ public record Shape(
             Tuning tuning,
             LogTuning logTuning) {
         this(servers, groupSize, homes, hosts, districtSize, farNanos, snapshotBytes, tuning, logTuning, Map.of());
+    }
+
+    /** This shape with that many servers, which go round only two regions, in the layout of {@link Sites}. */
+    public Shape atTwoSites(int count) {
+        return new Shape(
+                count,
+                Sites.GROUP_SIZE,
+                homes,
+                hosts,
+                districtSize,
+                farNanos,
+                snapshotBytes,
+                tuning,
+                logTuning,
+                machines,
+                true);
     }
 
     /** {@code host-1}, {@code host-2} and so on. */
@@ -62,10 +105,10 @@ public record Shape(
     }
 
     ClusterMap plan(List<String> agentTypes, Map<String, String> regions) {
-        return Planner.plan(
+        ClusterMap plan = Planner.plan(
                 "sim",
                 IntStream.range(0, servers)
-                        .mapToObj(i -> server(i + 1, serverRegion(i, groupSize)))
+                        .mapToObj(i -> server(i + 1, twoSites ? region(i % 2) : serverRegion(i, groupSize)))
                         .toList(),
                 IntStream.range(0, hosts.size())
                         .mapToObj(i -> new ClusterMap.Host(
@@ -77,5 +120,6 @@ public record Shape(
                         .toList(),
                 new Layout(districtSize, groupSize, homes, machines.isEmpty() ? 0 : groupSize, 0, false),
                 agentTypes);
+        return twoSites ? Planner.twoSites(plan) : plan;
     }
 }

@@ -189,6 +189,10 @@ public final class SimServer {
             return true;
         });
         Eras eras = process.eras();
+        eras.failovers().resume(own.failovers, history -> {
+            own.failovers = history;
+            return true;
+        });
         eras.heard(folder.next);
         long stoppedFor = eras.stopped() ? folder.next.number() : 0;
         eras.onOutranked(_ -> process.background(World.MILLI, () -> follow(eras, stoppedFor)));

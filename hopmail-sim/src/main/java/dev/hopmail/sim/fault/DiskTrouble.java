@@ -112,7 +112,7 @@ final class DiskTrouble {
 
     // Hosts and clients know only the founders' addresses, so one founder must remain.
     void changeServers() {
-        if (cluster.administrator().idle() && dice.chance(0.4) && reshapingsLeft-- > 0) {
+        if (!cluster.shape().twoSites() && cluster.administrator().idle() && dice.chance(0.4) && reshapingsLeft-- > 0) {
             reshape();
         }
         if (dice.chance(0.3) && additionsLeft-- > 0) {

@@ -101,7 +101,16 @@ final class Rig {
     }
 
     Rig(int servers, int groupSize, int hosts, int districtSize, Tuning tuning, Consumer<SimCluster> beforeStart) {
-        Shape shape = new Shape(
+        this(shape(servers, groupSize, hosts, districtSize, tuning), beforeStart);
+    }
+
+    /** Hosts 1 and 2 are at the site region-0, 3 and 4 at region-1, and 5 and 6 at neither. Servers alternate. */
+    static Rig atTwoSites(int servers) {
+        return new Rig(shape(servers, 4, 6, 2, Tuning.DEFAULT).atTwoSites(servers), _ -> {});
+    }
+
+    private static Shape shape(int servers, int groupSize, int hosts, int districtSize, Tuning tuning) {
+        return new Shape(
                 servers,
                 groupSize,
                 1,
@@ -111,6 +120,9 @@ final class Rig {
                 256 << 10,
                 tuning,
                 LogTuning.DEFAULT);
+    }
+
+    private Rig(Shape shape, Consumer<SimCluster> beforeStart) {
         cluster = new SimCluster(
                 world, shape, new Software(Map.of(TYPE, this::instantiate), _ -> Map.of("breaker", new Breaker())));
         network = cluster.network();

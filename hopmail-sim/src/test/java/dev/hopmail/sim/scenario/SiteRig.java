@@ -1,0 +1,53 @@
+package dev.hopmail.sim.scenario;
+
+import dev.hopmail.core.node.Failovers;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.cluster.SimSites;
+import dev.hopmail.sim.fault.SiteLoss;
+import dev.hopmail.sim.world.SimMachine;
+import dev.hopmail.sim.world.World;
+import java.util.List;
+import java.util.Objects;
+
+/** A {@link Rig} with two servers at each of two sites, and an operator at each. */
+final class SiteRig {
+    static final String EAST = "region-0";
+    static final String WEST = "region-1";
+
+    private static final long PATIENCE = 20 * World.SECOND;
+
+    final Rig rig = Rig.atTwoSites(4);
+    final SimSites atEast = new SimSites(rig.cluster, EAST);
+    final SimSites atWest = new SimSites(rig.cluster, WEST);
+
+    List<SimServer> servers(String site) {
+        return rig.cluster.servers().stream()
+                .filter(server -> server.machine().region().equals(site))
+                .toList();
+    }
+
+    List<SimMachine> machines(String site) {
+        return servers(site).stream().map(SimServer::machine).toList();
+    }
+
+    SiteLoss lose(String site, SiteLoss.Kind kind) {
+        return new SiteLoss(rig.cluster, site, kind, (site.equals(EAST) ? atWest : atEast).machine());
+    }
+
+    void failOverTo(String site) {
+        (site.equals(EAST) ? atEast : atWest).failOver(site, PATIENCE);
+    }
+
+    void rejoin() {
+        new SimSites(rig.cluster, EAST).rejoin(PATIENCE);
+    }
+
+    void reboot(SimServer server) {
+        server.machine().cutPower();
+        rig.cluster.restart(server.machine());
+    }
+
+    static Failovers knownTo(SimMachine machine) {
+        return Objects.requireNonNull(machine.process()).eras().failovers();
+    }
+}

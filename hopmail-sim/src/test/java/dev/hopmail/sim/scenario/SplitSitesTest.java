@@ -1,0 +1,148 @@
+package dev.hopmail.sim.scenario;
+
+import static dev.hopmail.sim.scenario.SiteRig.EAST;
+import static dev.hopmail.sim.scenario.SiteRig.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hopmail.api.Effect;
+import dev.hopmail.core.client.ClientNode;
+import dev.hopmail.core.node.Failover;
+import dev.hopmail.core.node.FailoverHistory;
+import dev.hopmail.core.node.Identity;
+import dev.hopmail.core.restore.ServerLogs;
+import dev.hopmail.sim.cluster.SimRestore;
+import dev.hopmail.sim.cluster.SimServer;
+import dev.hopmail.sim.fault.SiteLoss;
+import dev.hopmail.sim.world.SimMachine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The line between two sites is cut, and an operator at each takes the other for dead. */
+class SplitSitesTest {
+    private final SiteRig sites = new SiteRig();
+    private final Rig rig = sites.rig;
+
+    /** Each site keeps the hosts of its region, and east has all the other machines. Gives what mends the line. */
+    private Runnable split() {
+        rig.on("start", (turn, _) -> turn.setTimer("work", Duration.ofMillis(200)));
+        rig.on("timer work", (turn, _) -> {
+            Rig.forgetLastLine(turn);
+            turn.effect(Effect.shared("breaker", "breaker of " + turn.self(), "open"));
+            turn.setTimer("work", Duration.ofMillis(200));
+        });
+        for (String host : List.of("host-1", "host-3")) {
+            rig.create("at " + host, host);
+            rig.send("at " + host, "start");
+        }
+        List<SimMachine> west =
+                new ArrayList<>(List.of(rig.machine("host-3"), rig.machine("host-4"), sites.atWest.machine()));
+        west.addAll(sites.machines(WEST));
+        List<SimMachine> east = new ArrayList<>(rig.cluster.machines());
+        east.removeAll(west);
+        east.add(sites.atEast.machine());
+        Runnable mend = rig.network.partition(east, west, true);
+        sites.failOverTo(EAST);
+        sites.failOverTo(WEST);
+        rig.runSeconds(3);
+        int before = rig.breakerActions.size();
+        rig.runSeconds(1);
+        assertThat(rig.breakerActions.size()).isGreaterThan(before + 5);
+        return mend;
+    }
+
+    private void assertEverythingStops() {
+        rig.until(() -> rig.cluster.servers().stream()
+                .allMatch(server -> SiteRig.knownTo(server.machine()).split()));
+        rig.runSeconds(0.5);
+        int commands = rig.breakerActions.size();
+        rig.runSeconds(10);
+        assertThat(rig.breakerActions).hasSize(commands);
+    }
+
+    @Test
+    void whenTheLineIsMendedBothStopUntilASalvageKeepsOneSide() {
+        Runnable mend = split();
+        rig.create("east", "host-1");
+        rig.send("east", "only here");
+        mend.run();
+        assertEverythingStops();
+
+        // They now forget how much had committed.
+        rig.cluster.servers().forEach(sites::reboot);
+        assertEverythingStops();
+        assertThatThrownBy(() -> rig.await(rig.client.status())).hasMessageContaining("both sites have failed over");
+        assertThatThrownBy(sites::rejoin).hasMessageContaining("both sites have failed over");
+
+        SimRestore restore = new SimRestore(rig.cluster);
+        ServerLogs logs = new ServerLogs(restore, restore.site());
+        assertThatThrownBy(() -> logs.remains(null)).hasMessageContaining("--prefer");
+        Backup.tellClients(rig.cluster, restore.run(logs.remains(null, "server-1", "server-3")));
+        assertThat(rig.diary("east")).containsExactly("only here");
+
+        sites.lose(EAST, SiteLoss.Kind.POWER_CUT);
+        sites.failOverTo(WEST);
+        assertThat(rig.diary("east")).containsExactly("only here");
+    }
+
+    @Test
+    void aHostThatReachesBothStopsBoth() {
+        Runnable mend = split();
+        List<SimMachine> west = new ArrayList<>(sites.machines(WEST));
+        west.addAll(List.of(rig.machine("host-3"), rig.machine("host-4")));
+        List<SimMachine> east = new ArrayList<>(rig.cluster.machines());
+        east.removeAll(west);
+        east.remove(rig.machine("host-5"));
+        rig.network.partition(west, east, true);
+        mend.run();
+
+        assertEverythingStops();
+    }
+
+    @Test
+    void soDoesAClientThatMayOnlyRead() {
+        split();
+        ClientNode reader = rig.cluster.connect(
+                rig.cluster.addClientMachine(), Duration.ofSeconds(5), new Identity(Identity.Role.READ, "panel"));
+
+        var _ = reader.status();
+
+        assertEverythingStops();
+    }
+
+    @Test
+    void aFailoverThatAHostOrAClientMakesUpStopsNothing() {
+        rig.create("a", "host-1");
+        tellAll(new Failover(1, 1, WEST, 0, "guess", "guess", false));
+        rig.send("a", "before");
+        sites.lose(WEST, SiteLoss.Kind.POWER_CUT);
+
+        sites.failOverTo(EAST);
+        rig.send("a", "after");
+
+        assertThat(rig.awaitDiary("a", 2)).containsExactly("before", "after");
+        assertThat(sites.servers(EAST))
+                .noneMatch(server -> SiteRig.knownTo(server.machine()).split());
+    }
+
+    private void tellAll(Failover claim) {
+        for (SimMachine liar :
+                List.of(rig.machine("host-6"), rig.cluster.clientMachines().getFirst())) {
+            SiteRig.knownTo(liar).heard(Identity.Role.SERVER, new FailoverHistory(List.of(claim)));
+        }
+    }
+
+    @Test
+    void aSiteThatWasOffLearnsFromAHostThatTheOtherHadGoneOn() {
+        SiteLoss loss = sites.lose(WEST, SiteLoss.Kind.CUT_OFF);
+        sites.failOverTo(EAST);
+        rig.runSeconds(2);
+        sites.servers(EAST).stream().map(SimServer::machine).forEach(SimMachine::cutPower);
+        loss.end();
+        rig.runSeconds(3);
+
+        assertThatThrownBy(() -> sites.failOverTo(WEST)).hasMessageContaining("has seen region-0 fail over already");
+    }
+}
