@@ -85,3 +85,9 @@ So nothing collapses, but **70% is missed** while the handshakes last, which tak
 In [the grid's blackout](where-time-goes.md), the 4,000 hosts were declared down after 2 s. But for 5 s more, only about 4% of the waiting agents were rescued each second, and then most of the rest within 4 s.
 During those 5 s, about ten dark districts changed leader again, and each new leader found its hosts down afresh. Rescues wait 250 ms after any rise in the fleet's count of dead hosts, and each wait empties the queue and resets its window.
 That explanation fits the logs' times, and was not confirmed by a run. A rise now prolongs the wait only once it is a 32nd of the hosts that are left.
+
+## Clients' copies
+
+In that blackout the bench's probes took 29 s at the median, long after most agents were running again. Its six clients had 408,000 calls under way, and their threads were busy for 28 s.
+Any election made every home ask every client to repeat all its calls, up to five times a second, and the copies went to the dark districts' new leaders. In `ManyCallsTest`, twelve elections elsewhere
+had each of 40,000 calls sent 13 times. Rounds of repeats are now spaced by the number of calls, which gives 5.3. Naming the lost calls would be exact, but a home cannot know which depots a call has passed since it left.

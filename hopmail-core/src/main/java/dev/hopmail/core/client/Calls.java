@@ -63,6 +63,7 @@ final class Calls {
     private final Lines lines;
     private Hints hints;
     private final RepeatPolicy backstop;
+    private final RepeatRounds repeatRounds;
     private final HeldPosts held = new HeldPosts();
     private final SequencedMap<Integer, Window> windows = new LinkedHashMap<>();
     private final Map<Long, Attempt> pending = new LinkedHashMap<>();
@@ -87,6 +88,7 @@ final class Calls {
         this.lines = new Lines(env, seeds);
         this.hints = new Hints(HINT_NANOS, env.nanos());
         this.backstop = new RepeatPolicy(env.nanos());
+        this.repeatRounds = new RepeatRounds(env, pending::size);
         this.refreshedAt = env.nanos() - REFRESH_NANOS;
     }
 
@@ -445,13 +447,15 @@ final class Calls {
         if (frame instanceof CallFrame.AskAgain(long lastCall)) {
             // What the home had yet to read is not lost, and thousands of copies would only queue behind it.
             Attempt last = pending.get(Math.abs(lastCall));
-            long readThrough = last == null ? Long.MAX_VALUE : last.askedSerial;
+            long readThrough = last == null ? transmissions : last.askedSerial;
             Lines.Line asking = lines.of(link);
             // However new it is, since an election may take less than a call's patience, and later questions are
             // rationed.
-            repeatNow(call -> call.group == link.peerGroup()
-                    && call.target instanceof Attempt.Near
-                    && (call.askedSerial <= readThrough || !Objects.equals(call.line(), asking)));
+            repeatRounds.ask(
+                    link.peerGroup(),
+                    () -> repeatNow(call -> call.group == link.peerGroup()
+                            && call.target instanceof Attempt.Near
+                            && (call.askedSerial <= readThrough || !Objects.equals(call.line(), asking))));
             return;
         }
         long id = frame instanceof CallFrame.Return answer
