@@ -7,7 +7,7 @@
     <version>0.7.0</version>
   </parent>
   <artifactId>hopmail-connectors</artifactId>
-  <description>Webhook and Modbus TCP connectors</description>
+  <description>Webhook, Modbus TCP and IEC 60870-5-104 connectors</description>
 
   <dependencies>
     <dependency>
@@ -23,6 +23,23 @@
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <!-- An outstation that was written elsewhere. It has bugs, and is for tests only. -->
+    <dependency>
+      <groupId>org.eclipse.neoscada.protocols</groupId>
+      <artifactId>org.eclipse.neoscada.protocol.iec60870.server</artifactId>
+      <version>0.4.0</version>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>io.netty</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
   </dependencies>
 

@@ -175,3 +175,4 @@ are as they were measured at the time. [The manual](../docs/measurements/perform
 | | [A hop that costs the same whatever waits](mailbox-tails.md) |
 | | [Thin and metered lines](thin-lines.md) |
 | | [The spool](spool.md) |
+| | [The IEC 104 connector](iec104.md) |

@@ -36,6 +36,7 @@ import dev.hopmail.cli.cluster.InitCommand;
 import dev.hopmail.cli.cluster.JoinCommand;
 import dev.hopmail.cli.cluster.LocksCommand;
 import dev.hopmail.cli.cluster.LoginCommand;
+import dev.hopmail.cli.cluster.OutstationCommand;
 import dev.hopmail.cli.cluster.RejoinCommand;
 import dev.hopmail.cli.cluster.RestoreCommand;
 import dev.hopmail.cli.cluster.ServerCommand;
@@ -111,6 +112,7 @@ public final class Main {
             RejoinCommand.class,
             ServerCommand.class,
             HostCommand.class,
+            OutstationCommand.class,
             ServersCommand.class,
             HostsCommand.class,
             DevicesCommand.class,

@@ -1,6 +1,8 @@
 package dev.hopmail.connectors;
 
 import dev.hopmail.api.Connector;
+import dev.hopmail.connectors.iec104.Iec104;
+import dev.hopmail.connectors.iec104.Station;
 import java.lang.reflect.InvocationTargetException;
 import java.util.List;
 import java.util.Locale;
@@ -8,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Makes a host's connectors from its configuration. */
 public final class Connectors {
@@ -20,8 +23,18 @@ public final class Connectors {
      * @throws IllegalArgumentException naming the setting that is wrong
      */
     public static Map<String, Connector> open(Map<String, String> settings) {
+        return open(settings, null);
+    }
+
+    /** The same for that host, which does not get the connectors that name another. */
+    public static Map<String, Connector> open(Map<String, String> settings, @Nullable String host) {
         Map<String, Connector> connectors = new TreeMap<>();
-        byName(settings).forEach((name, values) -> connectors.put(name, open(new Settings(name, values))));
+        byName(settings).forEach((name, values) -> {
+            Connector connector = open(new Settings(name, values), host);
+            if (host == null || !(connector instanceof Iec104) || host.equals(values.get("host"))) {
+                connectors.put(name, connector);
+            }
+        });
         return connectors;
     }
 
@@ -100,21 +113,24 @@ public final class Connectors {
         }
     }
 
-    private static Connector open(Settings settings) {
+    private static Connector open(Settings settings, @Nullable String host) {
         boolean saysShared = settings.has("shared");
         boolean shared = settings.flag("shared");
         if (shared && settings.has("devices") && !settings.has("class")) {
             throw settings.wrong(
                     "devices", "cannot be given with shared = true, since no host reports a shared connector's");
         }
-        Connector connector = make(settings);
+        Connector connector = make(settings, host);
+        if (shared && connector instanceof Iec104) {
+            throw settings.wrong("shared", "cannot be true, since only one host connects to a station");
+        }
         if (saysShared && !shared && connector.shared()) {
             throw settings.wrong("shared", "is false, but its class says that it is shared");
         }
         return shared ? new Shared(connector) : connector;
     }
 
-    private static Connector make(Settings settings) {
+    private static Connector make(Settings settings, @Nullable String host) {
         Optional<String> ownClass = settings.text("class");
         if (ownClass.isPresent()) {
             Connector own = instantiate(ownClass.get(), settings);
@@ -128,10 +144,24 @@ public final class Connectors {
         Connector connector = switch (url.scheme()) {
             case "http", "https" -> new Webhook(url, settings);
             case "modbus" -> new ModbusTcp(url, settings);
-            default -> throw settings.wrong("url", "must start with http://, https:// or modbus://");
+            case "iec104", "iec104s" -> iec104(url, settings, host);
+            default ->
+                throw settings.wrong("url", "must start with http://, https://, modbus://, iec104:// or iec104s://");
         };
         settings.rejectUnread();
         return connector;
+    }
+
+    private static Connector iec104(Endpoint url, Settings settings, @Nullable String host) {
+        // Any other host that connected would acknowledge events, and could not deliver them.
+        String own = settings.text("host")
+                .orElseThrow(
+                        () -> settings.wrong("host", "is missing; name the one host that connects to this station"));
+        Station station = StationSettings.read(url, settings);
+        if (own.equals(host)) {
+            StationSettings.checkFiles(station, settings);
+        }
+        return new Iec104(station);
     }
 
     private static Connector instantiate(String name, Settings settings) {

@@ -1,6 +1,7 @@
 package dev.hopmail.connectors;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -43,7 +44,11 @@ final class Settings {
 
     /** False unless it is set. */
     boolean flag(String key) {
-        String text = text(key).orElse("false");
+        return flag(key, false);
+    }
+
+    boolean flag(String key, boolean absent) {
+        String text = text(key).orElse(String.valueOf(absent));
         return switch (text.toLowerCase(Locale.ROOT)) {
             case "true" -> true;
             case "false" -> false;
@@ -70,17 +75,38 @@ final class Settings {
         return addresses;
     }
 
+    /** Each NAME that has settings of the form {@code TABLE.NAME.KEY}. */
+    Set<String> tablesUnder(String table) {
+        Set<String> names = new TreeSet<>();
+        for (String key : unread.keySet()) {
+            if (key.startsWith(table + ".") && key.lastIndexOf('.') == table.length()) {
+                throw wrong(key, "must be a table of settings, in braces");
+            } else if (key.startsWith(table + ".")) {
+                names.add(key.substring(table.length() + 1, key.lastIndexOf('.')));
+            }
+        }
+        return names;
+    }
+
     Map<String, String> rest() {
         return Map.copyOf(unread);
     }
 
     void rejectUnread() {
         if (!unread.isEmpty()) {
-            throw wrong(unread.keySet().iterator().next(), "is not one of its settings: " + String.join(", ", known));
+            String key = unread.keySet().iterator().next();
+            String table = key.substring(0, key.lastIndexOf('.') + 1);
+            List<String> fellows = known.stream()
+                    .filter(each -> each.startsWith(table) && !table.isEmpty())
+                    .toList();
+            List<String> general = known.stream()
+                    .filter(each -> each.indexOf('.') == each.lastIndexOf('.'))
+                    .toList();
+            throw wrong(key, "is not one of its settings: " + String.join(", ", fellows.isEmpty() ? general : fellows));
         }
     }
 
     IllegalArgumentException wrong(String key, String problem) {
-        return new IllegalArgumentException("connector " + connector + ": " + key + " " + problem);
+        return new SettingException(connector, key, problem);
     }
 }

@@ -73,7 +73,7 @@ public class ConnectorsTest {
     @CsvSource(delimiter = '|', textBlock = """
             url=http://127.0.0.1                                   | NAME.SETTING
             a.stores_ids=true                                      | connector a: url is missing
-            a.url=ftp://127.0.0.1                                  | http://, https:// or modbus://
+            a.url=ftp://127.0.0.1                                  | http://, https://, modbus://, iec104:// or iec104s://
             a.url=http://gateway:99999                             | has the port 99999
             a.url=modbus://10.0.0.300                              | neither a machine's name nor an address
             a.url=modbus://rtu:five                                | bad address or port

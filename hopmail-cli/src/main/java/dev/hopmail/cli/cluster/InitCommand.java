@@ -4,6 +4,7 @@ import dev.hopmail.cli.FolderOption;
 import dev.hopmail.cli.Output;
 import dev.hopmail.cli.Table;
 import dev.hopmail.connectors.Connectors;
+import dev.hopmail.connectors.SettingException;
 import dev.hopmail.core.cluster.ClusterMap;
 import dev.hopmail.core.cluster.Exposure;
 import dev.hopmail.core.cluster.Names;
@@ -73,7 +74,11 @@ public final class InitCommand implements Callable<Integer> {
                 old == null ? planAnew() : MachinesFile.like(machines, old.read(), old.nextServerNumber(), drill);
         List<String> apiNames = MachinesFile.apiNames(
                 machines, old == null ? List.of() : old.authority().apiNames());
-        Connectors.open(file.connectors());
+        try {
+            Connectors.open(file.connectors());
+        } catch (SettingException wrong) {
+            throw ConnectorFile.locate(wrong, machines);
+        }
         if (old != null && drill) {
             checkDrill(file, old.read());
         }

@@ -8,6 +8,7 @@ import dev.hopmail.api.Effect;
 import dev.hopmail.api.HopFailure;
 import dev.hopmail.api.Message;
 import dev.hopmail.api.Outcome;
+import dev.hopmail.api.PointValue;
 import dev.hopmail.api.StateKey;
 import dev.hopmail.api.Timer;
 import dev.hopmail.api.Turn;
@@ -77,8 +78,10 @@ public final class Crew implements Agent {
 
     @Override
     public void onReading(Turn turn, DeviceReading reading) {
-        if (reading.answered()) {
-            finish(turn, new Found(jobs(turn).getFirst().site(), reading.as(Boolean.class)));
+        if (reading.answered() && isFlawed(reading)) {
+            finish(turn, new Failed(jobs(turn).getFirst().site(), "its indicator cannot be trusted"));
+        } else if (reading.answered()) {
+            finish(turn, new Found(jobs(turn).getFirst().site(), sawFault(reading)));
         } else {
             tryAgain(turn);
         }
@@ -100,6 +103,18 @@ public final class Crew implements Agent {
         } else {
             finish(turn, new Failed(site, outcome.status() + " " + outcome.detail()));
         }
+    }
+
+    private static boolean isFlawed(DeviceReading reading) {
+        return reading.value().is(PointValue.class)
+                && !reading.as(PointValue.class).flaws().isEmpty();
+    }
+
+    /** Modbus gives a bare value, and IEC 104 one with its quality. */
+    private static boolean sawFault(DeviceReading reading) {
+        return reading.value().is(PointValue.class)
+                ? reading.as(PointValue.class).on()
+                : reading.as(Boolean.class);
     }
 
     private static void proceed(Turn turn) {
