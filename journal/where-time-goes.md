@@ -64,3 +64,10 @@ Servers took 160 µs a message, which is 4.7 times the roofline, and the tunnel 
   So [placement](placement.md) must see withheld time, and never leave two depots on a server.
 - **Leaders are full of packets,** and not of messages. So a full leader now [stretches its gaps](stretched-gaps.md), and the mesh needs fewer links.
 - **The typical message waits for gaps.** Of its 98 ms, 32 are the network's, and about 45 the cadence's.
+
+## The questions of the second run
+
+1. Does the tail end, now that placement sees withheld time, full leaders stretch their gaps, and depots keep address books?
+2. Do [relays](relays.md) pay? They need 64 servers, and their gain is in packets, which cost little on one machine.
+
+Sets of machines differ more than any change does. So the load goes on for 140 s after the file's end, and `experiments/fleet/switches.patch` changes one setting every 20 s.
