@@ -7,6 +7,7 @@ import dev.hopmail.core.node.Identity;
 import dev.hopmail.core.node.Link;
 import dev.hopmail.core.roster.protocol.SupervisorCaller;
 import dev.hopmail.core.roster.protocol.SupervisorRequest;
+import dev.hopmail.sim.cluster.SimServer;
 import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.SimNode;
 import dev.hopmail.sim.world.World;
@@ -22,9 +23,11 @@ class SupervisorCallerTest {
     void itGetsPastTwoServersThatLeaveItsHandshakeWaiting() {
         rig.runSeconds(2);
         List<ClusterMap.Server> servers = rig.cluster.founding().map().servers();
+        // A leader that nobody new can reach would give up the lead, and drop a call meanwhile.
+        SimServer sound = rig.leaderOf(ClusterMap.ROSTER);
         // As with real sockets, whose dial to a frozen process fails only after 10 s.
         rig.cluster.servers().stream()
-                .skip(1)
+                .filter(server -> !server.equals(sound))
                 .forEach(server -> rig.network.slowHandshakes(server.machine(), 11 * World.SECOND));
 
         for (int caller = 0; caller < 8; caller++) {
