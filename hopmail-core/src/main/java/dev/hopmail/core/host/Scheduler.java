@@ -64,6 +64,8 @@ final class Scheduler implements Job.Listener {
     private Steps mail = new Steps();
     // Whether the last dispatch left guests waiting, whom new mail must not pass.
     private boolean behind;
+    // Whether a timer has joined those that are due, which was overdue already when its guest last fired one.
+    private boolean timersPiledUp;
     // As of the last dispatch.
     private long micros;
 
@@ -112,6 +114,7 @@ final class Scheduler implements Job.Listener {
     private void timerDue(Guest guest) {
         if (guest.timer == Guest.TimerState.ARMED) {
             guest.timer = Guest.TimerState.DUE;
+            timersPiledUp |= guest.dueMicros < guest.firedMicros;
             due.add(guest, micros);
         }
     }
@@ -128,7 +131,23 @@ final class Scheduler implements Job.Listener {
             serveMail();
         }
         serveQueues(codePending);
+        servePiledTimers(codePending);
         alarms.scheduleWake(micros, !due.isEmpty());
+    }
+
+    /**
+     * A guest fires one timer a round, so a pile of them would take a wake-up each. Further rounds use only what is left
+     * over: no mail waits, and every guest whose timer is due takes part in each.
+     */
+    private void servePiledTimers(boolean codePending) {
+        for (int left = TIMERS_AT_ONCE; timersPiledUp && !behind && due.size() <= left && window.open(); ) {
+            timersPiledUp = false;
+            if (!due.isEmpty()) {
+                left -= due.size();
+                admitTimers();
+                serveQueues(codePending);
+            }
+        }
     }
 
     private void serveLine() {

@@ -8,12 +8,14 @@ import dev.hopmail.core.codec.In;
 import dev.hopmail.core.codec.Out;
 import dev.hopmail.core.codec.Slice;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,10 @@ public final class Memory implements MemorySizes {
     }
 
     private static final long UNSET = 0;
+    // Up to this many, looking through them all is cheaper than keeping them sorted.
+    private static final int FEW_TIMERS = 16;
+    private static final Comparator<Slot> BY_DUE =
+            Comparator.<Slot>comparingLong(slot -> slot.dueMicros).thenComparing(slot -> slot.name);
 
     // Changed in place, like a value of unchanged size: a new object would be one more for the collector to promote.
     private static final class Slot {
@@ -89,6 +95,8 @@ public final class Memory implements MemorySizes {
     // The last timer to end stays in the map, unset, since it is usually set again at once. Until one has, the first
     // set.
     private @Nullable Slot latest;
+    // The timers that are set, from when there are more than a few until there are none.
+    private @Nullable TreeSet<Slot> sortedTimers;
     private int timerCount;
     private long bytes;
 
@@ -154,7 +162,8 @@ public final class Memory implements MemorySizes {
 
     /** About how many values and timers it has. */
     public int items() {
-        return otherValues.size() + timerCount;
+        // A sorted timer has an entry in the tree too, which is under half an item.
+        return otherValues.size() + timerCount + (sortedTimers == null ? 0 : timerCount / 2);
     }
 
     /** Brings its fields into the cache. The result means nothing. */
@@ -244,6 +253,9 @@ public final class Memory implements MemorySizes {
         if (latest == null) {
             latest = slot;
         }
+        if (sortedTimers != null) {
+            sortedTimers.add(slot);
+        }
         timerCount++;
         bytes += size(slot.name, payload, cause);
     }
@@ -256,6 +268,9 @@ public final class Memory implements MemorySizes {
         Slot slot = slot(name);
         if (slot == null || slot.dueMicros == UNSET) {
             return;
+        }
+        if (sortedTimers != null && sortedTimers.remove(slot) && sortedTimers.isEmpty()) {
+            sortedTimers = null;
         }
         slot.dueMicros = UNSET;
         timerCount--;
@@ -292,6 +307,13 @@ public final class Memory implements MemorySizes {
     public Action.@Nullable SetTimer nextTimer() {
         if (timerCount == 1 && latest != null && latest.dueMicros != UNSET) {
             return latest.timer();
+        }
+        if (sortedTimers == null && timerCount > FEW_TIMERS) {
+            sortedTimers = new TreeSet<>(BY_DUE);
+            timers.values().stream().filter(slot -> slot.dueMicros != UNSET).forEach(sortedTimers::add);
+        }
+        if (sortedTimers != null) {
+            return sortedTimers.first().timer();
         }
         Slot next = null;
         for (Slot slot : timers.values()) {
