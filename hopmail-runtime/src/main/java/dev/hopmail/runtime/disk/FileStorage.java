@@ -45,11 +45,13 @@ public final class FileStorage implements Closeable {
     final SnapshotTurns snapshotTurns = new SnapshotTurns();
 
     private final ExecutorService housekeeper = threads("wal-housekeeper", 1);
+    private final ExecutorService freeingThread = threads("file-freer", 1);
     private final Map<Integer, MemberStorage> members = new ConcurrentHashMap<>();
 
     private final DataFolder folder;
     private final Segments segments;
     private final Disk disk;
+    private final GradualDeleter deleter;
     private final DiskFaults faults;
     private final AtomicLong tidyAtNanos = new AtomicLong(System.nanoTime());
     // Counts against a group that has nothing here. Any repair ends that, or no new group could be founded on two such
@@ -64,7 +66,8 @@ public final class FileStorage implements Closeable {
         this.tuning = tuning;
         this.faults = faults;
         disk = new Disk(folder.formatFile(), faults);
-        snapshots = new SnapshotFiles(folder.snapshots(), disk);
+        deleter = new GradualDeleter(disk, freeingThread);
+        snapshots = new SnapshotFiles(folder.snapshots(), disk, deleter::delete);
         evidence = new EvidenceFiles(folder.root(), folder.identity(), faults.rebooted());
         departures = new Departures(folder.root());
         long startNanos = System.nanoTime();
@@ -223,6 +226,7 @@ public final class FileStorage implements Closeable {
                 .max()
                 .orElse(0);
         shortOfRoom = disk.freeBytes(folder.root()) < largest + ROOM_SEGMENTS * tuning.segmentBytes();
+        deleter.hurry(shortOfRoom);
         snapshotThread.execute(() ->
                 attempt("delete a spare snapshot", () -> snapshots.shedSpareOver(2 * largest + tuning.segmentBytes())));
         if (shortOfRoom) {
@@ -255,6 +259,8 @@ public final class FileStorage implements Closeable {
         try (folder) {
             writer.stop();
             List.of(readers, snapshotThread, housekeeper).forEach(ExecutorService::close);
+            deleter.hurry(true);
+            freeingThread.close();
             writer.closeFiles();
             evidence.close();
             if (spill != null) {

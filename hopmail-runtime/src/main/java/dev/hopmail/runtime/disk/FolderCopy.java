@@ -36,7 +36,7 @@ public final class FolderCopy {
     public FolderCopy(Path root, String server) throws IOException {
         this.server = server;
         Disk disk = Disk.readOnly(root.resolve("format"));
-        snapshots = new SnapshotFiles(root.resolve("snapshots"), disk);
+        snapshots = new SnapshotFiles(root.resolve("snapshots"), disk, disk::delete);
         CoveredEntries covered = new CoveredEntries();
         Recovery recovery = new Recovery(root.resolve("wal"), disk, snapshots, covered::note);
         recovery.used().forEach(segment -> segments.put(segment.number(), segment));

@@ -1,6 +1,7 @@
 package dev.hopmail.runtime.disk;
 
 import dev.hopmail.core.log.Storage.Piece;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -17,8 +18,14 @@ import java.util.regex.Pattern;
 final class SnapshotFiles {
     private static final Pattern NAME = Pattern.compile("([0-9]{1,9})\\.(snapshot|draft|replaced|pinned|damaged)");
 
+    /** Removes a file that may be large, if it exists. */
+    interface Deleter {
+        void delete(Path file) throws IOException;
+    }
+
     private final Path folder;
     private final Disk disk;
+    private final Deleter deleter;
 
     // Direct memory is freed only by a collection, which a quiet server may not have for hours.
     private final Queue<ByteBuffer> idleBuffers = new ArrayDeque<>();
@@ -26,7 +33,8 @@ final class SnapshotFiles {
     // A replaced snapshot's file is kept to be overwritten, since freeing a large one can stall every sync on the disk.
     private long spareBytes;
 
-    SnapshotFiles(Path folder, Disk disk) throws IOException {
+    SnapshotFiles(Path folder, Disk disk, Deleter deleter) throws IOException {
+        this.deleter = deleter;
         this.folder = folder;
         this.disk = disk;
         disk.delete(spare());
@@ -54,7 +62,7 @@ final class SnapshotFiles {
     }
 
     void unpin(int group) throws IOException {
-        disk.delete(pinned(group));
+        deleter.delete(pinned(group));
     }
 
     private Path finished(int group) {
@@ -112,8 +120,8 @@ final class SnapshotFiles {
     Piece read(int group, long index, long position, int maxBytes) throws IOException {
         try {
             return readOnce(group, index, position, maxBytes);
-        } catch (DamageException e) {
-            // The file may have been replaced and reused under this reader. Real damage shows again.
+        } catch (DamageException | EOFException e) {
+            // The file may have been replaced, and reused or freed, under this reader. Real damage shows again.
             return readOnce(group, index, position, maxBytes);
         }
     }
@@ -141,7 +149,7 @@ final class SnapshotFiles {
     void shedSpareOver(long bytes) throws IOException {
         if (spareBytes > bytes) {
             spareBytes = 0;
-            disk.delete(spare());
+            deleter.delete(spare());
         }
     }
 
@@ -176,7 +184,7 @@ final class SnapshotFiles {
     }
 
     void discardDraft(int group) throws IOException {
-        disk.delete(draft(group));
+        deleter.delete(draft(group));
     }
 
     void setAside(int group) throws IOException {
@@ -187,7 +195,7 @@ final class SnapshotFiles {
 
     void delete(int group) throws IOException {
         for (Path file : List.of(draft(group), replaced(group), pinned(group), damaged(group), finished(group))) {
-            disk.delete(file);
+            deleter.delete(file);
         }
     }
 }
