@@ -12,7 +12,6 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The roster's code bundles, and the pieces of those still being uploaded. */
@@ -130,9 +129,14 @@ public final class BundleShelf {
     }
 
     long footprint() {
-        return (long) Bundle.PIECE_BYTES
-                * Stream.concat(stored.values().stream(), uploads.values().stream())
-                        .mapToInt(Map::size)
-                        .sum();
+        // Asked twice in each tick, where a stream took a hundredth of a light server's time.
+        long pieces = 0;
+        for (var bundle : stored.values()) {
+            pieces += bundle.size();
+        }
+        for (var upload : uploads.values()) {
+            pieces += upload.size();
+        }
+        return Bundle.PIECE_BYTES * pieces;
     }
 }
