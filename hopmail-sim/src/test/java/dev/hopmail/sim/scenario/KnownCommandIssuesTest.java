@@ -12,6 +12,7 @@ import dev.hopmail.api.AttemptException;
 import dev.hopmail.api.Connector;
 import dev.hopmail.api.Effect;
 import dev.hopmail.core.uplink.HostFrame;
+import dev.hopmail.sim.world.SimMachine;
 import dev.hopmail.sim.world.World;
 import java.time.Duration;
 import java.util.Objects;
@@ -84,5 +85,30 @@ class KnownCommandIssuesTest {
 
         assertThat(grid.statuses()).hasSize(1);
         rightBehaviour(() -> assertThat(grid.operated).isEmpty());
+    }
+
+    @KnownIssue
+    void aLeaderThatWakesFromASuspensionMakesNoNewCommandOld() {
+        SimMachine leader = grid.cluster
+                .leadingServer(grid.inspect().location().depot())
+                .orElseThrow()
+                .machine();
+        grid.failure = AttemptException.notSent("no connection");
+        grid.on(
+                "timer",
+                turn -> turn.effect(
+                        Effect.at("host-1", GATEWAY, "breaker", "close").within(Duration.ofSeconds(40))));
+        grid.run(turn -> turn.setTimer("close", Duration.ofSeconds(30)));
+        grid.runSeconds(1);
+        Objects.requireNonNull(leader.process()).suspend(60 * World.SECOND);
+        grid.cluster
+                .machines()
+                .forEach(machine -> Objects.requireNonNull(machine.process()).pause(60 * World.SECOND));
+        grid.runSeconds(75);
+        grid.failure = null;
+        grid.runSeconds(20);
+
+        assertThat(grid.statuses()).hasSize(1);
+        rightBehaviour(() -> assertThat(grid.statuses()).containsExactly(CONFIRMED));
     }
 }
