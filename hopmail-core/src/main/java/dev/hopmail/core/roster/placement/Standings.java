@@ -298,7 +298,8 @@ final class Standings {
     /** Whether the way from that server to another region is long enough to matter. */
     boolean remote(String name) {
         return twofold(
-                server(name).abroadNanos(), Math.max(medianNanos, server(name).lastingNanos()));
+                server(name).usualAbroadNanos(),
+                Math.max(medianNanos, server(name).lastingNanos()));
     }
 
     private static boolean twofold(long nanos, long median) {

@@ -45,7 +45,8 @@ public record Survey(
      * @param cold whether it has just started
      * @param trialNanos the median of the first seconds after it was last given a lead, or 0
      * @param parts the latest delay's, for people
-     * @param abroadNanos its round trip to the nearest other region, or 0
+     * @param abroadNanos its latest round trip to the nearest other region, or 0. A full line shows here at once
+     * @param usualAbroadNanos the same, on most seconds of the last minute
      * @param relapses how often in a row it has proved slow again after it was relieved of a lead
      * @param overloaded whether its processor has lately failed to carry a depot
      * @param weakness why it stays behind as a follower, or lately did. Otherwise empty
@@ -64,6 +65,7 @@ public record Survey(
             String parts,
             long diskNanos,
             long abroadNanos,
+            long usualAbroadNanos,
             List<Integer> leads,
             long relievedAge,
             int relapses,

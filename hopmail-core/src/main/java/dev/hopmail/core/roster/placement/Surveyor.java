@@ -241,6 +241,7 @@ public final class Surveyor {
                 server.trialNanos,
                 "processor " + Standings.millis(vitals.stallNanos()) + ", line " + Standings.millis(vitals.lineNanos()),
                 vitals.diskNanos(),
+                vitals.abroadNanos(),
                 server.abroad.quantile(0.375),
                 fresh ? vitals.leads() : List.of(),
                 age(relief),

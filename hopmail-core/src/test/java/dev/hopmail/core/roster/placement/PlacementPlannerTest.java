@@ -101,6 +101,7 @@ final class PlacementPlannerTest {
                         "",
                         0,
                         abroadNanos,
+                        abroadNanos,
                         strays.getOrDefault(name, List.of()),
                         relievedAges.getOrDefault(name, Survey.NEVER),
                         0,
