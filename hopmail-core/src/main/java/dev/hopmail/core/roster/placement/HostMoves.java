@@ -42,7 +42,7 @@ public final class HostMoves {
     /** Smaller districts cannot be shared out evenly. */
     private static final int LEAST_HOSTS_TO_MERGE = 3;
     // After an overload of the whole cluster, the first leader to recover is not given the backlog of the last.
-    private static final long RECOVERY_NANOS = SECONDS.toNanos(15);
+    static final long RECOVERY_NANOS = SECONDS.toNanos(15);
     private static final long RETURN_NANOS = MINUTES.toNanos(10);
 
     /** Why hosts move. */

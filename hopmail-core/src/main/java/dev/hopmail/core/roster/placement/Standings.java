@@ -38,6 +38,8 @@ final class Standings {
     private static final double SURGE = 1.25;
     /** A new leader works off a backlog, with code that may not be compiled yet. */
     private static final long TRIAL_NANOS = SECONDS.toNanos(20);
+
+    private static final long QUEUE_NANOS = 20_000_000;
     /** All homes together, in percent of all depots. */
     private static final int HOMES_LOAD = 7;
     /** Less than any depot with an average number of hosts. */
@@ -56,6 +58,8 @@ final class Standings {
     private final long medianStolen;
     /** Whether most servers have just started. */
     private final boolean cold;
+    /** Whether an overload has lately filled most of a small cluster's lines. The longest queue then only shows who sent most. */
+    private final boolean congested;
     // Of the median depot. The second is as on the median processor.
     private final double busyPerTurn;
     private final double busyPerLoad;
@@ -81,6 +85,13 @@ final class Standings {
                                 .filter(Survey.Server::cold)
                                 .count()
                 > survey.servers().size();
+        congested = !large
+                && median(Survey.Server::peakNanos) > QUEUE_NANOS
+                && 2
+                                * survey.depots().values().stream()
+                                        .filter(depot -> depot.behindAge() < HostMoves.RECOVERY_NANOS)
+                                        .count()
+                        > survey.depots().size();
         double depots = topology.depots().stream()
                 .filter(id -> !topology.district(id).isEmpty())
                 .count();
@@ -254,6 +265,7 @@ final class Standings {
     /** A clear case shows within seconds. A narrow one takes a minute's reports, and must still show. */
     boolean slow(String name) {
         return measured(name)
+                && !congested
                 && (server(name).cold()
                         ? gross(name)
                         : twofold(server(name).delayNanos(), medianNanos)
@@ -262,7 +274,9 @@ final class Standings {
 
     /** Whether it is slow by four times the median server's delay. */
     boolean gross(String name) {
-        return measured(name) && server(name).delayNanos() > Math.max(4 * medianNanos, medianNanos + SLOW_MARGIN_NANOS);
+        return measured(name)
+                && !congested
+                && server(name).delayNanos() > Math.max(4 * medianNanos, medianNanos + SLOW_MARGIN_NANOS);
     }
 
     /** Whether it has been slow for minutes. Among many shared machines some are slow at any time, and that passes. */

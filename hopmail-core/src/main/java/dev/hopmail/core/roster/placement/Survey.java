@@ -38,6 +38,7 @@ public record Survey(
      *
      * @param delayNanos what two in three of the last few seconds reached. It is {@link #UNMEASURED} while the server is new or cold
      * @param highNanos what almost half of them reached. Servers that turn slow together show it here first
+     * @param peakNanos the worst of them
      * @param lastingNanos the median of the last minute
      * @param chronicNanos what three quarters of the last three minutes reached, or 0 in the first two
      * @param probeNanos what its processor has taken for a fixed piece of work in the last minute, or 0
@@ -56,6 +57,7 @@ public record Survey(
     public record Server(
             long delayNanos,
             long highNanos,
+            long peakNanos,
             long lastingNanos,
             long chronicNanos,
             long probeNanos,

@@ -233,6 +233,7 @@ public final class Surveyor {
         return new Survey.Server(
                 fresh && server.reports >= RECENT_REPORTS ? server.recent.quantile(0.375) : Survey.UNMEASURED,
                 server.recent.quantile(0.625),
+                server.recent.quantile(1),
                 server.lasting.quantile(0.5),
                 3 * server.reports >= 2 * CHRONIC_REPORTS ? server.chronic.quantile(0.25) : 0,
                 server.probes.quantile(0.5),

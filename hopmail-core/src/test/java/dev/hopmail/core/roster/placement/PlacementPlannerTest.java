@@ -93,6 +93,7 @@ final class PlacementPlannerTest {
                         nanos,
                         nanos,
                         nanos,
+                        nanos,
                         chronic ? nanos : 0,
                         probes.getOrDefault(name, MILLI),
                         stolen.getOrDefault(name, 0L),
