@@ -86,14 +86,15 @@ class BalancingTest {
         Fleet near = new Fleet(6, 18, 6, Fleet.CAPACITY.slower(2));
         near.cluster.administrator().setNear(true);
         near.world.runUntil(near.cluster.administrator()::idle, 60 * World.SECOND);
-        near.team("crowd", 200, crowded).rate(0, 2_400).rate(10, 0);
+        Team crowd = near.team("crowd", 200, crowded).rate(0, 2_400).rate(10, 0);
         near.start();
         near.runTo(10);
 
         Topology topology = near.cluster.topology();
         assertThat(topology.map().quorums().near()).hasSize(3);
         assertThat(topology.map().hosts()).allMatch(host -> host.region().equals(topology.regionOf(host.depot())));
-        assertThat(near.traffic.goodput(5, 10)).isLessThan(2_300);
+        // The depot was overloaded, so hosts would otherwise have been shed.
+        assertThat(near.traffic.p99(crowd, 5, 10)).isGreaterThan(2_000);
     }
 
     @Test
